@@ -1,0 +1,1 @@
+"""Distributed logistic regression by determinantal averaging of Newton steps."""

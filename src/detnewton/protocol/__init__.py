@@ -1,0 +1,1 @@
+"""Messages, records and the round and retrain state machines. No I/O; time is an argument."""

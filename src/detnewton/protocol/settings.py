@@ -1,0 +1,95 @@
+"""What a retrain trains on, and with which settings."""
+
+import enum
+import math
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from detnewton.protocol.codec import compute_digest, encode_value
+
+MAX_FEATURE_COUNT = 4096
+MINIMUM_COVERAGE = 0.9
+
+
+class Curvature(enum.StrEnum):
+    """How a step is computed. The values after POOLED are baselines for benchmarks."""
+
+    AUTO = "auto"
+    DETERMINANTAL = "determinantal"
+    POOLED = "pooled"
+    MEAN = "mean"
+    RAW_DETERMINANT = "raw-determinant"
+    CORRECTED_MEAN = "corrected-mean"
+    REFERENCE_BFGS = "reference-bfgs"
+    LBFGS = "lbfgs"
+
+
+class DataSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """How a shard's files become rows. Equal values load equal data."""
+
+    label: str = "label"
+    weight: str | None = None
+    offset: str | None = None
+    features: tuple[str, ...] = ()
+    """Names or glob patterns; empty selects every column but the label, the weight and the offset."""
+    exclude: tuple[str, ...] = ()
+    negative_sampling_rate: Annotated[float, Meta(gt=0, le=1)] = 1.0
+    """Share of non-clicks kept in the files. The loader subtracts its logarithm from every row's offset."""
+    holdout_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
+    """Share of rows withheld from training for the release gate, chosen by a hash of the row index."""
+
+
+class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    l2: Annotated[float, Meta(ge=0)] = 1e-6
+    curvature: Curvature = Curvature.AUTO
+    max_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
+    minimum_coverage: Annotated[float, Meta(ge=MINIMUM_COVERAGE, le=1)] = MINIMUM_COVERAGE
+    warm_start: bool = True
+    """Start from the published model, if there is one."""
+    standard_errors: bool = False
+    gate: bool = True
+
+    def __post_init__(self) -> None:
+        if not math.isfinite(self.l2):
+            raise ValueError(f"l2 must be finite, got {self.l2}")
+
+    def get_data_settings(self) -> DataSettings:
+        return DataSettings(**{name: getattr(self, name) for name in DataSettings.__struct_fields__})
+
+
+class TimingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Bounds on waiting. They never change which model is correct for the shards that it declares."""
+
+    straggler_grace_seconds: Annotated[float, Meta(ge=0)] = 0.5
+    """Least time for which a round stays open after it has reached the minimum coverage."""
+    disconnect_grace_seconds: Annotated[float, Meta(ge=0)] = 5.0
+    """Time after which a shard with no connected worker is declared missing."""
+    straggler_timeout_seconds: Annotated[float, Meta(gt=0)] = 120.0
+    """Longest single wait for a connected but slow shard before it is declared missing."""
+    deadline_seconds: Annotated[float, Meta(gt=0)] = 600.0
+    """Retrain age after which slow shards are no longer awaited, as far as the minimum coverage allows."""
+
+
+class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One shard's part of the coverage denominator. Counts include held-out rows."""
+
+    shard: str
+    row_count: Annotated[int, Meta(ge=0)]
+    weight_sum: Annotated[float, Meta(ge=0)]
+    fingerprint: str = ""
+    """Identifies the shard's content. If set, a worker that loaded other content is refused."""
+    is_upper_bound: bool = False
+    """The counts are bounds (unreadable file, or no manifest); the shard's announcement replaces them."""
+
+
+class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True):
+    snapshot: str
+    manifest: list[ManifestEntry]
+    settings: TrainingSettings
+
+    def compute_id(self) -> str:
+        """Return the retrain id: a function of the snapshot's name and content and of all settings."""
+        manifest = sorted(self.manifest, key=lambda entry: entry.shard)
+        return compute_digest(encode_value((self.snapshot, manifest, self.settings)))[:24]
