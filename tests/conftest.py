@@ -1,0 +1,31 @@
+"""Fixtures available to every test."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+UNPACKED_ETCD = Path(__file__).parent.parent / ".tools" / "bin" / "etcd"
+
+if UNPACKED_ETCD.exists():
+    os.environ.setdefault("DETNEWTON_ETCD", str(UNPACKED_ETCD))
+
+# The tests run in parallel, so a BLAS thread pool in each test process would oversubscribe the cores.
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Return a function that runs `cluster up` and returns the ready `RunningCluster`."""
+    from tests.support.cluster import RunningCluster
+
+    with contextlib.ExitStack() as stack:
+
+        def start_cluster(data_directory, *options, replica_count=3, state_directory=tmp_path / "state"):
+            cluster = RunningCluster(data_directory, state_directory, *options, replica_count=replica_count)
+            stack.callback(cluster.stop)
+            cluster.wait_until_ready()
+            return cluster
+
+        yield start_cluster

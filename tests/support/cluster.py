@@ -1,0 +1,82 @@
+"""A local cluster started by the real `cluster up` command, with fault injection."""
+
+import contextlib
+import json
+import subprocess
+
+import psutil
+
+from detnewton import Client
+from tests.support.commands import COMMAND, is_running
+from tests.support.waiting import wait_until
+
+
+class RunningCluster:
+    """A node's name is a replica's or a relay's name, or the shard of a primary worker."""
+
+    def __init__(self, data_directory, state_directory, *options, replica_count=3):
+        self.data_directory = data_directory
+        self.state_directory = state_directory
+        self._restarted = {}
+        arguments = [data_directory, "--replicas", replica_count, "--state-directory", state_directory, *options]
+        self.process = subprocess.Popen([*COMMAND, "cluster", "up", *map(str, arguments)])
+
+    def wait_until_ready(self):
+        def is_ready():
+            assert self.process.poll() is None, f"cluster up exited with status {self.process.returncode}"
+            return (self.state_directory / "cluster.json").exists()
+
+        wait_until(is_ready, timeout_seconds=180)
+        description = self.read_description()
+        self.urls = [coordinator["url"] for coordinator in description["coordinators"]]
+        self.operator_token = description["operator_token"]
+        self.reader_token = description["reader_token"]
+        self.ca_file = description.get("ca_file")
+        self.client = Client(self.urls, self.operator_token, ca_file=self.ca_file)
+
+    def read_description(self):
+        return json.loads((self.state_directory / "cluster.json").read_text())
+
+    def get_node(self, name):
+        """Return the node's entry in cluster.json."""
+        description = self.read_description()
+        nodes = description["coordinators"] + description["workers"] + description.get("relays", [])
+        return next(node for node in nodes if name in (node.get("name"), node.get("shard")))
+
+    def get_process(self, name):
+        return psutil.Process(self._restarted[name].pid if name in self._restarted else self.get_node(name)["pid"])
+
+    def get_leader(self):
+        """Return the name of the leading replica, waiting for an election if there is none."""
+        return wait_until(lambda: self.client.get_status().leader)
+
+    def kill_node(self, name):
+        """Send SIGKILL to the node, and wait until it and its etcd member have exited."""
+        process = self.get_process(name)
+        processes = [process, *process.children(recursive=True)]
+        process.kill()
+        wait_until(lambda: not any(map(is_running, processes)))
+        if name in self._restarted:
+            self._restarted.pop(name).wait()
+
+    def pause_node(self, name):
+        self.get_process(name).suspend()
+
+    def resume_node(self, name):
+        self.get_process(name).resume()
+
+    def restart_node(self, name):
+        """Start a killed node with its `command` from cluster.json."""
+        self._restarted[name] = subprocess.Popen(self.get_node(name)["command"])
+
+    def stop(self):
+        """Stop the cluster with SIGTERM, and check that it leaves no process. Calling this twice is harmless."""
+        for name, process in list(self._restarted.items()):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self.kill_node(name)
+            process.wait()
+        if self.process.poll() is None:
+            descendants = psutil.Process(self.process.pid).children(recursive=True)
+            self.process.terminate()
+            self.process.wait(timeout=60)
+            assert not list(filter(is_running, descendants))

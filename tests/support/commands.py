@@ -1,0 +1,26 @@
+"""Running the real command."""
+
+import os
+import subprocess
+import sys
+
+import psutil
+
+COMMAND = [sys.executable, "-m", "detnewton"]
+
+
+def run_command(*arguments, env=None, cwd=None):
+    """Run `detnewton` to completion. `env` is added to the current environment."""
+    result = subprocess.run(
+        [*COMMAND, *map(str, arguments)], capture_output=True, text=True, env=os.environ | (env or {}), cwd=cwd
+    )
+    assert "Traceback" not in result.stderr, result.stderr
+    return result
+
+
+def is_running(process):
+    """Return whether a `psutil.Process` exists and is not a zombie."""
+    try:
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False

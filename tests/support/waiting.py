@@ -1,0 +1,14 @@
+"""Waiting on conditions instead of sleeping for fixed times."""
+
+import time
+
+POLL_INTERVAL_SECONDS = 0.02
+
+
+def wait_until(predicate, timeout_seconds=60):
+    """Call `predicate` until it returns a truthy value, and return that value."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} still returned {value!r} after {timeout_seconds} s"
+        time.sleep(POLL_INTERVAL_SECONDS)
+    return value
