@@ -1,0 +1,296 @@
+"""The HTTP API's body types and route table, shared by the server, the client and the OpenAPI description."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.model import Model
+from detnewton.protocol.reports import GateReport, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
+from detnewton.protocol.settings import ManifestEntry, TrainingSettings
+
+MAX_BODY_BYTES = 8 * 1024 * 1024
+MAX_WAIT_SECONDS = 300.0
+MAX_LIST_LENGTH = 200
+MAX_SHARD_COUNT = 10_000
+FINISHED_STATES = frozenset({RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED})
+
+SnapshotName = Annotated[str, Meta(min_length=1, max_length=255)]
+
+
+class ErrorCode(enum.StrEnum):
+    INVALID_REQUEST = "invalid_request"
+    UNAUTHENTICATED = "unauthenticated"
+    FORBIDDEN = "forbidden"
+    NOT_FOUND = "not_found"
+    METHOD_NOT_ALLOWED = "method_not_allowed"
+    CONFLICT = "conflict"
+    TOO_LARGE = "too_large"
+    INTERNAL = "internal"
+    UNAVAILABLE = "unavailable"
+
+
+HTTP_STATUS = {
+    ErrorCode.INVALID_REQUEST: 400,
+    ErrorCode.UNAUTHENTICATED: 401,
+    ErrorCode.FORBIDDEN: 403,
+    ErrorCode.NOT_FOUND: 404,
+    ErrorCode.METHOD_NOT_ALLOWED: 405,
+    ErrorCode.CONFLICT: 409,
+    ErrorCode.TOO_LARGE: 413,
+    ErrorCode.INTERNAL: 500,
+    ErrorCode.UNAVAILABLE: 503,
+}
+
+
+class ErrorBody(msgspec.Struct, frozen=True):
+    """The body of every error response. After `unavailable`, try another replica."""
+
+    error: ErrorCode
+    message: str
+
+
+class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Send only the fields to be set: an omitted setting takes its value from the deployment's `[training]` section."""
+
+    snapshot: SnapshotName
+    manifest: Annotated[list[ManifestEntry], Meta(min_length=1, max_length=MAX_SHARD_COUNT)] | None = None
+    """The snapshot's shards. If omitted, the coordinator derives them from the files or the configuration."""
+    initial_model: Model | None = None
+    """Replaces the published model as the warm start. It is not part of the retrain id."""
+
+
+class RetrainCreated(msgspec.Struct, frozen=True):
+    id: str
+
+
+class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
+    """A committed round without its per-shard lists."""
+
+    version: int
+    round_number: int
+    kind: RoundKind
+    uses_reference: bool
+    shard_count: int
+    absent_shard_count: int
+    coverage: float
+    loss: float
+    gap_estimate: float | None
+    weights: WeightDiagnostics | None
+    rejections: dict[str, int]
+    contribution_bytes: int
+    timings: dict[str, float]
+    committed_at: float
+    """Unix time."""
+
+
+class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
+    id: str
+    snapshot: str
+    state: RetrainState
+    reason: str
+    round_count: int
+    rounds: list[RoundOverview]
+    """The rounds committed so far; the last 100 of a longer retrain, and none once the record has been compacted."""
+    version: int | None
+    """The version of the retrain's newest model. When `state` is `published`, it is the published version."""
+    is_input_error: bool
+    gate: GateReport | None
+    settings: TrainingSettings | None
+    """None once the record has been compacted."""
+    attempt: int
+    submitted_at: float
+    finished_at: float | None
+    """`submitted_at` and `finished_at` are Unix times."""
+    age_seconds: float
+    """From submission until now, or until the retrain finished."""
+    deadline_seconds: float
+    progress: Progress | None
+    """The leader's live view of a running or delayed retrain; None if the leader did not answer."""
+    cursor: str
+    """Changes with the state, the reason and the rounds. Pass it as `after` to long-poll for the next change."""
+
+
+class RetrainList(msgspec.Struct, frozen=True):
+    retrains: list[RetrainStatus]
+    """Newest first."""
+
+
+class VersionOverview(msgspec.Struct, frozen=True, kw_only=True):
+    version: int
+    snapshot: str
+    retrain_id: str
+    is_published: bool
+    converged: bool
+    coverage: float
+    round_count: int
+    source_version: int | None
+    """For a revert or a gate override, the version whose coefficients were republished."""
+    committed_at: float
+
+
+class VersionList(msgspec.Struct, frozen=True):
+    versions: list[VersionOverview]
+    """Newest first."""
+
+
+class RevertRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    version: Annotated[int, Meta(ge=1)]
+
+
+class PreloadRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Workers load the snapshot with the deployment's `[training]` settings as soon as no retrain is unfinished."""
+
+    snapshot: SnapshotName
+
+
+class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
+    settings: ScheduleSettings
+    last_snapshot: str | None
+    last_retrain_id: str | None
+    last_due_at: float | None
+    next_due_at: float | None
+    """Unix times. `next_due_at` is in the past while a due retrain waits for its snapshot, and None when disabled."""
+    preloaded_snapshot: str | None
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    url: str
+    is_leader: bool
+    is_reachable: bool
+    is_ready: bool
+    reason: str
+    """Why the replica is not ready; empty if it is."""
+    latest_version: int | None
+
+
+class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    worker: str
+    shard: str
+    site: str
+
+
+class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
+    site: str
+    worker_count: int
+    shard_count: int
+
+
+class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """Served with status 200 even by a replica that is not ready; `reason` then says why."""
+
+    replica: str
+    """The replica that answered."""
+    leader: str | None
+    is_ready: bool
+    reason: str
+    replicas: list[ReplicaStatus]
+    workers: list[WorkerStatus]
+    """Connected to the leader, or to the answering replica if the leader did not answer."""
+    sites: list[SiteStatus]
+    latest_version: int | None
+    published_version: int | None
+    retrain: RetrainStatus | None
+    """The current retrain; its `progress` holds the open round and why it waits."""
+    queued_retrain_ids: list[str]
+    schedule: ScheduleStatus | None
+
+
+class Health(msgspec.Struct, frozen=True, kw_only=True):
+    replica: str
+    is_ready: bool
+    reason: str
+    is_leader: bool
+    latest_version: int | None
+
+
+class Access(enum.StrEnum):
+    PUBLIC = "public"
+    READER = "reader"
+    """A reader or an operator token."""
+    OPERATOR = "operator"
+
+
+class NoQuery(msgspec.Struct, frozen=True):
+    pass
+
+
+class ModelQuery(msgspec.Struct, frozen=True):
+    after: Annotated[int, Meta(ge=0, description="Answer only with a version above this one.")] | None = None
+    wait: Annotated[float, Meta(ge=0, description="Seconds to wait for such a version; capped at 300.")] = 0.0
+
+
+class RetrainQuery(msgspec.Struct, frozen=True):
+    after: Annotated[str, Meta(description="Wait until `cursor` differs from this value.")] | None = None
+    wait: Annotated[
+        float, Meta(ge=0, description="Seconds to wait, without `after` for the retrain's end; capped at 300.")
+    ] = 0.0
+
+
+class RetrainListQuery(msgspec.Struct, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
+
+
+class VersionListQuery(msgspec.Struct, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
+    before: Annotated[int, Meta(ge=1, description="List only versions below this one.")] | None = None
+    published: Annotated[bool, Meta(description="List only published versions.")] = False
+
+
+class Route(msgspec.Struct, frozen=True):
+    """One operation. In `path`, `{version}` is a positive integer and `{id}` a retrain id."""
+
+    operation: str
+    method: str
+    path: str
+    access: Access
+    summary: str
+    response_type: type | None
+    """The JSON body of status 200; None for plain text."""
+    request_type: type | None = None
+    query_type: type = NoQuery
+
+
+ROUTES = (
+    Route("create_retrain", "POST", "/v1/retrains", Access.OPERATOR,
+          "Submit a retrain; the same data and settings name the same one", RetrainCreated, RetrainRequest),
+    Route("list_retrains", "GET", "/v1/retrains", Access.READER,
+          "List recent retrains", RetrainList, query_type=RetrainListQuery),
+    Route("get_retrain", "GET", "/v1/retrains/{id}", Access.READER,
+          "Get or long-poll a retrain", RetrainStatus, query_type=RetrainQuery),
+    Route("cancel_retrain", "POST", "/v1/retrains/{id}/cancel", Access.OPERATOR,
+          "Fail an unfinished retrain", RetrainStatus),
+    Route("override_gate", "POST", "/v1/retrains/{id}/override", Access.OPERATOR,
+          "Publish a rejected retrain's model as a higher version", Model),
+    Route("list_versions", "GET", "/v1/models", Access.READER,
+          "List versions", VersionList, query_type=VersionListQuery),
+    Route("get_published_model", "GET", "/v1/models/published", Access.READER,
+          "Get or long-poll the model in service; 204 if none is above `after`", Model, query_type=ModelQuery),
+    Route("get_latest_model", "GET", "/v1/models/latest", Access.READER,
+          "Get or long-poll the newest round's model; 204 if none is above `after`", Model, query_type=ModelQuery),
+    Route("revert_model", "POST", "/v1/models/revert", Access.OPERATOR,
+          "Republish a version's coefficients as a higher version", Model, RevertRequest),
+    Route("get_model", "GET", "/v1/models/{version}", Access.READER,
+          "Get one version's model", Model, query_type=ModelQuery),
+    Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
+          "Get the summary of the round that produced a version", RoundSummary),
+    Route("get_schedule", "GET", "/v1/schedule", Access.READER,
+          "Get the schedule", ScheduleStatus),
+    Route("set_schedule", "PUT", "/v1/schedule", Access.OPERATOR,
+          "Replace the configured schedule", ScheduleStatus, ScheduleSettings),
+    Route("reset_schedule", "DELETE", "/v1/schedule", Access.OPERATOR,
+          "Return to the configured schedule", ScheduleStatus),
+    Route("preload_snapshot", "POST", "/v1/preload", Access.OPERATOR,
+          "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest),
+    Route("get_status", "GET", "/v1/status", Access.READER,
+          "Get the leader, the replicas, the workers and the current retrain", ClusterStatus),
+    Route("get_liveness", "GET", "/healthz", Access.PUBLIC,
+          "Status 200 while the process serves requests", Health),
+    Route("get_readiness", "GET", "/readyz", Access.PUBLIC,
+          "Status 200 if the replica can confirm that it is current, otherwise 503", Health),
+    Route("get_metrics", "GET", "/metrics", Access.READER,
+          "Prometheus metrics", None),
+)  # fmt: skip

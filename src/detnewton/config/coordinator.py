@@ -1,0 +1,67 @@
+"""The `[[coordinators]]`, `[snapshots]` and `[schedule]` sections."""
+
+import math
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Meta
+
+
+class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One replica."""
+
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}\Z")]
+    url: str
+    """Where clients, workers and the other replicas reach it: `http(s)://HOST:PORT`."""
+    data_directory: Path
+    listen_host: str | None = None
+    """The address to bind; the host of `url` by default."""
+
+    def __post_init__(self) -> None:
+        parts = urlsplit(self.url)
+        if parts.scheme not in ("http", "https") or not parts.port or self.url != f"{parts.scheme}://{parts.netloc}":
+            raise ValueError(f"url must have the form http://HOST:PORT or https://HOST:PORT, got {self.url!r}")
+
+    def get_listen_address(self) -> tuple[str, int]:
+        parts = urlsplit(self.url)
+        return self.listen_host or str(parts.hostname), parts.port or 0
+
+
+class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """How the coordinators find a snapshot's shards, which are the denominator of its coverage."""
+
+    root: str | None = None
+    """Directory or object store URI that holds one directory per snapshot, if the coordinators can read it."""
+    shards: tuple[str, ...] = ()
+    """The shards that every snapshot must have. One whose files are late still counts in the denominator."""
+    max_shard_rows: Annotated[int, Meta(ge=1)] | None = None
+    """Upper bound on a shard's row count, used until a shard that has no manifest entry announces itself."""
+    max_shard_weight: Annotated[float, Meta(gt=0)] | None = None
+    """The same bound for the sum of a shard's sample weights; `max_shard_rows` for unweighted data."""
+
+
+class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A retrain is due at every Unix time that equals `offset_seconds` modulo `interval_seconds`."""
+
+    enabled: bool = False
+    interval_seconds: Annotated[float, Meta(ge=0.01)] = 3600.0
+    offset_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    snapshot_pattern: Annotated[str, Meta(min_length=1, max_length=200)] | None = None
+    """`strftime` format of the snapshot's name, in UTC. Without it, the newest snapshot with a marker is taken."""
+    snapshot_lag_seconds: Annotated[float, Meta(ge=0)] = 0.0
+    """Subtracted from the due time before `snapshot_pattern` is applied."""
+    marker: str = "_SUCCESS"
+    """The file that marks a snapshot as complete. With `snapshot_pattern`, an empty value requires none."""
+    preload_seconds: Annotated[float, Meta(ge=0)] = 300.0
+    """Workers load the next snapshot if it is complete this long or less before it is due."""
+
+    def __post_init__(self) -> None:
+        for name in ("interval_seconds", "offset_seconds", "snapshot_lag_seconds", "preload_seconds"):
+            if not math.isfinite(getattr(self, name)) or getattr(self, name) > 1e9:
+                raise ValueError(f"{name} must be at most 1e9, got {getattr(self, name)}")
+        if self.snapshot_pattern is None and not self.marker:
+            raise ValueError("marker must not be empty unless snapshot_pattern is set")
+        if "/" in self.marker:
+            raise ValueError(f"marker must be a file name, got {self.marker!r}")

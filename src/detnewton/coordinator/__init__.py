@@ -1,0 +1,1 @@
+"""The coordinator replica: leader loop, retrain queue, schedule and HTTP API."""
