@@ -1,0 +1,44 @@
+# Every target creates what it needs: a virtual environment in .venv and, unless one is installed, etcd in .tools.
+
+PYTHON ?= python3
+BIN := .venv/bin
+PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
+RUNTIME := .venv/runtime.stamp
+DEVELOPMENT := .venv/development.stamp
+
+export DETNEWTON_ETCD := $(or $(DETNEWTON_ETCD),$(shell command -v etcd),$(CURDIR)/.tools/bin/etcd)
+
+.PHONY: demo test lint setup lock
+
+demo: $(RUNTIME) $(DETNEWTON_ETCD)
+	$(BIN)/python scripts/demo.py
+
+test: setup
+	$(BIN)/python -m pytest --numprocesses auto --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
+
+lint: $(DEVELOPMENT)
+	$(BIN)/ruff check
+	$(BIN)/ruff format --check
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+setup: $(DEVELOPMENT) $(DETNEWTON_ETCD)
+
+lock:
+	uv pip compile --quiet --universal --python-version 3.11 --no-header --extra export --group dev \
+		--no-emit-package detnewton --output-file requirements.lock pyproject.toml
+
+$(BIN)/pip:
+	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is required: set PYTHON")'
+	$(PYTHON) -m venv .venv
+
+$(RUNTIME): pyproject.toml requirements.lock | $(BIN)/pip
+	$(PIP) install --constraint requirements.lock --editable .
+	touch $@
+
+$(DEVELOPMENT): $(RUNTIME)
+	$(PIP) install --no-deps --requirement requirements.lock
+	touch $@
+
+$(CURDIR)/.tools/bin/etcd:
+	scripts/unpack-debian-program.sh etcd-server etcd
