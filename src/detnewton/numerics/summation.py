@@ -1,0 +1,46 @@
+"""Sums and products whose results do not depend on the BLAS kernel or on cancellation."""
+
+import math
+
+import numpy as np
+
+_VELTKAMP_FACTOR = 2.0**27 + 1
+
+
+def sum_rows(rows: np.ndarray) -> np.ndarray:
+    """Return the column sums of `rows` (row_count, column_count), as if accumulated in about 90 bits.
+
+    Adding and subtracting a large power of two splits each term into a high part, whose sum is exact in any order,
+    and a remainder (Rump, Ogita and Oishi, "Accurate floating-point summation", 2008).
+    """
+    magnitudes = np.maximum(rows.max(axis=0), -rows.min(axis=0)) * (len(rows) + 2)
+    pivots = np.ldexp(1.0, np.frexp(magnitudes)[1])
+    parts = rows + pivots
+    parts -= pivots
+    high_sum = parts.sum(axis=0)
+    total: np.ndarray = high_sum + np.subtract(rows, parts, out=parts).sum(axis=0)
+    return total
+
+
+def average_rows(weights: np.ndarray, rows: np.ndarray) -> np.ndarray:
+    """Return the sum of `rows` with the given normalized `weights`."""
+    return sum_rows(weights[:, None] * rows)
+
+
+def compute_dot(left: np.ndarray, right: np.ndarray) -> float:
+    return math.fsum((left * right).tolist())
+
+
+def _split_mantissas(values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    scaled = values * _VELTKAMP_FACTOR
+    high = scaled - (scaled - values)
+    return high, values - high
+
+
+def compute_residual(symmetric_matrix: np.ndarray, vector: np.ndarray, target: np.ndarray) -> np.ndarray:
+    """Return `target - symmetric_matrix @ vector`, with products in about 78 bits."""
+    matrix_high, matrix_low = _split_mantissas(symmetric_matrix)
+    vector_high, vector_low = _split_mantissas(vector)
+    exact_products = matrix_high * -vector_high[:, None]
+    corrections = matrix_high @ vector_low + matrix_low @ vector
+    return sum_rows(np.vstack([exact_products, target, -corrections]))

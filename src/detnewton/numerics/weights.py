@@ -1,0 +1,39 @@
+"""Determinant weights in the log domain, with tempering."""
+
+import math
+
+import numpy as np
+
+MINIMUM_EFFECTIVE_SHARE = 0.5
+_EXPONENT_RESOLUTION = 2.0**-16
+
+
+def compute_weights(shares: np.ndarray, log_determinants: np.ndarray, exponent: float) -> np.ndarray:
+    """Return `shares * determinants ** exponent`, normalized to sum to 1. All `shares` must be positive."""
+    weights: np.ndarray = shares * np.exp(exponent * (log_determinants - log_determinants.max()))
+    return weights / math.fsum(weights.tolist())
+
+
+def compute_effective_share(shares: np.ndarray, weights: np.ndarray) -> float:
+    """Return the share of the data that effectively counts: 1 when `weights` equal the normalized `shares`."""
+    return float(1 / (np.sum(weights**2 / shares) * shares.sum()))
+
+
+def find_exponent(shares: np.ndarray, log_determinants: np.ndarray) -> float:
+    """Return the largest exponent in [0, 1] that keeps MINIMUM_EFFECTIVE_SHARE.
+
+    The result lies on a binary grid, so that last-bit differences in `exp` between machines do not change it.
+    """
+
+    def is_feasible(exponent: float) -> bool:
+        weights = compute_weights(shares, log_determinants, exponent)
+        return compute_effective_share(shares, weights) >= MINIMUM_EFFECTIVE_SHARE
+
+    if is_feasible(1.0):
+        return 1.0
+    exponent, increment = 0.0, 0.5
+    while increment >= _EXPONENT_RESOLUTION:
+        if is_feasible(exponent + increment):
+            exponent += increment
+        increment /= 2
+    return exponent

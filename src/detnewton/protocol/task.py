@@ -1,0 +1,106 @@
+"""The numerical content of a request, and the layout of a contribution that answers it.
+
+With `base` b, its committed gradient g(b), and the shard's mean gradient g_i, a worker predicts the global gradient
+at each candidate w as
+
+    target = g(b) + g_i(w) - g_i(b) + (penalty + reference - own part of the reference) (w - b)
+
+and solves `estimate @ step = target`. The estimate is its penalized Hessian at the first candidate, plus the
+reference minus its own part. Without a reference those two terms vanish.
+"""
+
+import enum
+
+import msgspec
+import numpy as np
+
+from detnewton.numerics.basis import Basis
+from detnewton.numerics.metrics import STATISTIC_COUNT
+from detnewton.protocol.messages import Contribution
+from detnewton.protocol.reports import RoundKind
+
+
+class Reference(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """The sum of the Hessians of one pooled round, each multiplied by its shard's sample weight sum."""
+
+    format_version: int
+    pooling_id: str
+    """The request digest of that round. Workers store their own part under it."""
+    shards: list[str]
+    weight_sum: float
+    hessian_sum: np.ndarray
+    damping: float
+
+
+class PendingPoint(msgspec.Struct, frozen=True, eq=False):
+    """An earlier point that `missing_shards` must evaluate now, to complete its gradient sum."""
+
+    coordinates: np.ndarray
+    missing_shards: list[str]
+
+
+class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    kind: RoundKind
+    basis: Basis
+    l2: float
+    candidates: list[np.ndarray]
+    """The step-size ladder. The Hessian and the validation statistics belong to the first point."""
+    base: np.ndarray | None
+    base_gradient: np.ndarray | None
+    """Without a base, a prediction of the gradient, used as the target; without that, the shard's own gradient."""
+    pending: list[PendingPoint]
+    reference_scale: float
+    """A shard's own part of the mean reference is its pooled Hessian sum times this, over its sample weight sum."""
+    use_float64: bool
+    hessian_row_count: int | None
+    """Shards with more rows subsample the Hessian."""
+    scored_points: list[np.ndarray]
+    """The first candidate and the model in service, or nothing if the release gate is off."""
+    score_center: float
+
+    def get_pending_indices(self, shard: str) -> list[int]:
+        return [index for index, point in enumerate(self.pending) if shard in point.missing_shards]
+
+
+class Scalar(enum.IntEnum):
+    """The leading entries of `Contribution.scalars`."""
+
+    WEIGHT_SUM = 0
+    SAMPLING_RATE = 1
+    LOG_DETERMINANT = 2
+    SMALLEST_EIGENVALUE = 3
+    """Of the estimate: relative to the reference if there is one, else scaled to a unit diagonal."""
+    HAS_OWN_PART = 4
+    """1 if the worker holds its part of the reference; 0 if it used the reference alone."""
+    LEVERAGE = 5
+    """The largest share of the reference's curvature, over all directions, that its own part holds."""
+
+
+class CandidateScalar(enum.IntEnum):
+    """These follow for each candidate, and after them one loss sum for each pending point that the shard owes."""
+
+    LOSS_SUM = 0
+    REMAINDER_SUM = 1
+    """The loss sum's change from the base, less its linear term."""
+    DECREMENT = 2
+    """target @ step"""
+
+
+def compute_expected_layout(task: RoundTask, shard: str) -> tuple[tuple[int, int], ...]:
+    """Return (length, bytes per value) for each array of a contribution, in the order of `get_arrays`.
+
+    `gradients` holds the weighted gradient sum at each candidate, then at each pending point that the shard owes.
+    `steps` holds each candidate's target, and then, in a determinantal round, each candidate's step.
+    """
+    candidate_count, pending_count = len(task.candidates), len(task.get_pending_indices(shard))
+    vectors_per_candidate = 2 if task.kind is RoundKind.DETERMINANTAL else 1
+    return (
+        (len(Scalar) + len(CandidateScalar) * candidate_count + pending_count, 8),
+        ((candidate_count + pending_count) * task.basis.dimension, 8),
+        (vectors_per_candidate * candidate_count * task.basis.dimension, 4),
+        (len(task.scored_points) * STATISTIC_COUNT, 4),
+    )
+
+
+def get_arrays(contribution: Contribution) -> tuple[np.ndarray, ...]:
+    return contribution.scalars, contribution.gradients, contribution.steps, contribution.scores
