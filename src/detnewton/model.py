@@ -1,6 +1,27 @@
-"""The trained model, in raw feature units."""
+"""The trained model, in raw feature units. NumPy is imported only when rows are scored."""
+
+from __future__ import annotations
+
+import math
+import os
+from collections import Counter
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
 
 import msgspec
+
+from detnewton.errors import InputError
+from detnewton.files import write_atomically
+
+if TYPE_CHECKING:
+    import numpy as np
+    from numpy.typing import ArrayLike
+
+MODEL_FORMAT_VERSION = 1
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int = MODEL_FORMAT_VERSION
 
 
 class Model(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,5 +42,65 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     offset_column: str | None = None
     gap_bound: float | None = None
     """Verified upper bound on (objective - optimum) / optimum; set when `converged` is true."""
-    standard_errors: list[float] | None = None
+    standard_errors: list[float | None] | None = None
+    """One for each coefficient; an entry is None if the data does not determine it."""
     intercept_standard_error: float | None = None
+    format_version: int = MODEL_FORMAT_VERSION
+
+    def __post_init__(self) -> None:
+        feature_count = len(self.feature_names)
+        for field, values in (("coefficients", self.coefficients), ("standard_errors", self.standard_errors)):
+            if values is not None and len(values) != feature_count:
+                raise ValueError(f"{field} has {len(values)} values for {feature_count} feature_names")
+        if len(set(self.feature_names)) != feature_count:
+            raise ValueError(f"feature_names repeats {Counter(self.feature_names).most_common(1)[0][0]!r}")
+        if not (math.isfinite(self.intercept) and all(map(math.isfinite, self.coefficients))):
+            raise ValueError("coefficients and intercept must be finite")
+
+    @classmethod
+    def decode_json(cls, content: bytes | str, source: str = "the JSON text") -> Model:
+        """Parse and validate a model. Unknown keys are ignored; `source` names the content in errors."""
+        try:
+            format_version = msgspec.json.decode(content, type=_FormatHeader).format_version
+            if format_version != MODEL_FORMAT_VERSION:
+                raise InputError(
+                    f"{source} has format_version {format_version}; this release reads {MODEL_FORMAT_VERSION}"
+                )
+            return msgspec.json.decode(content, type=cls)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InputError(f"{source} is not a valid model: {error}") from error
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Model:
+        try:
+            content = Path(path).read_bytes()
+        except OSError as error:
+            raise InputError(f"cannot read model {path}: {error.strerror}") from error
+        return cls.decode_json(content, str(path))
+
+    def encode_json(self) -> bytes:
+        """Return indented JSON whose numbers parse back to the same bits."""
+        return msgspec.json.format(msgspec.json.encode(self)) + b"\n"
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Replace `path` atomically and durably."""
+        write_atomically(Path(path), self.encode_json())
+
+    def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
+        """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
+        from detnewton.scoring import LinearScorer
+
+        scorer = LinearScorer(self.feature_names, self.coefficients, self.intercept, self.offset_column)
+        return scorer.compute_margins(rows, offsets)
+
+    def predict_proba(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
+        """Return the click probabilities (row_count,), computed in float64.
+
+        `rows` is an array (row_count, feature_count) or one row, in the order of `feature_names`; or a data frame,
+        Arrow table, structured array or mapping, whose columns are matched by name and may include others.
+        `offsets`, a number or an array (row_count,), replaces `offset_column`. A missing column, a null or a
+        non-finite value raises `InputError`.
+        """
+        from detnewton.scoring import compute_probabilities
+
+        return compute_probabilities(self.compute_margins(rows, offsets))

@@ -1,0 +1,1 @@
+"""Shard files, manifests and synthetic data."""

@@ -1,0 +1,80 @@
+"""Synthetic click data as Parquet files."""
+
+import os
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.data.synthetic import SyntheticRows, generate_blocks
+from detnewton.data.synthetic_spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
+from detnewton.errors import InputError
+from detnewton.files import replace_atomically
+
+SUCCESS_MARKER = "_SUCCESS"
+
+
+def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
+    columns = dict(zip(spec.get_feature_names(), rows.features.T, strict=True))
+    columns[LABEL_COLUMN] = rows.labels
+    if spec.has_weights:
+        columns[WEIGHT_COLUMN] = rows.weights
+    if spec.has_offsets:
+        columns[OFFSET_COLUMN] = rows.offsets
+    # Wrapping the buffers avoids `pa.array`, which imports pandas.
+    arrays = [
+        pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
+        for values in columns.values()
+    ]
+    return pa.Table.from_arrays(arrays, names=list(columns))
+
+
+def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
+    return output_directory / f"{spec.get_shard_name(shard_index)}.parquet"
+
+
+def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
+    """Write one shard atomically, holding at most three row groups in memory, and return its path."""
+    path = _get_shard_path(spec, shard_index, output_directory)
+    tables = (_build_table(spec, block) for block in generate_blocks(spec, shard_index))
+    table: pa.Table | None = next(tables)
+    assert table is not None
+    with (
+        replace_atomically(path, is_durable=False) as temporary_path,
+        ThreadPoolExecutor(1) as executor,
+        pq.ParquetWriter(
+            temporary_path, table.schema, compression="none", use_dictionary=[LABEL_COLUMN], write_statistics=False
+        ) as writer,
+    ):
+        while table is not None:
+            next_table = executor.submit(next, tables, None)
+            writer.write_table(table)
+            table = next_table.result()
+    return path
+
+
+def write_snapshot(
+    spec: SyntheticSpec, output_directory: Path, shard_indices: Sequence[int] | None = None
+) -> list[Path]:
+    """Write the given shards (default: all) in parallel, then the `_SUCCESS` marker, and return the shards' paths.
+
+    Files of the same names are replaced. Any other Parquet file in `output_directory` is refused, because it would
+    become a shard of the snapshot.
+    """
+    indices = range(spec.shard_count) if shard_indices is None else shard_indices
+    for shard_index in indices:
+        spec.check_shard_index(shard_index)
+    expected_paths = {_get_shard_path(spec, index, output_directory) for index in range(spec.shard_count)}
+    if other_paths := set(output_directory.glob("*.parquet")) - expected_paths:
+        raise InputError(f"{min(other_paths)} is not one of the {spec.shard_count} shards; use an empty directory")
+    try:
+        output_directory.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"cannot create output_directory {output_directory}: {error.strerror}") from error
+    (output_directory / SUCCESS_MARKER).unlink(missing_ok=True)
+    with ThreadPoolExecutor(os.cpu_count()) as executor:
+        paths = list(executor.map(lambda index: write_shard(spec, index, output_directory), indices))
+    (output_directory / SUCCESS_MARKER).touch()
+    return paths

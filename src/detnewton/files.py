@@ -1,0 +1,46 @@
+"""Atomic file replacement."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from detnewton.errors import InputError
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file's content, or a directory's entries, to the disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def replace_atomically(path: Path, *, is_durable: bool = True, mode: int = 0o666) -> Iterator[Path]:
+    """Yield a hidden empty file beside `path`, and rename it to `path` if the block raises no exception.
+
+    Readers see the old content or the new, never a part. With `is_durable`, that also holds after a power loss.
+    """
+    if path.exists() and not path.is_file():
+        raise InputError(f"cannot write {path}: it is not a regular file")
+    temporary_path = path.with_name(f".{path.name[:200]}.{os.urandom(6).hex()}.tmp")
+    try:
+        temporary_path.touch(mode, exist_ok=False)
+    except (FileNotFoundError, NotADirectoryError, PermissionError) as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from error
+    try:
+        yield temporary_path
+        if is_durable:
+            sync_path(temporary_path)
+        temporary_path.replace(path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+    if is_durable:
+        sync_path(path.parent)
+
+
+def write_atomically(path: Path, content: bytes, *, is_durable: bool = True, mode: int = 0o666) -> None:
+    with replace_atomically(path, is_durable=is_durable, mode=mode) as temporary_path:
+        temporary_path.write_bytes(content)

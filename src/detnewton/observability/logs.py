@@ -1,0 +1,58 @@
+"""Structured logs on standard error.
+
+Modules log through the standard library: `logger.info("version saved", extra={"version": 12})`. Each key of `extra`
+becomes a field. Values are always JSON-encoded, so a name from a user's data cannot start a new log line.
+"""
+
+import enum
+import json
+import logging
+from datetime import UTC, datetime
+
+_RECORD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
+
+
+class LogFormat(enum.StrEnum):
+    JSON = "json"
+    TEXT = "text"
+
+
+class StructuredFormatter(logging.Formatter):
+    """Formats a record as one line: a JSON object, or the time, level and message followed by key=value pairs."""
+
+    def __init__(self, node: str, log_format: LogFormat = LogFormat.JSON) -> None:
+        super().__init__()
+        self._node = node
+        self._log_format = log_format
+
+    def format(self, record: logging.LogRecord) -> str:
+        header = {
+            "time": datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds"),
+            "level": record.levelname.lower(),
+            "node": self._node,
+            "logger": record.name,
+            "message": record.getMessage(),
+        }
+        fields = {
+            f"extra_{key}" if key in header else key: value
+            for key, value in vars(record).items()
+            if key not in _RECORD_ATTRIBUTES
+        }
+        if record.exc_info:
+            fields["exception"] = self.formatException(record.exc_info)
+        if self._log_format == LogFormat.JSON:
+            return _encode_value(header | fields)
+        prefix = f"{header['time']} {header['level']:<7} {self._node} {_encode_value(header['message'])[1:-1]}"
+        return " ".join([prefix, *(f"{key}={_encode_value(value)}" for key, value in fields.items())])
+
+
+def _encode_value(value: object) -> str:
+    return json.dumps(value, default=str)
+
+
+def configure_logging(node: str, level: str = "info", log_format: LogFormat = LogFormat.JSON) -> None:
+    """Replace this process's log handlers. Call it once, at the start of a node's process."""
+    handler = logging.StreamHandler()
+    handler.setFormatter(StructuredFormatter(node, log_format))
+    logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
+    logging.captureWarnings(True)

@@ -1,0 +1,153 @@
+"""A coordinator replica's Prometheus metrics.
+
+Counters and histograms count what this process did. Gauges are computed at each scrape from a `ReplicaState`, so a
+former leader exports no stale values. Labels never hold shard or worker names, whose number is unbounded.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+
+from detnewton.model import Model
+from detnewton.protocol.messages import RejectionReason
+from detnewton.protocol.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
+
+METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_FINAL_STATES = (RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED)
+_ROUND_BUCKETS = (0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 60, 120, 300)
+_RETRAIN_BUCKETS = (1, 3, 10, 30, 60, 120, 300, 600, 1200, 3600)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReplicaState:
+    """What a replica knows at the time of a scrape. A value of None exports no sample."""
+
+    is_leader: bool
+    is_ready: bool
+    replica_count: int | None = None
+    live_replica_count: int | None = None
+    worker_counts: dict[str, int] = field(default_factory=dict)
+    """Workers connected to this replica, by site."""
+    latest_version: int | None = None
+    latest_round: RoundSummary | None = None
+    published_model: Model | None = None
+    published_time: float | None = None
+    """Unix time at which `published_model` was published."""
+    last_outcome: RetrainState | None = None
+    """The state of the most recently finished retrain."""
+    progress: Progress | None = None
+    """The active retrain's; None on a follower and on an idle leader."""
+    retrain_age_seconds: float | None = None
+    deadline_seconds: float | None = None
+    disk_free_bytes: int | None = None
+    disk_size_bytes: int | None = None
+
+
+def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | None]]:
+    yield "leader", "1 if this replica leads.", state.is_leader
+    yield "ready", "1 if this replica has confirmed that it is current.", state.is_ready
+    yield "replicas", "Configured replicas.", state.replica_count
+    yield "live_replicas", "Replicas that hold a lease.", state.live_replica_count
+    yield "latest_version", "The highest saved version.", state.latest_version
+    yield "published_timestamp_seconds", "Unix time of the last publication.", state.published_time
+    yield "retrain_deadline_seconds", "The age at which a retrain is late.", state.deadline_seconds
+    yield "disk_free_bytes", "Free space in the data directory's file system.", state.disk_free_bytes
+    yield "disk_size_bytes", "Size of the data directory's file system.", state.disk_size_bytes
+    if model := state.published_model:
+        yield "published_version", "The version in service.", model.version
+        yield "published_coverage_ratio", "Share of its snapshot that the published model declares.", model.coverage
+        yield "published_missing_shards", "Shards that the published model omits.", len(model.missing_shards)
+        yield "published_rounds", "Rounds that the published model took.", model.round_count
+        yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
+    if progress := state.progress:
+        yield "retrain_age_seconds", "Age of the active retrain.", state.retrain_age_seconds
+        yield "retrain_delayed", "1 if the active retrain is delayed.", progress.state == RetrainState.DELAYED
+        yield "retrain_round", "The open round's number; 0 while the workers load.", progress.round_number
+        yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage
+        yield "retrain_awaited_shards", "Shards that the open round awaits.", len(progress.awaited_shards)
+        yield "retrain_shard_errors", "Shards that reported an error.", len(progress.shard_errors)
+    if summary := state.latest_round:
+        yield "round_loss", "The objective in the latest round.", summary.loss
+        yield "round_gap_estimate", "Estimated relative gap in the latest round.", summary.gap_estimate
+        yield "round_coverage_ratio", "Share of the snapshot counted in the latest round.", summary.coverage
+    if weights := state.latest_round and state.latest_round.weights:
+        yield "weight_exponent", "Determinant exponent: 1 is untempered, 0 the plain mean.", weights.exponent
+        yield "weight_effective_share_ratio", "Effective share of the data.", weights.effective_share
+        yield "weight_largest_ratio", "The largest normalized weight.", weights.largest_weight
+        yield "weight_log_determinant_range", "Largest minus smallest log-determinant.", weights.log_determinant_range
+
+
+@dataclass(frozen=True)
+class _StateCollector:
+    state: ReplicaState
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        for name, description, value in _list_gauge_values(self.state):
+            if value is not None:
+                yield GaugeMetricFamily(f"detnewton_{name}", description, float(value))
+        workers = GaugeMetricFamily("detnewton_connected_workers", "Connected workers.", labels=["site"])
+        for site, worker_count in sorted(self.state.worker_counts.items()):
+            workers.add_metric([site], worker_count)
+        yield workers
+        outcome = GaugeMetricFamily("detnewton_last_retrain_state", "1 for the last retrain's end.", labels=["state"])
+        for final_state in _FINAL_STATES:
+            outcome.add_metric([final_state.value], final_state == self.state.last_outcome)
+        yield outcome
+
+
+class CoordinatorMetrics:
+    """One for each replica. It has its own registry, so several can live in one process."""
+
+    def __init__(self) -> None:
+        self._registry = CollectorRegistry()
+        ProcessCollector(registry=self._registry)
+        self._rounds = self._create_counter("rounds", "Committed rounds.", "kind")
+        self._retrains = self._create_counter("retrains", "Finished retrains.", "state")
+        self._rejections = self._create_counter("rejections", "Rejected submissions.", "reason")
+        self._contribution_bytes = self._create_counter("contribution_bytes", "Size of accepted contributions.")
+        self._elections = self._create_counter("elections_won", "Times that this replica became the leader.")
+        self._requests = self._create_counter("http_requests", "HTTP requests.", "route", "code")
+        self._round_seconds = self._create_histogram("round_stage", "Duration of a stage.", _ROUND_BUCKETS, "stage")
+        self._retrain_seconds = self._create_histogram("retrain_duration", "Duration of a retrain.", _RETRAIN_BUCKETS)
+        # A series that starts at 0 lets increase() see its first increment.
+        for counter, values in (
+            (self._rounds, RoundKind),
+            (self._retrains, _FINAL_STATES),
+            (self._rejections, RejectionReason),
+        ):
+            for value in values:
+                counter.labels(value)
+
+    def _create_counter(self, name: str, description: str, *labels: str) -> Counter:
+        return Counter(f"detnewton_{name}", description, labels, registry=self._registry)
+
+    def _create_histogram(self, name: str, description: str, buckets: tuple[float, ...], *labels: str) -> Histogram:
+        return Histogram(f"detnewton_{name}_seconds", description, labels, registry=self._registry, buckets=buckets)
+
+    def record_round(self, summary: RoundSummary, commit_seconds: float) -> None:
+        """Count a saved round. Its rejections are counted by `record_rejection` alone."""
+        self._rounds.labels(summary.kind).inc()
+        self._contribution_bytes.inc(summary.contribution_bytes)
+        for stage, seconds in (summary.timings | {"commit": commit_seconds}).items():
+            self._round_seconds.labels(stage).observe(seconds)
+
+    def record_outcome(self, outcome: Outcome, duration_seconds: float) -> None:
+        self._retrains.labels(outcome.state).inc()
+        self._retrain_seconds.observe(duration_seconds)
+
+    def record_rejection(self, reason: RejectionReason) -> None:
+        self._rejections.labels(reason).inc()
+
+    def record_election(self) -> None:
+        self._elections.inc()
+
+    def record_request(self, route: str, status_code: int) -> None:
+        """`route` is the pattern, such as `/v1/models/{version}`, never the request's own path."""
+        self._requests.labels(route, status_code).inc()
+
+    def render_text(self, state: ReplicaState) -> bytes:
+        """Return the body of `GET /metrics`, of type `METRICS_CONTENT_TYPE`."""
+        return generate_latest(self._registry) + generate_latest(_StateCollector(state))
