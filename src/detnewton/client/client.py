@@ -1,0 +1,155 @@
+"""The operations of the HTTP API."""
+
+import math
+import os
+import time
+from collections.abc import Iterator, Sequence
+from typing import Literal
+from urllib.parse import quote
+
+from detnewton import api
+from detnewton.client.channel import Channel
+from detnewton.client.endpoint import Endpoint
+from detnewton.client.errors import UnavailableError
+from detnewton.client.failover import ReplicaPool
+from detnewton.errors import InputError
+from detnewton.model import Model
+from detnewton.protocol.reports import RoundSummary
+
+LONG_POLL_SECONDS = 5.0
+"""Short, because a replica that goes silent during a long poll is noticed only when the poll times out."""
+
+ChannelName = Literal["published", "latest"]
+
+
+class Client:
+    """Triggers retrains and reads models. It fails over between replicas and never goes back in version.
+
+    A call raises `UnavailableError` after `timeout_seconds` without a current answer from any replica. A replica
+    that is silent for `request_timeout_seconds` is skipped. `ca_file` is the deployment's CA certificate, for https
+    URLs. A client can be shared by threads.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str,
+        *,
+        ca_file: str | os.PathLike[str] | None = None,
+        timeout_seconds: float = 30.0,
+        request_timeout_seconds: float = 3.0,
+    ) -> None:
+        if not urls:
+            raise InputError("urls must name at least one replica")
+        ca_path = None if ca_file is None else os.fspath(ca_file)
+        endpoints = [Endpoint(url, token, ca_path) for url in ([urls] if isinstance(urls, str) else urls)]
+        self._pool = ReplicaPool(endpoints, timeout_seconds, request_timeout_seconds)
+        self._channels = {name: Channel(self._pool, name) for name in ("published", "latest")}
+
+    def get_model(self, version: int | ChannelName = "published") -> Model:
+        """Return the model in service, the newest round's model or one version; `NotFoundError` if there is none."""
+        if isinstance(version, str):
+            return self._get_channel(version).read_model()
+        return self._pool.read(f"/v1/models/{version:d}").decode(Model)
+
+    def wait_for_model(
+        self, after: int = 0, *, channel: ChannelName = "published", timeout_seconds: float = math.inf
+    ) -> Model | None:
+        """Return a model above version `after`, or None if none appears within `timeout_seconds`."""
+        for wait_seconds in _divide_wait(timeout_seconds):
+            if model := self._get_channel(channel).poll_model(after, wait_seconds):
+                return model
+        return None
+
+    def follow_models(self, after: int = 0, *, channel: ChannelName = "published") -> Iterator[Model]:
+        """Yield models above version `after` in increasing order, for ever. A slow consumer skips versions.
+
+        It keeps waiting while the cluster is unavailable; `get_model_age_seconds` shows how old the model has become.
+        """
+        while True:
+            try:
+                model = self._get_channel(channel).poll_model(after, LONG_POLL_SECONDS)
+            except UnavailableError:
+                continue
+            if model:
+                after = model.version
+                yield model
+
+    def get_model_age_seconds(self) -> float | None:
+        """Return the time since the newest published model that this client has read was saved. Sends no request."""
+        return self._channels["published"].get_age_seconds()
+
+    def list_versions(
+        self, *, limit: int = 20, before: int | None = None, published_only: bool = False
+    ) -> list[api.VersionOverview]:
+        """Return versions below `before`, newest first."""
+        query = {"limit": limit, "before": before, "published": "true" if published_only else None}
+        return self._pool.read("/v1/models", query).decode(api.VersionList).versions
+
+    def get_round(self, version: int) -> RoundSummary:
+        return self._pool.read(f"/v1/rounds/{version:d}").decode(RoundSummary)
+
+    def revert_model(self, version: int) -> Model:
+        """Republish the coefficients of `version` as a higher version. A failover may republish them twice."""
+        return self._pool.write("POST", "/v1/models/revert", api.RevertRequest(version)).decode(Model)
+
+    def submit_retrain(self, snapshot: str, **settings: object) -> str:
+        """Submit a retrain and return its id. `settings` are fields of `detnewton.api.RetrainRequest`.
+
+        Omitted settings come from the deployment's configuration. The same data and settings name the same retrain.
+        """
+        return self._pool.write("POST", "/v1/retrains", {"snapshot": snapshot} | settings).decode(api.RetrainCreated).id
+
+    def get_retrain(self, retrain_id: str) -> api.RetrainStatus:
+        return self._pool.read(_build_retrain_path(retrain_id)).decode(api.RetrainStatus)
+
+    def follow_retrain(self, retrain_id: str, *, timeout_seconds: float = math.inf) -> Iterator[api.RetrainStatus]:
+        """Yield the status now and after each change, until the retrain finishes or `timeout_seconds` have passed."""
+        cursor = None
+        for wait_seconds in _divide_wait(timeout_seconds):
+            response = self._pool.read(
+                _build_retrain_path(retrain_id), {"after": cursor}, wait_seconds=wait_seconds if cursor else 0.0
+            )
+            status = response.decode(api.RetrainStatus)
+            if status.cursor != cursor:
+                cursor = status.cursor
+                yield status
+            if status.state in api.FINISHED_STATES:
+                return
+
+    def wait_for_retrain(self, retrain_id: str, *, timeout_seconds: float = math.inf) -> api.RetrainStatus:
+        """Return the final status, or the unfinished one after `timeout_seconds`. Check its `state`."""
+        *_, status = self.follow_retrain(retrain_id, timeout_seconds=timeout_seconds)
+        return status
+
+    def list_retrains(self, *, limit: int = 20) -> list[api.RetrainStatus]:
+        """Return recent retrains, newest first."""
+        return self._pool.read("/v1/retrains", {"limit": limit}).decode(api.RetrainList).retrains
+
+    def cancel_retrain(self, retrain_id: str) -> api.RetrainStatus:
+        return self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/cancel").decode(api.RetrainStatus)
+
+    def override_gate(self, retrain_id: str) -> Model:
+        """Publish the model of a retrain that the release gate rejected."""
+        return self._pool.write("POST", f"{_build_retrain_path(retrain_id)}/override").decode(Model)
+
+    def get_status(self) -> api.ClusterStatus:
+        return self._pool.read("/v1/status").decode(api.ClusterStatus)
+
+    def _get_channel(self, name: str) -> Channel:
+        if name not in self._channels:
+            raise InputError(f"the channel must be 'published' or 'latest', got {name!r}")
+        return self._channels[name]
+
+
+def _build_retrain_path(retrain_id: str) -> str:
+    return f"/v1/retrains/{quote(retrain_id, safe='')}"
+
+
+def _divide_wait(timeout_seconds: float) -> Iterator[float]:
+    """Yield the duration of each long poll until `timeout_seconds` have passed; at least one."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        yield max(0.0, min(LONG_POLL_SECONDS, deadline - time.monotonic()))
+        if time.monotonic() >= deadline:
+            return

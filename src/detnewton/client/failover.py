@@ -1,0 +1,113 @@
+"""Retrying a request across replicas."""
+
+import http.client
+import time
+from collections.abc import Callable, Mapping
+from http import HTTPStatus
+from urllib.parse import urlencode
+
+import msgspec
+
+from detnewton.client.endpoint import Endpoint, Response
+from detnewton.client.errors import NotFoundError, UnavailableError
+from detnewton.errors import DetnewtonError, InputError
+
+WRITE_TIMEOUT_SECONDS = 120.0
+"""Submitting a retrain may read the footer of every file of the snapshot."""
+FIRST_BACKOFF_SECONDS = 0.005
+BACKOFF_GROWTH = 1.2
+MAX_BACKOFF_SECONDS = 0.25
+
+ERROR_TYPES: Mapping[int, type[DetnewtonError]] = {
+    HTTPStatus.BAD_REQUEST: InputError,
+    HTTPStatus.UNAUTHORIZED: InputError,
+    HTTPStatus.FORBIDDEN: InputError,
+    HTTPStatus.REQUEST_ENTITY_TOO_LARGE: InputError,
+    HTTPStatus.NOT_FOUND: NotFoundError,
+}
+
+
+class ReplicaPool:
+    """Sends each request to the replica that last answered, and on failure to the others in turn."""
+
+    def __init__(self, endpoints: list[Endpoint], timeout_seconds: float, request_timeout_seconds: float) -> None:
+        self._endpoints = endpoints
+        self._timeout_seconds = timeout_seconds
+        self._request_timeout_seconds = request_timeout_seconds
+        self._preferred_index = 0
+
+    def read(
+        self,
+        path: str,
+        query: Mapping[str, object] | None = None,
+        *,
+        wait_seconds: float = 0.0,
+        is_stale: Callable[[Response], bool] = lambda response: False,
+    ) -> Response:
+        """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer."""
+        parameters = {name: value for name, value in (query or {}).items() if value is not None}
+        wait_deadline = time.monotonic() + wait_seconds
+
+        def send_read(endpoint: Endpoint) -> Response:
+            remaining_seconds = max(0.0, wait_deadline - time.monotonic())
+            if wait_seconds:
+                parameters["wait"] = f"{remaining_seconds:.3f}"
+            target = f"{path}?{urlencode(parameters)}" if parameters else path
+            return self._send(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
+
+        return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
+
+    def write(self, method: str, path: str, body: object = None) -> Response:
+        encoded_body = None if body is None else msgspec.json.encode(body)
+
+        def send_write(endpoint: Endpoint) -> Response:
+            # A paused replica accepts connections. Probing it first avoids the long write timeout, and keeps the
+            # write out of its socket buffer, from where it would be executed whenever the replica resumes.
+            probe = self._send(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
+            if probe.status != HTTPStatus.OK:
+                return probe
+            return self._send(endpoint, method, path, encoded_body, WRITE_TIMEOUT_SECONDS)
+
+        return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
+
+    def _send(
+        self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
+    ) -> Response:
+        return endpoint.send_request(
+            method, target, body, connect_seconds=self._request_timeout_seconds, response_seconds=response_seconds
+        )
+
+    def _fail_over(
+        self, send: Callable[[Endpoint], Response], is_stale: Callable[[Response], bool], timeout_seconds: float
+    ) -> Response:
+        """Try every replica at least once, and repeat until `timeout_seconds` have passed."""
+        deadline = time.monotonic() + timeout_seconds
+        backoff_seconds = FIRST_BACKOFF_SECONDS
+        while True:
+            failures = []
+            first_index = self._preferred_index
+            for offset in range(len(self._endpoints)):
+                index = (first_index + offset) % len(self._endpoints)
+                endpoint = self._endpoints[index]
+                try:
+                    response = send(endpoint)
+                except (OSError, http.client.HTTPException) as error:
+                    failures.append(f"{endpoint.url}: {error}")
+                    continue
+                if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
+                    failures.append(f"{endpoint.url}: {response.describe_error()}")
+                elif is_stale(response):
+                    failures.append(f"{endpoint.url}: its version is below one that this client has seen")
+                else:
+                    self._preferred_index = index
+                    return _check_status(response)
+            if time.monotonic() >= deadline:
+                raise UnavailableError(f"no replica answered within {timeout_seconds:g} s ({'; '.join(failures)})")
+            time.sleep(backoff_seconds)
+            backoff_seconds = min(backoff_seconds * BACKOFF_GROWTH, MAX_BACKOFF_SECONDS)
+
+
+def _check_status(response: Response) -> Response:
+    if response.status in (HTTPStatus.OK, HTTPStatus.NO_CONTENT):
+        return response
+    raise ERROR_TYPES.get(response.status, DetnewtonError)(response.describe_error())
