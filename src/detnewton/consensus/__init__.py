@@ -1,0 +1,1 @@
+"""The replicated key-value store, leader election and the supervision of this replica's etcd member."""
