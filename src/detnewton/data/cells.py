@@ -1,0 +1,91 @@
+"""Conversion of Arrow columns to validated NumPy arrays. Rows in messages count from 1, without the header."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from detnewton.data.tables import RowSpan
+from detnewton.errors import InputError
+from detnewton.numerics.limits import MAX_MAGNITUDE
+
+_NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in ["f2", "f4", "f8", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8"]}
+
+
+def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
+    """Yield each column as a contiguous float32 or float64 array. Nulls are refused; NaN and infinity are not."""
+    for name, column in zip(names, span.read_columns(names), strict=True):
+        if column.type not in _NUMPY_TYPES:
+            column = _cast_to_float(column, name, span)
+        if column.null_count:
+            raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
+        dtype = _NUMPY_TYPES[column.type]
+        chunks = [
+            np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
+            for chunk in column.chunks
+            if len(chunk)
+        ]
+        values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
+        yield values.astype(np.result_type(dtype, np.float32), copy=False)
+
+
+def read_finite_values(span: RowSpan, name: str) -> np.ndarray:
+    (values,) = read_values(span, [name])
+    check_finite(values, name, span)
+    return values
+
+
+def read_labels(span: RowSpan, name: str) -> np.ndarray:
+    """Return the labels as they are stored: 1 for a click, and 0 or -1 otherwise."""
+    values = read_finite_values(span, name)
+    _check_cells((values == 0) | (np.abs(values) == 1), values, name, span, "a label must be 0/1, -1/+1 or boolean")
+    return values
+
+
+def read_weights(span: RowSpan, name: str) -> np.ndarray:
+    values = read_finite_values(span, name)
+    _check_cells(values >= 0, values, name, span, "a weight must not be negative")
+    return values.astype(np.float64)
+
+
+def check_finite(values: np.ndarray, name: str, span: RowSpan) -> None:
+    is_valid = np.abs(values) <= min(MAX_MAGNITUDE, float(np.finfo(values.dtype).max))
+    _check_cells(is_valid, values, name, span, f"a value must be finite and at most {MAX_MAGNITUDE} in magnitude")
+
+
+def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowSpan, rule: str) -> None:
+    if not is_valid.all():
+        index = int(is_valid.argmin())
+        raise _describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
+
+
+def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:
+    return InputError(f"column {name!r}, row {span.first_row + index + 1}: {cause}")
+
+
+def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
+    if not pa.types.is_string(column.type):
+        return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
+    if (parsed := _parse_numbers(column)) is not None:
+        return parsed
+    text = pc.utf8_trim_whitespace(column)
+    for pattern, replacement in (("(?i)^true$", "1"), ("(?i)^false$", "0")):
+        text = pc.replace_substring_regex(text, pattern, replacement)
+    if (parsed := _parse_numbers(text)) is not None:
+        return parsed
+    # Arrow's error has no row index, so it is found by bisection.
+    start, stop = 0, len(text)
+    while stop - start > 1:
+        middle = (start + stop) // 2
+        start, stop = (start, middle) if _parse_numbers(text[start:middle]) is None else (middle, stop)
+    value = text[start].as_py()
+    cause = f"expected a number such as -1234.5, got {value[:80]!r}" if value else "the cell is empty"
+    raise _describe_cell(name, span, start, cause)
+
+
+def _parse_numbers(text: pa.ChunkedArray) -> pa.ChunkedArray | None:
+    try:
+        return text.cast(pa.float64())
+    except pa.ArrowInvalid:
+        return None

@@ -1,0 +1,77 @@
+"""Selection of a file's columns, checked from its schema alone."""
+
+import re
+from collections import Counter
+from fnmatch import fnmatchcase
+
+import pyarrow as pa
+
+from detnewton.data.tables import TableFile
+from detnewton.errors import InputError
+from detnewton.protocol.settings import MAX_FEATURE_COUNT, DataSettings
+
+# pandas writes its row index under these names, to CSV and to Parquet.
+_ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
+_LISTED_NAME_COUNT = 8
+
+
+def get_role_columns(settings: DataSettings) -> list[str]:
+    """Return the names of the label column and, if they are set, of the weight and offset columns."""
+    names = [name for name in (settings.label, settings.weight, settings.offset) if name is not None]
+    if len(set(names)) < len(names):
+        raise InputError(f"the label, weight and offset must be different columns, got {names}")
+    return names
+
+
+def select_features(table: TableFile, settings: DataSettings) -> list[str]:
+    """Return the feature names in file order, after checking that every column in use can be read as numbers."""
+    roles = get_role_columns(settings)
+    check_columns(table, roles)
+    names = [name for name in table.schema.names if name not in roles and not _ROW_INDEX_NAME.fullmatch(name)]
+    if settings.features:
+        matches = {pattern: _match_names(names, pattern) for pattern in settings.features}
+        if unmatched := [pattern for pattern, matched in matches.items() if not matched]:
+            raise InputError(f"features {format_names(unmatched)} match none of the columns {format_names(names)}")
+        selected = set().union(*matches.values())
+        names = [name for name in names if name in selected]
+    excluded = set().union(*(_match_names(names, pattern) for pattern in settings.exclude))
+    names = [name for name in names if name not in excluded]
+    if not names:
+        raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
+    if len(names) > MAX_FEATURE_COUNT:
+        raise InputError(f"{len(names)} features are selected, and the limit is {MAX_FEATURE_COUNT}")
+    check_columns(table, names)
+    return names
+
+
+def check_columns(table: TableFile, names: list[str]) -> None:
+    """Raise `InputError` unless each of `names` occurs exactly once and has a numeric or boolean type."""
+    all_names = table.schema.names
+    counts, types = Counter(all_names), dict(zip(all_names, table.schema.types, strict=True))
+    for name in names:
+        if counts[name] == 0:
+            raise InputError(f"column {name!r} is missing; the columns are {format_names(all_names)}")
+        if counts[name] > 1:
+            raise InputError(f"column {name!r} occurs {counts[name]} times")
+        if not table.is_text and not _is_numeric(types[name]):
+            raise InputError(
+                f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"
+            )
+
+
+def format_names(names: list[str]) -> str:
+    listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
+    return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
+
+
+def _match_names(names: list[str], pattern: str) -> set[str]:
+    """An exact name takes precedence, so that a column such as `price[usd]` can be selected."""
+    return {pattern} if pattern in names else {name for name in names if fnmatchcase(name, pattern)}
+
+
+def _is_numeric(data_type: pa.DataType) -> bool:
+    if pa.types.is_dictionary(data_type):
+        data_type = data_type.value_type
+    # The null type is what some writers give the columns of an empty table.
+    predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean, pa.types.is_decimal, pa.types.is_null
+    return any(predicate(data_type) for predicate in predicates)

@@ -1,0 +1,36 @@
+"""Classification of read failures into invalid content and temporary unavailability."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from detnewton.errors import DetnewtonError, InputError
+
+_OBJECT_STORE_MARKERS = ("AWS Error", "google::cloud", "Azure Error")
+
+
+class DataUnavailableError(DetnewtonError):
+    """A file is missing or an I/O operation failed. A later attempt may succeed."""
+
+
+@contextmanager
+def translate_read_errors(context: str) -> Iterator[None]:
+    """Raise `InputError` or `DataUnavailableError`, with `context` before the cause, for any failure to read data."""
+    try:
+        yield
+    except (InputError, DataUnavailableError) as error:
+        raise type(error)(f"{context}: {error}") from None
+    except (OSError, ValueError, NotImplementedError) as error:
+        if _is_storage_error(error):
+            raise DataUnavailableError(f"{context}: {error}") from error
+        raise InputError(f"{context}: the content is truncated, corrupt or in another format: {error}") from error
+
+
+def _is_storage_error(error: Exception) -> bool:
+    """Arrow also raises OSError for undecodable content, but then with no errno and no object store status."""
+    if not isinstance(error, OSError):
+        return False
+    return (
+        error.errno is not None
+        or isinstance(error, FileNotFoundError)
+        or any(marker in str(error) for marker in _OBJECT_STORE_MARKERS)
+    )

@@ -1,0 +1,40 @@
+"""Content fingerprints that are equal for copies of a shard on different machines.
+
+A file of up to `FULL_HASH_BYTES` is hashed completely. A larger one is represented by its size, its tail (which holds
+the Parquet footer, with every column chunk's size and statistics) and evenly spaced samples, so that a coordinator
+does not read terabytes to identify a snapshot. The hash detects accidents; it is not cryptographic.
+"""
+
+import xxhash
+
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.snapshots import DataFile, find_shard_files
+
+FULL_HASH_BYTES = 64 * 2**20
+_READ_BYTES = 2**20
+_TAIL_BYTES = 4 * 2**20
+_SAMPLE_COUNT = 32
+_SAMPLE_BYTES = 64 * 2**10
+
+
+def compute_shard_fingerprint(snapshot_uri: str, shard: str) -> str:
+    return compute_fingerprint(find_shard_files(snapshot_uri, shard))
+
+
+def compute_fingerprint(files: list[DataFile]) -> str:
+    digest = xxhash.xxh3_128()
+    for file in files:
+        with translate_read_errors(f"file {file.path}"), file.open_input() as source:
+            size = source.size()
+            digest.update(size.to_bytes(8, "little"))
+            for start, byte_count in _select_ranges(size):
+                source.seek(start)
+                digest.update(source.read_buffer(byte_count))
+    return digest.hexdigest()
+
+
+def _select_ranges(size: int) -> list[tuple[int, int]]:
+    is_sampled = size > FULL_HASH_BYTES
+    tail_start = size - _TAIL_BYTES if is_sampled else 0
+    samples = [(tail_start * index // _SAMPLE_COUNT, _SAMPLE_BYTES) for index in range(_SAMPLE_COUNT) if is_sampled]
+    return samples + [(start, min(_READ_BYTES, size - start)) for start in range(tail_start, size, _READ_BYTES)]

@@ -1,0 +1,158 @@
+"""The layout of a data root: `<root>/<snapshot>/<shard>`, where a shard is one file or a directory of files."""
+
+import enum
+import os
+import re
+from dataclasses import dataclass
+from urllib.parse import quote
+
+import pyarrow as pa
+from pyarrow import fs
+
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.errors import InputError
+
+
+class FileFormat(enum.Enum):
+    """Each value matches a file name, and captures the shard name."""
+
+    PARQUET = re.compile(r"(.+?)\.(?:parquet|parq|pq)(?:\.(?:gzip|snappy|zstd))?", re.IGNORECASE)
+    ARROW = re.compile(r"(.+?)\.(?:arrow|arrows|feather|ipc)", re.IGNORECASE)
+    CSV = re.compile(r"(.+?)\.(?:csv|tsv)(?:\.(?:gz|bz2|zst|lz4))?", re.IGNORECASE)
+
+
+# Hive and Trino write Parquet files with no suffix, such as 000000_0.
+_SUFFIXLESS_PARQUET_NAME = re.compile(r"[^.]*\d[^.]*")
+_URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_MAX_NAME_BYTES = 240
+
+
+@dataclass(frozen=True)
+class DataFile:
+    filesystem: fs.FileSystem
+    path: str
+    size: int
+    format: FileFormat
+
+    def open_input(self) -> pa.NativeFile:
+        return self.filesystem.open_input_file(self.path)
+
+
+def validate_name(kind: str, name: str) -> None:
+    """Raise `InputError` unless `name` is one visible path component. `kind` is "snapshot" or "shard"."""
+    if not name or _is_hidden(name) or re.search(r"[/\\\x00-\x1f\ud800-\udfff]", name):
+        raise InputError(
+            f"invalid {kind} name {name!r}: it must be non-empty, must not start with '.' or '_', "
+            "and must not contain a path separator or a control character"
+        )
+    if len(name.encode()) > _MAX_NAME_BYTES:
+        raise InputError(f"invalid {kind} name {name[:40]!r}...: it is longer than {_MAX_NAME_BYTES} bytes")
+
+
+def resolve_uri(uri: str) -> tuple[fs.FileSystem, str]:
+    """Return the file system and the path that a local path or an object store URI names."""
+    if not _URI_SCHEME.match(uri):
+        return fs.LocalFileSystem(), os.path.abspath(uri)
+    # Messages omit the URI, which may contain credentials.
+    scheme = uri.partition(":")[0]
+    try:
+        filesystem, path = fs.FileSystem.from_uri(uri)
+    except (ValueError, NotImplementedError) as error:
+        cause = str(error).replace(uri, f"{scheme}://...")
+        raise InputError(f"invalid or unsupported {scheme} URI: {cause}") from None
+    except OSError as error:
+        raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
+    return filesystem, path.rstrip("/")
+
+
+def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
+    validate_name("snapshot", snapshot)
+    if not _URI_SCHEME.match(root_uri):
+        return os.path.join(root_uri, snapshot)
+    location, separator, query = root_uri.partition("?")
+    return f"{location.rstrip('/')}/{quote(snapshot, safe='')}{separator}{query}"
+
+
+def list_snapshots(root_uri: str) -> list[str]:
+    """Return the sorted names of the visible directories in the data root."""
+    entries = _list_directory(*resolve_uri(root_uri))
+    return [entry.base_name for entry in entries if entry.type == fs.FileType.Directory]
+
+
+def list_shards(snapshot_uri: str) -> list[str]:
+    """Return the snapshot's sorted shard names."""
+    return list(list_shard_files(snapshot_uri))
+
+
+def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
+    """Return each shard's files, sorted by shard name. A directory without data files is not a shard."""
+    filesystem, path = resolve_uri(snapshot_uri)
+    shards: dict[str, list[DataFile]] = {}
+    for entry in _list_directory(filesystem, path):
+        if files := _collect_files(filesystem, entry):
+            shard = _get_shard_name(entry)
+            if shard in shards:
+                raise InputError(f"{shards[shard][0].path} and {entry.path} both belong to a shard named {shard!r}")
+            shards[shard] = files
+    return dict(sorted(shards.items()))
+
+
+def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
+    """Return one shard's files in row order."""
+    validate_name("shard", shard)
+    filesystem, path = resolve_uri(snapshot_uri)
+    # The usual name is tried first, because N workers that each list N files would do quadratic work.
+    entry = _get_entry(filesystem, f"{path}/{shard}.parquet")
+    entries = [entry] if entry.is_file else _list_directory(filesystem, path)
+    for entry in entries:
+        if _get_shard_name(entry) == shard and (files := _collect_files(filesystem, entry)):
+            return files
+    raise DataUnavailableError(f"shard {shard!r} has no data file in {path}")
+
+
+def find_files(uri: str) -> list[DataFile]:
+    """Return the file at `uri`, or the data files below it if it is a directory."""
+    filesystem, path = resolve_uri(uri)
+    entry = _get_entry(filesystem, path)
+    if entry.type == fs.FileType.NotFound:
+        raise DataUnavailableError(f"{path} does not exist")
+    if not (files := _collect_files(filesystem, entry)):
+        raise InputError(f"{path} is not a .parquet, .arrow, .feather, .csv or .tsv file, or a directory of them")
+    return files
+
+
+def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
+    if entry.type == fs.FileType.Directory:
+        return [file for child in _list_directory(filesystem, entry.path) for file in _collect_files(filesystem, child)]
+    # An entry that is not a regular file, such as a dangling link, is kept: reading it reports the cause.
+    _, file_format = _parse_file_name(entry.base_name)
+    return [DataFile(filesystem, entry.path, entry.size or 0, file_format)] if file_format else []
+
+
+def _get_shard_name(entry: fs.FileInfo) -> str:
+    name: str = entry.base_name
+    return _parse_file_name(name)[0]
+
+
+def _parse_file_name(name: str) -> tuple[str, FileFormat | None]:
+    for file_format in FileFormat:
+        if match := file_format.value.fullmatch(name):
+            return match[1], file_format
+    return name, FileFormat.PARQUET if _SUFFIXLESS_PARQUET_NAME.fullmatch(name) else None
+
+
+def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
+    with translate_read_errors(path):
+        return filesystem.get_file_info(path)
+
+
+def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
+    try:
+        entries = filesystem.get_file_info(fs.FileSelector(path))
+    except OSError as error:
+        raise DataUnavailableError(f"cannot list {path}: {error}") from error
+    return sorted((entry for entry in entries if not _is_hidden(entry.base_name)), key=lambda entry: entry.base_name)
+
+
+def _is_hidden(name: str) -> bool:
+    return name.startswith((".", "_"))

@@ -1,0 +1,153 @@
+"""One interface to Parquet, Arrow IPC and CSV files: a schema, and spans of rows that are read column by column."""
+
+import csv
+import io
+import itertools
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from functools import partial
+
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+from pyarrow import fs
+
+from detnewton.data.snapshots import DataFile, FileFormat
+from detnewton.errors import InputError
+
+SOURCE_PATH_KEY = b"detnewton.source_path"
+SOURCE_ROW_KEY = b"detnewton.source_row"
+"""Schema metadata of a file that is a row range of another one. Error messages name that file and its rows."""
+
+_SPAN_ROW_COUNT = 32_768
+"""Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
+_LOCAL_READ_CELL_COUNT = 2**18
+"""Cells decoded by one call: few enough to stay in the cache until they are stored."""
+_REMOTE_READ_CELL_COUNT = 2**23
+_CSV_BLOCK_BYTES = 8 * 2**20
+_CSV_HEADER_BYTES = 2**20
+
+
+@dataclass(frozen=True)
+class RowSpan:
+    """Consecutive rows of a file. `read_columns(names)` may be called from several threads at once."""
+
+    first_row: int
+    row_count: int
+    read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
+
+
+@dataclass(frozen=True)
+class TableFile:
+    """`read_spans(names)` yields the non-empty spans in order. They can read only the columns in `names`."""
+
+    path: str
+    schema: pa.Schema
+    read_spans: Callable[[list[str]], Iterator[RowSpan]]
+    row_count: int | None = None
+    """Set if the file's metadata states it."""
+    is_text: bool = False
+    """String columns hold numbers that are still to be parsed."""
+
+
+def open_table(file: DataFile) -> TableFile:
+    """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`."""
+    return {FileFormat.PARQUET: _open_parquet, FileFormat.ARROW: _open_arrow, FileFormat.CSV: _open_csv}[file.format](
+        file
+    )
+
+
+def _open_parquet(file: DataFile) -> TableFile:
+    with file.open_input() as source:
+        parquet_file = pq.ParquetFile(source)
+        metadata, schema = parquet_file.metadata, parquet_file.schema_arrow
+    is_local = isinstance(file.filesystem, fs.LocalFileSystem)
+
+    def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        step = max(1, (_LOCAL_READ_CELL_COUNT if is_local else _REMOTE_READ_CELL_COUNT) // row_count)
+        with file.open_input() as source:
+            reader = pq.ParquetFile(source, metadata=metadata, pre_buffer=not is_local, page_checksum_verification=True)
+            for start in range(0, len(names), step):
+                selected = names[start : start + step]
+                table = reader.read_row_groups(row_groups, columns=selected, use_threads=False)
+                if table.num_rows != row_count:
+                    raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
+                yield from map(table.column, selected)
+
+    def read_spans(_names: list[str]) -> Iterator[RowSpan]:
+        first_row = row_count = 0
+        row_groups = []
+        for index in range(metadata.num_row_groups):
+            row_groups.append(index)
+            row_count += metadata.row_group(index).num_rows
+            if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
+                yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count))
+                first_row, row_count, row_groups = first_row + row_count, 0, []
+
+    return TableFile(file.path, schema, read_spans, metadata.num_rows)
+
+
+def _open_arrow(file: DataFile) -> TableFile:
+    def open_batches(source: pa.NativeFile) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
+        if source.read_at(6, 0) != b"ARROW1":
+            source.seek(0)
+            stream = pa.ipc.open_stream(source)
+            return stream.schema, iter(stream)
+        reader = pa.ipc.open_file(source, options=pa.ipc.IpcReadOptions(use_threads=False))
+        return reader.schema, map(reader.get_batch, range(reader.num_record_batches))
+
+    def open_source() -> pa.NativeFile:
+        return pa.memory_map(file.path) if isinstance(file.filesystem, fs.LocalFileSystem) else file.open_input()
+
+    with open_source() as source:
+        schema, _ = open_batches(source)
+    metadata = schema.metadata or {}
+
+    def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        with open_source() as source:
+            batches = (batch.select(names) for batch in open_batches(source)[1])
+            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
+
+    path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
+    return TableFile(path, schema, read_spans, is_text=path.lower().count(".csv") + path.lower().count(".tsv") > 0)
+
+
+def _open_csv(file: DataFile) -> TableFile:
+    """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
+    with file.filesystem.open_input_stream(file.path) as source:
+        head = source.read(_CSV_HEADER_BYTES)
+    header = next(iter(head.splitlines()), b"").decode("utf-8-sig")
+    if not header:
+        raise InputError("the first line is empty, expected a header with the column names")
+    delimiter = max(",;\t|", key=header.count)
+    all_names = [name.strip() for name in next(csv.reader(io.StringIO(header), delimiter=delimiter))]
+    schema = pa.schema([(name, pa.string()) for name in all_names])
+
+    def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        if len(head.strip().splitlines()) == 1:
+            return
+        with file.filesystem.open_input_stream(file.path) as source:
+            batches = pyarrow.csv.open_csv(
+                source,
+                pyarrow.csv.ReadOptions(
+                    use_threads=False, block_size=_CSV_BLOCK_BYTES, column_names=all_names, skip_rows=1
+                ),
+                pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True),
+                pyarrow.csv.ConvertOptions(column_types=schema, include_columns=names),
+            )
+            yield from _merge_batches(batches, 0)
+
+    return TableFile(file.path, schema, read_spans, is_text=True)
+
+
+def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+    pending: list[pa.RecordBatch] = []
+    row_count = 0
+    for batch in itertools.chain(batches, [None]):
+        if batch is not None:
+            batch.validate()
+            pending.append(batch)
+            row_count += batch.num_rows
+        if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and batch is None):
+            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
+            first_row, row_count, pending = first_row + row_count, 0, []

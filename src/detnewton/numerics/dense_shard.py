@@ -1,0 +1,174 @@
+"""The in-memory implementation of `ShardData`.
+
+A shard is cut into slices whose boundaries depend only on the data. Threads process whole slices, and the results
+are added in slice order, so every result is bitwise independent of the thread count.
+"""
+
+import math
+from collections.abc import Callable, Iterator
+from functools import cache
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from detnewton.numerics import kernels
+from detnewton.numerics.moments import combine_moments
+from detnewton.numerics.parallel import Result, map_in_threads
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder
+from detnewton.numerics.sampling import sample_rows
+
+_SLICE_ROW_COUNT = 16_384
+_PANEL_ROW_COUNT = 2048
+"""Rows in one BLAS call. Their products are accumulated in the panel's precision, and panels in float64."""
+_VALIDATION_ROW_COUNT = 65_536
+_MINIMUM_CURVATURE = 1e-60
+"""Smaller relative curvatures count as zero: their square roots would put subnormal values in a float32 panel."""
+
+
+class DenseShard:
+    """Implements `ShardData`, where the methods are documented."""
+
+    def __init__(self, builders: list[RowBlockBuilder], feature_count: int, thread_count: int) -> None:
+        _limit_blas_threads()
+        blocks = [builder.block for builder in builders]
+        self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
+        self.row_count = sum(block.row_count for block in blocks)
+        self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
+        self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
+        self._dimension = feature_count + 1
+        self._slices = [part for block in blocks for part in block.split_rows(_SLICE_ROW_COUNT)]
+        self._thread_count = min(thread_count, len(self._slices))
+
+    def compute_gradients(
+        self, centers: np.ndarray, scales: np.ndarray, points: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        sums = np.zeros((len(points), self._dimension + 1))
+        if self.moments.weight_sum > 0:
+            for part in self._map_slices(lambda block: _sum_gradients(block, centers, scales, points)):
+                sums += part
+            sums /= self.moments.weight_sum
+        return sums[:, -1].copy(), sums[:, :-1].copy()
+
+    def compute_hessian(
+        self,
+        centers: np.ndarray,
+        scales: np.ndarray,
+        point: np.ndarray,
+        *,
+        sampling_rate: float,
+        seed: int,
+        use_float64: bool,
+    ) -> np.ndarray:
+        hessian = np.zeros((self._dimension, self._dimension))
+        if self.moments.weight_sum == 0:
+            return hessian
+        dtype = np.float64 if use_float64 else np.float32
+
+        def sum_products(block: RowBlock) -> np.ndarray:
+            is_sampled = sample_rows(block.first_row, block.row_count, sampling_rate, seed)
+            sampled_rows = np.flatnonzero(is_sampled & (block.weights[: block.row_count] > 0))
+            total = np.zeros_like(hessian)
+            for rows, panel in _gather_panels(block, sampled_rows, centers, scales, dtype):
+                exponentials = np.exp(-np.abs(point.astype(dtype) @ panel + block.offsets[rows]))
+                curvatures = block.weights[rows] / self.moments.weight_sum * exponentials / (1 + exponentials) ** 2
+                panel *= np.sqrt(curvatures * (curvatures > _MINIMUM_CURVATURE)).astype(dtype)
+                total += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
+            return total
+
+        for part in self._map_slices(sum_products):
+            hessian += part
+        return hessian / min(sampling_rate, 1.0)
+
+    def compute_validation_margins(
+        self, centers: np.ndarray, scales: np.ndarray, points: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        def score_rows(block: RowBlock) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+            rows, weights = self._select_validation_rows(block)
+            rows, weights = rows[weights > 0], weights[weights > 0]
+            products = [points @ panel for _, panel in _gather_panels(block, rows, centers, scales, np.float64)]
+            margins = np.hstack([np.zeros((len(points), 0)), *products]) + block.offsets[rows]
+            return margins, block.labels[rows], weights
+
+        empty = (np.zeros((len(points), 0)), np.zeros(0), np.zeros(0))
+        margins, labels, weights = map(np.hstack, zip(empty, *self._map_slices(score_rows), strict=True))
+        return margins, labels, weights
+
+    def _select_validation_rows(self, block: RowBlock) -> tuple[np.ndarray, np.ndarray]:
+        if self.training_row_count < self.row_count:
+            return block.held_out_rows, block.held_out_weights
+        stride = math.ceil(self.row_count / _VALIDATION_ROW_COUNT)
+        rows = np.arange(-block.first_row % stride, block.row_count, stride)
+        return rows, block.weights[rows]
+
+    def _map_slices(self, function: Callable[[RowBlock], Result]) -> Iterator[Result]:
+        return map_in_threads(function, self._slices, self._thread_count)
+
+
+def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, points: np.ndarray) -> np.ndarray:
+    """Return the block's weighted sums for each point: the gradient, then the loss."""
+    multipliers, addends = block.compute_basis_map(centers, scales)
+    _, column_count, tile_row_count = block.tiles.shape
+    feature_count = len(multipliers)
+    stored_points = np.zeros((len(points), column_count + 1))
+    stored_points[:, :feature_count] = points[:, :-1] * multipliers
+    stored_points[:, -1] = points[:, -1] + (points[:, :-1] * addends).sum(axis=1)
+    sums = np.zeros((len(points), column_count + 2))
+    scratch = np.empty((len(points), tile_row_count))
+    kernels.accumulate_gradients(block.tiles, block.labels, block.weights, block.offsets, stored_points, scratch, sums)
+    return np.hstack([sums[:, :feature_count] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
+
+
+def _gather_panels(
+    block: RowBlock, rows: np.ndarray, centers: np.ndarray, scales: np.ndarray, dtype: type
+) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+    """Yield (rows, panel): a panel's columns are those rows in the basis, with a final 1. The memory is reused."""
+    multipliers, addends = block.compute_basis_map(centers, scales)
+    dimension = len(multipliers) + 1
+    memory: np.ndarray = np.empty(dimension * min(len(rows), _PANEL_ROW_COUNT), dtype)
+    for start in range(0, len(rows), _PANEL_ROW_COUNT):
+        panel_rows = rows[start : start + _PANEL_ROW_COUNT]
+        panel = memory[: dimension * len(panel_rows)].reshape(dimension, -1)
+        kernels.gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
+        panel[-1] = 1
+        yield panel_rows, panel
+
+
+def build_dense_shard(
+    features: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray | None = None,
+    offsets: np.ndarray | None = None,
+    is_held_out: np.ndarray | None = None,
+    thread_count: int = 1,
+) -> DenseShard:
+    """Build a shard from `features` (row_count, feature_count) and 0/1 `labels` that are already in memory."""
+    row_count, feature_count = features.shape
+    if row_count == 0:
+        return DenseShard([], feature_count, thread_count)
+    builder = RowBlockBuilder(
+        first_row=0,
+        feature_count=feature_count,
+        labels=labels,
+        weights=np.ones(row_count) if weights is None else weights,
+        offsets=np.zeros(row_count) if offsets is None else offsets,
+        is_held_out=np.zeros(row_count, bool) if is_held_out is None else is_held_out,
+    )
+    dtype = np.float32 if features.dtype == np.float32 else np.float64
+    for column in range(feature_count):
+        builder.store_column(column, np.ascontiguousarray(features[:, column], dtype))
+    return DenseShard([builder], feature_count, thread_count)
+
+
+def warm_up_kernels() -> None:
+    """Compile every kernel, or load it from the cache. Processes forked afterwards inherit the machine code."""
+    centers, scales, points = np.zeros(1), np.ones(1), np.zeros((1, 2))
+    for dtype in (np.float32, np.float64):
+        shard = build_dense_shard(np.eye(2, 1, dtype=dtype), np.array([0, 1]))
+        shard.compute_gradients(centers, scales, points)
+        shard.compute_hessian(centers, scales, points[0], sampling_rate=1.0, seed=0, use_float64=dtype is np.float64)
+
+
+@cache
+def _limit_blas_threads() -> None:
+    """Make BLAS single-threaded for the whole process: slices are the unit of parallelism."""
+    threadpool_limits(1, user_api="blas")

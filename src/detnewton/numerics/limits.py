@@ -1,0 +1,4 @@
+"""Limits on input values."""
+
+MAX_MAGNITUDE = 1e100
+"""Largest accepted cell. Squares of larger values can overflow float64 once they are weighted and summed."""

@@ -1,0 +1,165 @@
+"""Consecutive rows of a shard, stored as float32 column-major tiles."""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from detnewton.numerics import kernels
+from detnewton.numerics.limits import MAX_MAGNITUDE
+from detnewton.numerics.moments import ColumnMoments
+
+_TILE_BYTES = 400 * 1024
+_SIMD_ROW_COUNT = 32
+_MAX_TILE_ROW_COUNT = 512
+_SHIFT_SAMPLE_SIZE = 31
+_CACHE_LINE_BYTES = 64
+
+
+class InvalidValueError(ValueError):
+    """A column has a cell that is not finite or exceeds `MAX_MAGNITUDE`."""
+
+
+@dataclass(frozen=True)
+class RowBlock:
+    """The raw value of a cell is `shifts[j] + units[j] * tiles[t, j, i]`. Row arrays are padded to whole tiles."""
+
+    first_row: int
+    row_count: int
+    tiles: np.ndarray
+    shifts: np.ndarray
+    units: np.ndarray
+    labels: np.ndarray
+    weights: np.ndarray
+    """Training weights: zero for held-out rows and for padding."""
+    offsets: np.ndarray
+    held_out_rows: np.ndarray
+    held_out_weights: np.ndarray
+
+    def split_rows(self, target_row_count: int) -> list["RowBlock"]:
+        """Return views of nearly equal size that cover the block."""
+        tile_count = len(self.tiles)
+        step = math.ceil(tile_count / math.ceil(self.row_count / target_row_count))
+        return [self._slice_tiles(start, start + step) for start in range(0, tile_count, step)]
+
+    def _slice_tiles(self, start_tile: int, stop_tile: int) -> "RowBlock":
+        start, stop = start_tile * self.tiles.shape[2], stop_tile * self.tiles.shape[2]
+        held_out = slice(*np.searchsorted(self.held_out_rows, [start, stop]))
+        return replace(
+            self,
+            first_row=self.first_row + start,
+            row_count=min(stop, self.row_count) - start,
+            tiles=self.tiles[start_tile:stop_tile],
+            labels=self.labels[start:stop],
+            weights=self.weights[start:stop],
+            offsets=self.offsets[start:stop],
+            held_out_rows=self.held_out_rows[held_out] - start,
+            held_out_weights=self.held_out_weights[held_out],
+        )
+
+    def compute_basis_map(self, centers: np.ndarray, scales: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        """Return (multipliers, addends) such that `(raw - centers) / scales = multipliers * stored + addends`."""
+        return self.units / scales, (self.shifts - centers) / scales
+
+
+class RowBlockBuilder:
+    """Fills a non-empty block column by column. Different threads may store different columns."""
+
+    def __init__(
+        self,
+        first_row: int,
+        feature_count: int,
+        labels: np.ndarray,
+        weights: np.ndarray,
+        offsets: np.ndarray,
+        is_held_out: np.ndarray,
+    ) -> None:
+        tiles = _allocate_tiles(len(labels), feature_count)
+        padded_count = tiles.shape[0] * tiles.shape[2]
+        held_out_rows = np.flatnonzero(is_held_out)
+        self.block = RowBlock(
+            first_row=first_row,
+            row_count=len(labels),
+            tiles=tiles,
+            shifts=np.zeros(feature_count),
+            units=np.ones(feature_count),
+            labels=_pad_rows(labels, padded_count, np.uint8),
+            weights=_pad_rows(weights, padded_count, np.float64),
+            offsets=_pad_rows(offsets, padded_count, np.float64),
+            held_out_rows=held_out_rows,
+            held_out_weights=weights[held_out_rows].astype(np.float64),
+        )
+        self.block.weights[held_out_rows] = 0
+        self._is_training = self.block.weights[: len(labels)] > 0
+        self._is_all_training = bool(self._is_training.all())
+        self._statistics = np.zeros((feature_count, 5))
+
+    def store_column(self, column: int, values: np.ndarray) -> None:
+        """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
+        block = self.block
+        if len(values) != block.row_count:
+            raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
+        values = values.view()
+        values.flags.writeable = False  # Numba would compile a second kernel for writable arrays.
+        shift = _choose_shift(values)
+        *sums, magnitude = kernels.store_column(values, shift, 1.0, block.weights, block.labels, block.tiles, column)
+        if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
+            raise InvalidValueError(f"column {column} has a value that is not finite or exceeds {MAX_MAGNITUDE}")
+        if magnitude > 1e20 or 1e-300 < magnitude < 1e-10:
+            # Keep clear of float32's overflow and subnormal ranges. Scaling by a power of two is exact.
+            block.units[column] = unit = math.ldexp(1.0, math.frexp(magnitude)[1] - 32)
+            kernels.store_column(values, shift, 1 / unit, block.weights, block.labels, block.tiles, column)
+        block.shifts[column] = shift
+        training = values if self._is_all_training else values[self._is_training]
+        self._statistics[column] = *sums, training.min(initial=np.inf), training.max(initial=-np.inf)
+
+    def compute_moments(self) -> ColumnMoments:
+        """Return the block's moments. Call it after every column is stored."""
+        block = self.block
+        weight_sum = float(block.weights.sum())
+        click_weight_sum = float(block.weights[block.labels > 0].sum())
+        totals, square_totals, click_totals, minima, maxima = self._statistics.T
+        divisor = weight_sum or 1.0
+        return ColumnMoments(
+            weight_sum=weight_sum,
+            click_weight_sum=click_weight_sum,
+            offset_mean=float((block.weights * block.offsets).sum()) / divisor,
+            means=block.shifts + totals / divisor,
+            variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
+            click_means=block.shifts + click_totals / (click_weight_sum or 1.0),
+            minima=minima,
+            maxima=maxima,
+        )
+
+
+def _choose_shift(values: np.ndarray) -> float:
+    """Return a sample median if the column's offset dwarfs its spread, otherwise 0, which keeps float32 input exact."""
+    sample: list[float] = sorted(values[:: len(values) // _SHIFT_SAMPLE_SIZE + 1].tolist())
+    margin = len(sample) // 8
+    median, spread = sample[len(sample) // 2], sample[-1 - margin] - sample[margin]
+    return median if abs(median) > 16 * spread else 0.0
+
+
+def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
+    """Return zeroed tiles that fit the L2 cache. NumPy requests huge pages for large arrays."""
+    column_count = _round_up(max(feature_count, 1), kernels.COLUMN_GROUP_SIZE)
+    tile_row_count = min(
+        _round_up(_TILE_BYTES // (4 * column_count), _SIMD_ROW_COUNT),
+        _round_up(row_count, _SIMD_ROW_COUNT),
+        _MAX_TILE_ROW_COUNT,
+    )
+    shape = (math.ceil(row_count / tile_row_count), column_count, tile_row_count)
+    byte_count = 4 * math.prod(shape)
+    memory = np.zeros(byte_count + _CACHE_LINE_BYTES, np.uint8)
+    start = -memory.ctypes.data % _CACHE_LINE_BYTES
+    return memory[start : start + byte_count].view(np.float32).reshape(shape)
+
+
+def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
+    padded: np.ndarray = np.zeros(padded_count, dtype)
+    padded[: len(values)] = values
+    return padded
+
+
+def _round_up(value: int, multiple: int) -> int:
+    return math.ceil(value / multiple) * multiple

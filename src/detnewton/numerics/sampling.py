@@ -1,0 +1,24 @@
+"""Reproducible coin tosses for rows."""
+
+import numpy as np
+
+_GOLDEN_RATIO_INCREMENT = np.uint64(0x9E3779B97F4A7C15)
+
+
+def sample_rows(first_row: int, row_count: int, probability: float, seed: int) -> np.ndarray:
+    """Return a mask that keeps each row with `probability`, as a function of `seed` and the row index only."""
+    if probability <= 0 or probability >= 1:
+        return np.full(row_count, probability >= 1)
+    key = _mix_bits(np.array([seed % 2**64], np.uint64) + _GOLDEN_RATIO_INCREMENT)
+    counters = np.arange(first_row, first_row + row_count, dtype=np.uint64) * _GOLDEN_RATIO_INCREMENT + key
+    return _mix_bits(counters) < np.uint64(int(probability * 2.0**64))
+
+
+def _mix_bits(values: np.ndarray) -> np.ndarray:
+    """Apply the SplitMix64 output function in place."""
+    values ^= values >> np.uint64(30)
+    values *= np.uint64(0xBF58476D1CE4E5B9)
+    values ^= values >> np.uint64(27)
+    values *= np.uint64(0x94D049BB133111EB)
+    values ^= values >> np.uint64(31)
+    return values
