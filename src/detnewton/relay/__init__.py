@@ -1,0 +1,1 @@
+"""The stateless process that aggregates the workers of one site."""

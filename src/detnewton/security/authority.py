@@ -1,0 +1,136 @@
+"""Creates a deployment's credentials, and issues more later. Only these functions read `authority.json`."""
+
+import os
+import secrets
+import tempfile
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from detnewton.errors import InputError
+from detnewton.security.certificates import KeyPair, create_ca, create_node_certificate
+from detnewton.security.credentials import (
+    SECRETS_FILE_NAME,
+    CredentialLayout,
+    RelaySecrets,
+    ReplicaSecrets,
+    Secrets,
+    WorkerSecrets,
+    WorkerToken,
+    compute_token_digest,
+    read_secrets,
+)
+from detnewton.security.tokens import MAX_TOKEN_LENGTH, RelayClaims, Role, WorkerClaims, sign_claims
+
+NamedLists = Mapping[str, Sequence[str]]
+_LOOPBACK_HOSTS = ("127.0.0.1", "localhost")
+
+
+class AuthoritySecrets(Secrets, frozen=True, kw_only=True):
+    ca: KeyPair
+    signing_key: bytes
+    replica: ReplicaSecrets
+
+
+def has_credentials(directory: str | Path) -> bool:
+    return CredentialLayout(directory).authority_path.exists()
+
+
+def create_credentials(
+    directory: str | Path, *, replicas: NamedLists, relays: NamedLists | None = None, workers: NamedLists | None = None
+) -> None:
+    """Create a certificate authority and every role's credentials. The arguments are those of `issue_credentials`."""
+    layout = CredentialLayout(directory)
+    if layout.authority_path.exists() or layout.ca_certificate_path.exists():
+        raise InputError(f"{directory} already holds a deployment's credentials; they were not changed")
+    tokens = {role: secrets.token_hex(32) for role in Role}
+    signing_key = Ed25519PrivateKey.generate()
+    replica = ReplicaSecrets(
+        peer_token=tokens[Role.PEER],
+        token_digests={role: compute_token_digest(token) for role, token in tokens.items()},
+        public_key=signing_key.public_key().public_bytes_raw(),
+    )
+    authority = AuthoritySecrets(ca=create_ca(), signing_key=signing_key.private_bytes_raw(), replica=replica)
+    files = {layout.get_token_path(role): f"{tokens[role]}\n" for role in (Role.OPERATOR, Role.READER)}
+    files[layout.authority_path] = _encode_secrets(authority)
+    files[layout.ca_certificate_path] = authority.ca.certificate
+    issued_files = _build_files(layout, authority, replicas, relays or {}, workers or {})
+    _write_files(files, is_durable=True)
+    _write_files(issued_files, is_durable=False)
+
+
+def issue_credentials(
+    directory: str | Path,
+    *,
+    replicas: NamedLists | None = None,
+    relays: NamedLists | None = None,
+    workers: NamedLists | None = None,
+) -> None:
+    """Add credentials to a deployment, replacing the files of the same names.
+
+    `replicas` and `relays` map a name to its host names and addresses. `workers` maps a name to its shards. The
+    worker id is the name or, if it has several shards, `<name>/<shard>`.
+    """
+    layout = CredentialLayout(directory)
+    authority = read_secrets(layout.authority_path, AuthoritySecrets)
+    _write_files(_build_files(layout, authority, replicas or {}, relays or {}, workers or {}), is_durable=False)
+
+
+def _build_files(
+    layout: CredentialLayout, authority: AuthoritySecrets, replicas: NamedLists, relays: NamedLists, workers: NamedLists
+) -> dict[Path, str]:
+    signing_key = Ed25519PrivateKey.from_private_bytes(authority.signing_key)
+    files: dict[Path, str] = {}
+
+    def add_node(directory: Path, key_pair: KeyPair, node_secrets: Secrets) -> None:
+        tls = layout.get_tls_files(directory)
+        files[tls.certificate_path] = key_pair.certificate
+        files[tls.key_path] = key_pair.key
+        files[directory / SECRETS_FILE_NAME] = _encode_secrets(node_secrets)
+
+    for name, hosts in replicas.items():
+        directory = layout.get_replica_directory(name)
+        key_pair = create_node_certificate(authority.ca, name, [*hosts, *_LOOPBACK_HOSTS], is_client=True)
+        add_node(directory, key_pair, authority.replica)
+    for name, hosts in relays.items():
+        directory = layout.get_relay_directory(name)
+        key_pair = create_node_certificate(authority.ca, name, hosts, is_client=False)
+        token = sign_claims(RelayClaims(name), signing_key)
+        add_node(directory, key_pair, RelaySecrets(token=token, public_key=authority.replica.public_key))
+    for name, shards in workers.items():
+        files[layout.get_worker_path(name)] = _encode_secrets(_sign_worker_tokens(name, shards, signing_key))
+    return files
+
+
+def _sign_worker_tokens(name: str, shards: Sequence[str], signing_key: Ed25519PrivateKey) -> WorkerSecrets:
+    if not shards or len(set(shards)) != len(shards):
+        raise InputError(f"worker credential {name!r} needs one or more distinct shards, got {list(shards)}")
+    tokens = []
+    for shard in shards:
+        worker = name if len(shards) == 1 else f"{name}/{shard}"
+        token = sign_claims(WorkerClaims(name, shard, worker), signing_key)
+        if len(token) > MAX_TOKEN_LENGTH:
+            raise InputError(f"shard name {shard!r} is too long for a token of {MAX_TOKEN_LENGTH} characters")
+        tokens.append(WorkerToken(shard, worker, token))
+    return WorkerSecrets(tokens=tokens)
+
+
+def _encode_secrets(value: Secrets) -> str:
+    return msgspec.json.encode(value).decode() + "\n"
+
+
+def _write_files(files: Mapping[Path, str], *, is_durable: bool) -> None:
+    """Replace each file atomically, with mode 0600. Files that can be issued again need not be durable."""
+    for path, content in files.items():
+        try:
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
+                file.write(content)
+                if is_durable:
+                    file.flush()
+                    os.fsync(file.fileno())
+            os.replace(file.name, path)
+        except OSError as error:
+            raise InputError(f"cannot write credential file {path}: {error.strerror}") from error

@@ -1,0 +1,173 @@
+"""The layout of a credential directory, and what each role reads from it."""
+
+import hashlib
+import hmac
+import re
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from detnewton.config.security import SecurityConfig
+from detnewton.errors import InputError
+from detnewton.security.tls import TlsFiles
+from detnewton.security.tokens import Role, TokenVerifier
+
+FORMAT_VERSION = 1
+SECRETS_FILE_NAME = "secrets.json"
+_NAME_PATTERN = re.compile(r"\w[\w.=@+-]{0,199}", re.ASCII)
+
+
+class Secrets(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: int = FORMAT_VERSION
+
+
+class ReplicaSecrets(Secrets, frozen=True, kw_only=True):
+    peer_token: str
+    token_digests: dict[Role, bytes]
+    public_key: bytes
+
+
+class RelaySecrets(Secrets, frozen=True, kw_only=True):
+    token: str
+    public_key: bytes
+
+
+class WorkerToken(msgspec.Struct, frozen=True):
+    shard: str
+    worker: str
+    token: str
+
+
+class WorkerSecrets(Secrets, frozen=True, kw_only=True):
+    tokens: list[WorkerToken]
+
+
+SecretsT = TypeVar("SecretsT", bound=Secrets)
+
+
+class CredentialLayout:
+    """Paths inside a credential directory."""
+
+    def __init__(self, directory: str | Path) -> None:
+        self.directory = Path(directory)
+        self.ca_certificate_path = self.directory / "ca.crt"
+        self.authority_path = self.directory / "authority.json"
+
+    def get_token_path(self, role: Role) -> Path:
+        return self.directory / f"{role}.token"
+
+    def get_replica_directory(self, name: str) -> Path:
+        return self.directory / "replicas" / _validate_name(name)
+
+    def get_relay_directory(self, name: str) -> Path:
+        return self.directory / "relays" / _validate_name(name)
+
+    def get_worker_path(self, name: str) -> Path:
+        return self.directory / "workers" / f"{_validate_name(name)}.json"
+
+    def get_tls_files(self, node_directory: Path) -> TlsFiles:
+        return TlsFiles(self.ca_certificate_path, node_directory / "tls.crt", node_directory / "tls.key")
+
+
+class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True):
+    """The credentials of a node that listens: a replica or a relay."""
+
+    token: str
+    """Sent to replicas."""
+    verifier: TokenVerifier
+    tls: TlsFiles | None
+    """None if TLS is off."""
+
+
+class ReplicaCredentials(NodeCredentials, frozen=True, kw_only=True):
+    token_digests: dict[Role, bytes]
+
+    def identify_role(self, token: str) -> Role | None:
+        """Return the role of an operator, reader or peer token, comparing in constant time."""
+        digest = compute_token_digest(token)
+        roles = [role for role, expected in self.token_digests.items() if hmac.compare_digest(digest, expected)]
+        return roles[0] if roles else None
+
+
+class WorkerCredentials(msgspec.Struct, frozen=True, kw_only=True):
+    shard: str
+    worker: str
+    token: str
+    ca_certificate_path: Path | None
+    """None if TLS is off."""
+
+
+def compute_token_digest(token: str) -> bytes:
+    return hashlib.sha256(token.encode(errors="replace")).digest()
+
+
+def read_secrets(path: Path, expected_type: type[SecretsT]) -> SecretsT:
+    content = _read_file(path)
+    try:
+        version = msgspec.json.decode(content, type=Secrets).format_version
+        if version != FORMAT_VERSION:
+            raise InputError(f"credential file {path} has format version {version}, expected {FORMAT_VERSION}")
+        return msgspec.json.decode(content, type=expected_type)
+    except msgspec.DecodeError as error:
+        raise InputError(f"credential file {path} is invalid: {error}") from error
+
+
+def read_token(directory: str | Path, role: Role) -> str:
+    """Return the operator's or the reader's token."""
+    return _read_file(CredentialLayout(directory).get_token_path(role)).decode().strip()
+
+
+def load_replica_credentials(config: SecurityConfig, name: str) -> ReplicaCredentials:
+    layout = CredentialLayout(config.directory)
+    directory = layout.get_replica_directory(name)
+    secrets = read_secrets(directory / SECRETS_FILE_NAME, ReplicaSecrets)
+    return ReplicaCredentials(
+        token=secrets.peer_token,
+        token_digests=secrets.token_digests,
+        verifier=TokenVerifier(secrets.public_key, config.revoked_names),
+        tls=layout.get_tls_files(directory) if config.tls else None,
+    )
+
+
+def load_relay_credentials(config: SecurityConfig, name: str) -> NodeCredentials:
+    layout = CredentialLayout(config.directory)
+    directory = layout.get_relay_directory(name)
+    secrets = read_secrets(directory / SECRETS_FILE_NAME, RelaySecrets)
+    return NodeCredentials(
+        token=secrets.token,
+        verifier=TokenVerifier(secrets.public_key, config.revoked_names),
+        tls=layout.get_tls_files(directory) if config.tls else None,
+    )
+
+
+def load_worker_credentials(config: SecurityConfig, name: str, shard: str | None = None) -> WorkerCredentials:
+    """Load the credential `name` for `shard`, which may be omitted if the credential lists only one."""
+    layout = CredentialLayout(config.directory)
+    tokens = read_secrets(layout.get_worker_path(name), WorkerSecrets).tokens
+    matches = [entry for entry in tokens if shard in (None, entry.shard)]
+    if len(matches) != 1:
+        problem = "no shard was selected" if shard is None else f"not for shard {shard!r}"
+        raise InputError(f"worker credential {name!r} is valid for {[entry.shard for entry in tokens]}; {problem}")
+    return WorkerCredentials(
+        shard=matches[0].shard,
+        worker=matches[0].worker,
+        token=matches[0].token,
+        ca_certificate_path=layout.ca_certificate_path if config.tls else None,
+    )
+
+
+def _validate_name(name: str) -> str:
+    if not _NAME_PATTERN.fullmatch(name):
+        raise InputError(
+            f"invalid credential name {name!r}: expected at most 200 ASCII letters, digits or characters of '_.=@+-', "
+            "starting with a letter, a digit or '_'"
+        )
+    return name
+
+
+def _read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InputError(f"cannot read credential file {path}: {error.strerror}") from error

@@ -1,0 +1,60 @@
+"""Roles, and the signed tokens of workers and relays.
+
+A signed token is `<claims>.<Ed25519 signature>`. Replicas and relays hold only the public key, so they can verify
+a token but cannot issue one.
+"""
+
+import base64
+import enum
+from collections.abc import Set
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+MAX_TOKEN_LENGTH = 4096
+
+
+class Role(enum.StrEnum):
+    OPERATOR = "operator"
+    READER = "reader"
+    PEER = "peer"
+
+
+class WorkerClaims(msgspec.Struct, frozen=True, tag="worker"):
+    """Permits the worker id `worker` to serve `shard`. `name` is the credential's name."""
+
+    name: str
+    shard: str
+    worker: str
+
+
+class RelayClaims(msgspec.Struct, frozen=True, tag="relay"):
+    name: str
+
+
+Claims = WorkerClaims | RelayClaims
+_CLAIMS_DECODER: msgspec.json.Decoder[Claims] = msgspec.json.Decoder(Claims)
+
+
+def sign_claims(claims: Claims, signing_key: Ed25519PrivateKey) -> str:
+    payload = msgspec.json.encode(claims)
+    return ".".join(base64.urlsafe_b64encode(part).decode() for part in (payload, signing_key.sign(payload)))
+
+
+class TokenVerifier:
+    def __init__(self, public_key: bytes, revoked_names: Set[str]) -> None:
+        self._public_key = Ed25519PublicKey.from_public_bytes(public_key)
+        self._revoked_names = revoked_names
+
+    def verify_token(self, token: str) -> Claims | None:
+        """Return the token's claims, or None if it is malformed, forged or revoked."""
+        if len(token) > MAX_TOKEN_LENGTH:
+            return None
+        try:
+            payload, signature = (base64.urlsafe_b64decode(part) for part in token.split("."))
+            self._public_key.verify(signature, payload)
+            claims = _CLAIMS_DECODER.decode(payload)
+        except (ValueError, InvalidSignature):
+            return None
+        return None if claims.name in self._revoked_names else claims

@@ -1,0 +1,1 @@
+"""WebSocket connections between workers, relays and replicas."""
