@@ -1,0 +1,31 @@
+"""`detnewton audit`"""
+
+import argparse
+from pathlib import Path
+
+from detnewton.cli.options import add_json_option
+from detnewton.cli.output import print_result
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--state-directory",
+        type=Path,
+        required=True,
+        metavar="DIR",
+        help="a local cluster's state directory, a replica's data directory or a backup",
+    )
+    add_json_option(parser)
+    parser.set_defaults(run=audit_history)
+
+
+def audit_history(arguments: argparse.Namespace) -> None:
+    from detnewton.history.audit import audit_directory
+
+    report = audit_directory(arguments.state_directory)
+    lines = [
+        f"audit passed: {report.version_count} versions on {report.replica_count} replicas, "
+        f"{report.replayed_count} rounds replayed, {report.expired_count} past retention",
+        *(f"replica {name} lags at version {version}" for name, version in report.lagging_replicas.items()),
+    ]
+    print_result(report, "\n".join(lines), as_json=arguments.json)

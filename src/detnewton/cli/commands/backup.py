@@ -1,0 +1,28 @@
+"""`detnewton backup`"""
+
+import argparse
+from pathlib import Path
+
+from detnewton.cli.options import add_json_option
+from detnewton.cli.output import print_result
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--state-directory",
+        type=Path,
+        required=True,
+        metavar="DIR",
+        help="a replica's data directory or a local cluster's state directory; it may be in use",
+    )
+    parser.add_argument("--output", type=Path, required=True, metavar="DIR", help="must not exist")
+    add_json_option(parser)
+    parser.set_defaults(run=write_backup)
+
+
+def write_backup(arguments: argparse.Namespace) -> None:
+    from detnewton.history.backup import create_backup
+
+    report = create_backup(arguments.state_directory, arguments.output)
+    text = f"copied versions up to {report.version} ({report.byte_count} bytes of records) to {arguments.output}"
+    print_result(report, text, as_json=arguments.json)

@@ -1,0 +1,98 @@
+"""`detnewton model`"""
+
+import argparse
+from pathlib import Path
+
+from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.options import add_action, add_json_option, parse_positive_integer
+from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
+from detnewton.cli.progress import describe_model
+from detnewton.export.formats import ExportFormat, export_model
+from detnewton.model import Model
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(required=True, metavar="ACTION")
+
+    get = add_action(actions, "get", "Print a model as JSON", get_model)
+    _add_version_argument(get)
+    get.add_argument("--output", type=Path, metavar="FILE", help="replace this file instead")
+
+    listing = add_action(actions, "list", "List versions, newest first", list_versions)
+    listing.add_argument("--limit", type=parse_positive_integer, default=20, metavar="N", help="default: 20")
+    listing.add_argument("--before", type=parse_positive_integer, metavar="VERSION", help="only versions below this")
+    listing.add_argument("--published", action="store_true", help="only published versions")
+
+    export = add_action(actions, "export", "Write a model for another tool", write_export)
+    _add_version_argument(export)
+    export.add_argument("--input", type=Path, metavar="MODEL_JSON", help="export this file; no cluster is needed")
+    export.add_argument("--format", type=ExportFormat, choices=list(ExportFormat), required=True)
+    export.add_argument("--output", type=Path, required=True, metavar="FILE")
+
+    revert = add_action(actions, "revert", "Republish a version's coefficients as a higher version", revert_model)
+    revert.add_argument("version", type=parse_positive_integer, metavar="VERSION")
+
+    override = add_action(actions, "override", "Publish a model that the release gate rejected", override_gate)
+    override.add_argument("retrain_id", metavar="RETRAIN_ID")
+
+    for action in (get, listing, export, revert, override):
+        add_connection_options(action)
+    for action in (get, listing, revert, override):
+        add_json_option(action)
+
+
+def _add_version_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "version",
+        nargs="?",
+        type=lambda text: text if text in ("published", "latest") else parse_positive_integer(text),
+        default="published",
+        metavar="VERSION",
+        help="published (default), latest or a number",
+    )
+
+
+def get_model(arguments: argparse.Namespace) -> None:
+    model = create_client(arguments).get_model(arguments.version)
+    if arguments.output:
+        model.save(arguments.output)
+        print_progress(f"wrote {arguments.output}, {describe_model(model)}")
+    else:
+        print_json(model)
+
+
+def list_versions(arguments: argparse.Namespace) -> None:
+    versions = create_client(arguments).list_versions(
+        limit=arguments.limit, before=arguments.before, published_only=arguments.published
+    )
+    rows = [
+        (
+            item.version,
+            format_time(item.committed_at),
+            item.snapshot,
+            item.round_count,
+            f"{item.coverage:.1%}",
+            "yes" if item.converged else "no",
+            "yes" if item.is_published else "no",
+            item.source_version or "-",
+        )
+        for item in versions
+    ]
+    header = ("version", "saved", "snapshot", "round", "coverage", "converged", "published", "copy of")
+    print_result(versions, format_table(header, rows), as_json=arguments.json)
+
+
+def write_export(arguments: argparse.Namespace) -> None:
+    model = Model.load(arguments.input) if arguments.input else create_client(arguments).get_model(arguments.version)
+    export_model(model, arguments.format, arguments.output)
+    print_progress(f"wrote {arguments.output}, {describe_model(model)}")
+
+
+def revert_model(arguments: argparse.Namespace) -> None:
+    model = create_client(arguments).revert_model(arguments.version)
+    print_result(model, f"published {describe_model(model)}", as_json=arguments.json)
+
+
+def override_gate(arguments: argparse.Namespace) -> None:
+    model = create_client(arguments).override_gate(arguments.retrain_id)
+    print_result(model, f"published {describe_model(model)}", as_json=arguments.json)

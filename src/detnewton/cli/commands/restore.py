@@ -1,0 +1,31 @@
+"""`detnewton restore`"""
+
+import argparse
+from pathlib import Path
+
+from detnewton.cli.options import add_json_option, parse_positive_integer
+from detnewton.cli.output import print_result
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("backup_directory", type=Path, metavar="BACKUP_DIRECTORY")
+    parser.add_argument(
+        "--data-directory", type=Path, required=True, metavar="DIR", help="of a replica that has never been started"
+    )
+    parser.add_argument(
+        "--minimum-version",
+        type=parse_positive_integer,
+        default=0,
+        metavar="N",
+        help="the highest version that any reader has seen; the published model is republished above it",
+    )
+    add_json_option(parser)
+    parser.set_defaults(run=restore_replica)
+
+
+def restore_replica(arguments: argparse.Namespace) -> None:
+    from detnewton.history.backup import restore_backup
+
+    report = restore_backup(arguments.backup_directory, arguments.data_directory, arguments.minimum_version)
+    text = f"restored versions up to {report.version} in {arguments.data_directory}"
+    print_result(report, text, as_json=arguments.json)

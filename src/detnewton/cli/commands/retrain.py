@@ -1,0 +1,73 @@
+"""`detnewton retrain`"""
+
+import argparse
+import math
+from pathlib import Path
+
+from detnewton.api import FINISHED_STATES, RetrainStatus
+from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.options import (
+    add_json_option,
+    add_training_options,
+    build_settings,
+    get_given_options,
+    parse_seconds,
+)
+from detnewton.cli.output import print_result
+from detnewton.cli.progress import ProgressPrinter
+from detnewton.client import Client
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.model import Model
+from detnewton.protocol.reports import RetrainState
+from detnewton.protocol.settings import TrainingSettings
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = "An omitted setting takes its value from the deployment's configuration."
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("snapshot", nargs="?", metavar="SNAPSHOT", help="submit a retrain of this snapshot")
+    target.add_argument("--id", help="show or follow an existing retrain")
+    target.add_argument("--cancel", metavar="ID", help="fail an unfinished retrain")
+    parser.add_argument("--wait", action="store_true", help="show each round, and exit 0 only if a model is published")
+    parser.add_argument(
+        "--timeout", type=parse_seconds, default=math.inf, metavar="SECONDS", help="stop waiting; the retrain continues"
+    )
+    parser.add_argument(
+        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
+    )
+    add_training_options(parser)
+    add_connection_options(parser)
+    add_json_option(parser)
+    parser.set_defaults(run=run_retrain)
+
+
+def run_retrain(arguments: argparse.Namespace) -> None:
+    client = create_client(arguments)
+    if arguments.cancel:
+        _print_retrain(client.cancel_retrain(arguments.cancel), arguments)
+        return
+    retrain_id = arguments.id or _submit_retrain(client, arguments)
+    if not arguments.wait:
+        _print_retrain(client.get_retrain(retrain_id), arguments)
+        return
+    printer = ProgressPrinter()
+    for status in client.follow_retrain(retrain_id, timeout_seconds=arguments.timeout):
+        printer.print_changes(status)
+    _print_retrain(status, arguments)
+    if status.state not in FINISHED_STATES:
+        raise DetnewtonError(f"the retrain is still {status.state} after {arguments.timeout:g} s: {status.reason}")
+    if status.state != RetrainState.PUBLISHED:
+        raise (InputError if status.is_input_error else DetnewtonError)(status.reason)
+
+
+def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
+    build_settings(arguments, TrainingSettings)
+    fields = get_given_options(arguments, TrainingSettings)
+    if arguments.initial_model:
+        fields["initial_model"] = Model.load(arguments.initial_model)
+    return client.submit_retrain(arguments.snapshot, **fields)
+
+
+def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None:
+    version = f" as version {status.version}" if status.state == RetrainState.PUBLISHED else ""
+    print_result(status, f"retrain {status.id}: {status.state}{version}", as_json=arguments.json)

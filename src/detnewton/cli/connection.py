@@ -1,0 +1,52 @@
+"""Finding a running cluster. A token comes from a file or the environment, because arguments are public."""
+
+import argparse
+import os
+from pathlib import Path
+
+from detnewton.cli.options import parse_seconds
+from detnewton.client import Client
+from detnewton.cluster.description import read_description
+from detnewton.errors import InputError
+
+
+def add_connection_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("connection")
+    source = group.add_mutually_exclusive_group()
+    source.add_argument("--state-directory", type=Path, metavar="DIR", help="the directory of a running `cluster up`")
+    source.add_argument(
+        "--url", action="append", help="a replica; repeat it for the others (default: $DETNEWTON_URLS, comma-separated)"
+    )
+    group.add_argument("--token-file", type=Path, metavar="FILE", help="holds the token (default: $DETNEWTON_TOKEN)")
+    group.add_argument("--ca-file", metavar="FILE", help="the CA certificate (default: $DETNEWTON_CA_FILE)")
+    group.add_argument(
+        "--connect-timeout",
+        type=parse_seconds,
+        default=15.0,
+        metavar="SECONDS",
+        help="fail if no replica answers for this long (default: 15)",
+    )
+
+
+def create_client(arguments: argparse.Namespace) -> Client:
+    token: str | None
+    if arguments.state_directory:
+        description = read_description(arguments.state_directory)
+        urls, token, ca_file = description.get_urls(), description.operator_token, description.ca_file
+    else:
+        urls = arguments.url or os.environ.get("DETNEWTON_URLS", "").replace(",", " ").split()
+        token, ca_file = os.environ.get("DETNEWTON_TOKEN"), os.environ.get("DETNEWTON_CA_FILE") or None
+    if not urls:
+        raise InputError("no cluster is named: pass --state-directory or --url, or set DETNEWTON_URLS")
+    if arguments.token_file:
+        token = _read_token(arguments.token_file)
+    if not token:
+        raise InputError("no token is given: pass --token-file or set DETNEWTON_TOKEN")
+    return Client(urls, token.strip(), ca_file=arguments.ca_file or ca_file, timeout_seconds=arguments.connect_timeout)
+
+
+def _read_token(path: Path) -> str:
+    try:
+        return path.read_text(errors="replace")
+    except OSError as error:
+        raise InputError(f"cannot read the token file {path}: {error.strerror}") from error

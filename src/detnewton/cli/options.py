@@ -1,0 +1,110 @@
+"""Options shared by several commands."""
+
+import argparse
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from detnewton.errors import InputError
+from detnewton.protocol.settings import Curvature, TrainingSettings
+
+Settings = TypeVar("Settings", bound=msgspec.Struct)
+
+
+def add_action(
+    actions: "argparse._SubParsersAction[argparse.ArgumentParser]",
+    name: str,
+    summary: str,
+    run: Callable[[argparse.Namespace], None],
+) -> argparse.ArgumentParser:
+    """Add a second-level command, such as `model list`."""
+    parser = actions.add_parser(name, help=summary, description=summary, allow_abbrev=False)
+    parser.set_defaults(run=run)
+    return parser
+
+
+def add_json_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--json", action="store_true", help="print the result as JSON")
+
+
+def parse_positive_integer(text: str) -> int:
+    if not (text.isdecimal() and int(text) >= 1):
+        raise argparse.ArgumentTypeError(f"expected a positive integer, got {text!r}")
+    return int(text)
+
+
+def parse_seconds(text: str) -> float:
+    if not float(text) >= 0:
+        raise argparse.ArgumentTypeError(f"expected a non-negative number of seconds, got {text!r}")
+    return float(text)
+
+
+def _split_list(text: str) -> list[str]:
+    return text.split(",")
+
+
+def add_data_options(parser: argparse.ArgumentParser) -> None:
+    """Add an option for each field of `DataSettings`. An omitted option is None."""
+    group = parser.add_argument_group("columns and rows")
+    group.add_argument("--label", metavar="COLUMN", help="0/1, -1/+1 or boolean labels (default: label)")
+    group.add_argument("--weight", metavar="COLUMN", help="sample weights")
+    group.add_argument("--offset", metavar="COLUMN", help="values added to the log-odds")
+    for option, text in (
+        ("--features", "comma-separated names or glob patterns (default: all other columns)"),
+        ("--exclude", "comma-separated names or glob patterns that are not features"),
+    ):
+        group.add_argument(option, type=_split_list, action="extend", metavar="PATTERNS", help=text)
+    group.add_argument(
+        "--negative-sampling-rate", type=float, metavar="RATE", help="share of non-clicks in the files (default: 1)"
+    )
+    group.add_argument(
+        "--holdout-fraction", type=float, metavar="SHARE", help="share of rows withheld from training (default: 0)"
+    )
+
+
+def add_optimizer_options(parser: argparse.ArgumentParser) -> None:
+    add_data_options(parser)
+    defaults = TrainingSettings()
+    group = parser.add_argument_group("optimizer")
+    group.add_argument("--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})")
+    group.add_argument(
+        "--curvature",
+        choices=[curvature.value for curvature in Curvature],
+        help="how steps are computed (default: auto); the choices after pooled are baselines for benchmarks",
+    )
+    group.add_argument("--max-rounds", type=int, metavar="N", help=f"round limit (default: {defaults.max_rounds})")
+    group.add_argument(
+        "--standard-errors", action=argparse.BooleanOptionalAction, help="report the coefficients' standard errors"
+    )
+    group.add_argument(
+        "--cold-start", dest="warm_start", action="store_const", const=False, help="ignore the published model"
+    )
+
+
+def add_training_options(parser: argparse.ArgumentParser) -> None:
+    """Add an option for each field of `TrainingSettings`. An omitted option is None."""
+    add_optimizer_options(parser)
+    group = parser.add_argument_group("publication")
+    group.add_argument(
+        "--minimum-coverage", type=float, metavar="SHARE", help="share of the data in each round: 0.9 (default) to 1"
+    )
+    group.add_argument(
+        "--gate", action=argparse.BooleanOptionalAction, help="reject a clearly worse model (default: on)"
+    )
+
+
+def get_given_options(arguments: argparse.Namespace, settings_type: type[msgspec.Struct]) -> dict[str, Any]:
+    """Return the fields of `settings_type` that were given on the command line."""
+    values = {name: getattr(arguments, name, None) for name in settings_type.__struct_fields__}
+    return {name: value for name, value in values.items() if value is not None}
+
+
+def build_settings(arguments: argparse.Namespace, settings_type: type[Settings]) -> Settings:
+    try:
+        return msgspec.convert(get_given_options(arguments, settings_type), settings_type)
+    except msgspec.ValidationError as error:
+        problem, _, field = str(error).partition(" - at `$.")
+        name = field.rstrip("`")
+        subject = f"--{name.replace('_', '-')} {getattr(arguments, name, '')}" if name else "options"
+        raise InputError(f"invalid {subject}: {problem}") from error

@@ -1,0 +1,51 @@
+"""Live progress of a retrain, one line for each round."""
+
+from detnewton.api import RetrainStatus, RoundOverview
+from detnewton.cli.output import print_progress
+from detnewton.model import Model
+from detnewton.protocol.reports import RetrainState
+
+ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>16}  {:>8}  {:>7}"
+HEADER = ROW_FORMAT.format("round", "kind", "loss", "gap", "coverage", "effective shards", "exponent", "seconds")
+
+
+class ProgressPrinter:
+    """Prints each round, and each reason for a delay, once."""
+
+    def __init__(self) -> None:
+        self._printed_version = 0
+        self._printed_reason = ""
+
+    def print_changes(self, status: RetrainStatus) -> None:
+        for overview in status.rounds:
+            if overview.version > self._printed_version:
+                if not self._printed_version:
+                    print_progress(HEADER)
+                print_progress(_format_round(overview, status.submitted_at))
+                self._printed_version = overview.version
+        if status.state == RetrainState.DELAYED and status.reason != self._printed_reason:
+            print_progress(f"delayed: {status.reason}")
+            self._printed_reason = status.reason
+
+
+def _format_round(overview: RoundOverview, submitted_at: float) -> str:
+    weights = overview.weights
+    return ROW_FORMAT.format(
+        overview.round_number,
+        overview.kind,
+        f"{overview.loss:.12f}",
+        "-" if overview.gap_estimate is None else f"{overview.gap_estimate:.1e}",
+        f"{overview.coverage:.1%}",
+        f"{weights.effective_sample_size:.1f} of {overview.shard_count}" if weights else "-",
+        f"{weights.exponent:.2f}" if weights else "-",
+        f"{overview.committed_at - submitted_at:.2f}",
+    )
+
+
+def describe_model(model: Model) -> str:
+    missing = f", missing shards: {', '.join(model.missing_shards)}" if model.missing_shards else ""
+    return (
+        f"version {model.version}: {len(model.feature_names)} features, "
+        f"{'converged' if model.converged else 'not converged'} after {model.round_count} rounds "
+        f"({model.pooled_round_count} pooled), coverage {model.coverage:.1%}{missing}"
+    )

@@ -1,0 +1,1 @@
+"""A local cluster: every node is a real process on this machine."""
