@@ -1,8 +1,8 @@
-"""The `[[coordinators]]`, `[snapshots]` and `[schedule]` sections."""
+"""The `[[coordinators]]`, `[snapshots]`, `[schedule]` and `[logging]` sections."""
 
 import math
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -18,6 +18,10 @@ class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknow
     data_directory: Path
     listen_host: str | None = None
     """The address to bind; the host of `url` by default."""
+    etcd_peer_url: str | None = None
+    """`https://HOST:PORT` at which the other replicas reach its etcd member. Not needed with one replica."""
+    etcd_listen_url: str | None = None
+    """`https://IP:PORT` that the member binds, if it differs from `etcd_peer_url`."""
 
     def __post_init__(self) -> None:
         parts = urlsplit(self.url)
@@ -33,13 +37,22 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     """How the coordinators find a snapshot's shards, which are the denominator of its coverage."""
 
     root: str | None = None
-    """Directory or object store URI that holds one directory per snapshot, if the coordinators can read it."""
+    """Directory or object store URI that holds one directory per snapshot, if the coordinators can read it.
+    It is also the workers' default data directory."""
     shards: tuple[str, ...] = ()
     """The shards that every snapshot must have. One whose files are late still counts in the denominator."""
     max_shard_rows: Annotated[int, Meta(ge=1)] | None = None
     """Upper bound on a shard's row count, used until a shard that has no manifest entry announces itself."""
     max_shard_weight: Annotated[float, Meta(gt=0)] | None = None
     """The same bound for the sum of a shard's sample weights; `max_shard_rows` for unweighted data."""
+
+    def validate_schedule(self, schedule: "ScheduleSettings") -> None:
+        """Raise `ValueError` if `schedule` could never find a snapshot."""
+        if schedule.enabled and schedule.marker and self.root is None:
+            raise ValueError(
+                f"the schedule looks for the marker {schedule.marker!r}, which needs snapshots.root; "
+                'set that, or set schedule.snapshot_pattern and schedule.marker = ""'
+            )
 
 
 class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -65,3 +78,8 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             raise ValueError("marker must not be empty unless snapshot_pattern is set")
         if "/" in self.marker:
             raise ValueError(f"marker must be a file name, got {self.marker!r}")
+
+
+class LoggingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    level: Literal["debug", "info", "warning", "error"] = "info"
+    format: Literal["json", "text"] = "json"

@@ -1,0 +1,122 @@
+"""The one TOML file that describes a deployment. Every node reads the same file."""
+
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import tomli_w
+from msgspec.structs import replace
+
+from detnewton.config.consensus import ConsensusConfig, ConsensusTimeouts, ReplicaConfig
+from detnewton.config.coordinator import CoordinatorConfig, LoggingSettings, ScheduleSettings, SnapshotSettings
+from detnewton.config.history import HistoryConfig
+from detnewton.config.relay import RelayConfig
+from detnewton.config.security import SecurityConfig
+from detnewton.config.worker import WorkerConfig
+from detnewton.errors import InputError
+from detnewton.files import write_atomically
+from detnewton.protocol.settings import TimingSettings, TrainingSettings
+
+FORMAT_VERSION = 1
+
+
+class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = FORMAT_VERSION
+    coordinators: tuple[CoordinatorConfig, ...]
+    security: SecurityConfig
+    relays: tuple[RelayConfig, ...] = ()
+    worker: WorkerConfig = WorkerConfig()
+    snapshots: SnapshotSettings = SnapshotSettings()
+    schedule: ScheduleSettings = ScheduleSettings()
+    training: TrainingSettings = TrainingSettings()
+    """The settings of scheduled retrains, and the defaults of requested ones."""
+    timing: TimingSettings = TimingSettings()
+    history: HistoryConfig = HistoryConfig()
+    consensus: ConsensusTimeouts = ConsensusTimeouts()
+    logging: LoggingSettings = LoggingSettings()
+
+    def __post_init__(self) -> None:
+        if self.format_version != FORMAT_VERSION:
+            raise ValueError(f"format_version is {self.format_version}; this release reads {FORMAT_VERSION}")
+        self.get_consensus_config()
+        _require_distinct("coordinator urls", self.get_replica_urls())
+        _require_distinct("relay names", [relay.name for relay in self.relays])
+        _require_distinct("snapshots.shards", list(self.snapshots.shards))
+        scheme = "https" if self.security.tls else "http"
+        for url in self.get_replica_urls():
+            if not url.startswith(f"{scheme}://"):
+                raise ValueError(f"security.tls is {str(self.security.tls).lower()}, so {url!r} must use {scheme}://")
+        self.snapshots.validate_schedule(self.schedule)
+
+    def get_coordinator(self, name: str) -> CoordinatorConfig:
+        coordinators = {coordinator.name: coordinator for coordinator in self.coordinators}
+        if name not in coordinators:
+            raise InputError(f"no coordinator is named {name!r}; the configuration has {list(coordinators)}")
+        return coordinators[name]
+
+    def get_relay(self, name: str) -> RelayConfig:
+        relays = {relay.name: relay for relay in self.relays}
+        if name not in relays:
+            raise InputError(f"no relay is named {name!r}; the configuration has {list(relays)}")
+        return relays[name]
+
+    def get_replica_urls(self) -> list[str]:
+        return [coordinator.url for coordinator in self.coordinators]
+
+    def get_relay_urls(self, site: str) -> list[str]:
+        return [relay.get_url(self.security.tls) for relay in self.relays if relay.site == site]
+
+    def get_consensus_config(self) -> ConsensusConfig:
+        replicas = [ReplicaConfig(c.name, c.url, c.etcd_peer_url, c.etcd_listen_url) for c in self.coordinators]
+        return ConsensusConfig(tuple(replicas), self.consensus)
+
+
+def _require_distinct(description: str, values: list[str]) -> None:
+    seen_values = set()
+    for value in values:
+        if value in seen_values:
+            raise ValueError(f"{description} must be distinct, but {value!r} is repeated")
+        seen_values.add(value)
+
+
+def load_config(path: Path) -> DeploymentConfig:
+    """Read and validate `path`. Relative paths in it are resolved against its directory."""
+    try:
+        config = msgspec.convert(tomllib.loads(path.read_text("utf-8")), DeploymentConfig, dec_hook=_decode_path)
+    except OSError as error:
+        raise InputError(f"cannot read the configuration {path}: {error.strerror}") from error
+    except (ValueError, msgspec.ValidationError) as error:
+        raise InputError(f"invalid configuration {path}: {error}") from error
+    return _resolve_paths(config, path.absolute().parent)
+
+
+def _decode_path(_expected_type: type, value: Any) -> Path:
+    if not isinstance(value, str):
+        raise TypeError(f"Expected a path, got `{type(value).__name__}`")
+    return Path(value)
+
+
+def _resolve_paths(config: DeploymentConfig, base_directory: Path) -> DeploymentConfig:
+    root, state_directory = config.snapshots.root, config.worker.state_directory
+    return replace(
+        config,
+        coordinators=tuple(replace(c, data_directory=base_directory / c.data_directory) for c in config.coordinators),
+        security=replace(config.security, directory=str(base_directory / config.security.directory)),
+        snapshots=replace(config.snapshots, root=root if root is None or "://" in root else str(base_directory / root)),
+        worker=replace(config.worker, state_directory=state_directory and str(base_directory / state_directory)),
+    )
+
+
+def write_config(config: DeploymentConfig, path: Path) -> None:
+    document = _remove_nulls(msgspec.to_builtins(config, enc_hook=str, order="deterministic"))
+    write_atomically(path, tomli_w.dumps(document).encode(), mode=0o600)
+
+
+def _remove_nulls(value: Any) -> Any:
+    """TOML has no null. Every optional field defaults to None, so omitting it loses nothing."""
+    if isinstance(value, dict):
+        return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_remove_nulls(item) for item in value]
+    return value
