@@ -1,0 +1,69 @@
+"""The audit's replay of the round records, in parallel processes when they are large."""
+
+import multiprocessing
+import os
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from detnewton.errors import AuditError
+from detnewton.history.audit_chain import check_equal
+from detnewton.history.entry import Entry
+from detnewton.history.index import IndexState, VersionIndex
+from detnewton.history.offline import read_blob
+from detnewton.protocol.replay import VerifiedRound, verify_record
+
+_RECORD_BYTES_PER_PROCESS = 32 * 2**20
+_MAX_PROCESS_COUNT = 16
+
+
+def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int], record_bytes: int) -> int:
+    """Replay `versions` and return how many had a record on disk. `indexes[0]` holds the entries of them all."""
+    replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
+    process_count = min(record_bytes // _RECORD_BYTES_PER_PROCESS, os.cpu_count() or 1, _MAX_PROCESS_COUNT)
+    if process_count < 2:
+        return sum(map(replay, versions))
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        return sum(executor.map(replay, versions))
+
+
+def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
+    indexes = [VersionIndex(data_directory, state) for data_directory, state in states.items()]
+    entry = indexes[0].read_entry(version).entry
+    blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
+    if entry.record_digest is None or None in blobs.values():
+        return False
+
+    def get_dependency(digest: str) -> bytes:
+        if (data := blobs.get(digest)) is None:
+            raise AuditError(f"the record reads the blob {digest}, which the entry does not list as a dependency")
+        return data
+
+    try:
+        with threadpool_limits(1):
+            verified = verify_record(entry.record_digest, get_dependency)
+    except AuditError as error:
+        raise AuditError(f"version {version}: {error}") from error
+    _compare_with_entry(verified, entry, indexes[0].read_entry(version - 1).entry if version > 1 else None)
+    return True
+
+
+def _compare_with_entry(verified: VerifiedRound, entry: Entry, parent: Entry | None) -> None:
+    version = entry.version
+    if verified.model != entry.decode_model():
+        raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
+    if msgspec.to_builtins(verified.summary) != msgspec.to_builtins(entry.decode_summary()):
+        raise AuditError(f"version {version}: the served summary differs from the recorded one")
+    checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
+    check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
+    if verified.parent_checkpoint_digest is not None:
+        previous = parent.checkpoint if parent else None
+        is_resumable = previous is not None and not previous.is_final and previous.retrain_id == entry.retrain_id
+        expected_digest = previous.digest if previous is not None and is_resumable else None
+        check_equal(
+            version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
+        )

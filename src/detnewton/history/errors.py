@@ -1,0 +1,23 @@
+"""Errors of the version log and the archive."""
+
+from detnewton.errors import DetnewtonError
+
+
+class HistoryUnavailableError(DetnewtonError):
+    """This replica cannot confirm, read or store the history at present. An append may or may not have been saved."""
+
+
+class CommitRejectedError(DetnewtonError):
+    """The version was not saved and cannot be saved later: the fence is superseded, or the version number is taken."""
+
+
+class UnknownVersionError(DetnewtonError):
+    """The requested version does not exist."""
+
+
+class CorruptFileError(DetnewtonError):
+    """A file is missing, unreadable, or does not match its checksum."""
+
+
+class UnsupportedFormatError(DetnewtonError):
+    """Stored data has a format version that this release cannot read."""
