@@ -37,7 +37,7 @@ $(RUNTIME): pyproject.toml requirements.lock | $(BIN)/pip
 	touch $@
 
 $(DEVELOPMENT): $(RUNTIME)
-	$(PIP) install --no-deps --requirement requirements.lock
+	$(PIP) install --no-compile --no-deps --requirement requirements.lock
 	touch $@
 
 $(CURDIR)/.tools/bin/etcd:

@@ -2,9 +2,9 @@
 
 import contextlib
 import http.client
-import ipaddress
 import ssl
 from dataclasses import dataclass
+from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlsplit
 
@@ -12,6 +12,7 @@ import msgspec
 
 from detnewton.api import ErrorBody
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.security.tls import create_client_context, validate_token_destination
 
 Body = TypeVar("Body")
 
@@ -40,18 +41,15 @@ class Endpoint:
 
     def __init__(self, url: str, token: str, ca_file: str | None) -> None:
         self.url = url
+        validate_token_destination(url)
+        parts = urlsplit(url)
         try:
-            parts = urlsplit(url)
             self._port = parts.port
         except ValueError as error:
-            raise InputError(f"invalid replica URL {url!r}: {error}") from error
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise InputError(f"a replica URL must have the form https://HOST:PORT, got {url!r}")
-        if parts.scheme == "http" and not _is_loopback(parts.hostname):
-            raise InputError(f"{url!r} would send the token unencrypted to another machine: use https")
+            raise InputError(f"invalid URL {url!r}: {error}") from error
         if not (token and token.isascii() and token.isprintable()):
             raise InputError("the token must be one non-empty line of ASCII characters")
-        self._host = parts.hostname
+        self._host = str(parts.hostname)
         self._path_prefix = parts.path.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._ssl_context = _create_ssl_context(ca_file) if parts.scheme == "https" else None
@@ -74,15 +72,5 @@ class Endpoint:
             return Response(response.status, response.headers, response.read())
 
 
-def _is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
-
-
 def _create_ssl_context(ca_file: str | None) -> ssl.SSLContext:
-    try:
-        return ssl.create_default_context(cafile=ca_file)
-    except OSError as error:
-        raise InputError(f"cannot load the CA certificate {ca_file}: {error}") from error
+    return ssl.create_default_context() if ca_file is None else create_client_context(Path(ca_file))

@@ -1,0 +1,99 @@
+"""`detnewton cluster up`"""
+
+import argparse
+import contextlib
+import time
+import tomllib
+from pathlib import Path
+from typing import NoReturn
+
+from detnewton.cli.options import add_action, add_training_options, build_settings, parse_count, parse_positive_integer
+from detnewton.cli.output import print_progress
+from detnewton.cluster.local import LocalCluster, open_local_cluster
+from detnewton.cluster.topology import REPLICA_COUNTS, Topology
+from detnewton.errors import InputError
+from detnewton.protocol.settings import TrainingSettings
+
+POLL_INTERVAL_SECONDS = 0.25
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    actions = parser.add_subparsers(required=True, metavar="ACTION")
+    up = add_action(actions, "up", "Run a local cluster until SIGINT or SIGTERM", run_cluster)
+    up.add_argument("data_directory", type=Path, metavar="DATA_DIRECTORY", help="holds <snapshot>/<shard>.parquet")
+    up.add_argument(
+        "--replicas", type=int, choices=REPLICA_COUNTS, default=3, help="default: 3; more than 1 needs etcd"
+    )
+    up.add_argument(
+        "--state-directory",
+        type=Path,
+        metavar="DIR",
+        help="receives cluster.json, the log and the versions; a later run continues (default: temporary)",
+    )
+    up.add_argument("--sites", type=parse_positive_integer, default=1, metavar="N", help="assign workers to N sites")
+    up.add_argument("--relays", type=parse_count, default=0, metavar="N", help="relays for each site (default: 0)")
+    up.add_argument("--standbys", type=parse_count, default=0, metavar="N", help="standby workers for each shard")
+    up.add_argument("--tls", action="store_true", help="use TLS, as a deployment does; cluster.json names the CA")
+    up.add_argument(
+        "--set",
+        dest="overrides",
+        type=_parse_override,
+        action="append",
+        default=[],
+        metavar="SECTION.KEY=VALUE",
+        help="a line of the configuration, such as timing.deadline_seconds=60; repeatable",
+    )
+    add_training_options(up)
+
+
+def _parse_override(text: str) -> tuple[str, str, object]:
+    name, separator, value = text.partition("=")
+    section, _, key = name.strip().partition(".")
+    if not (separator and key):
+        raise argparse.ArgumentTypeError(f"expected SECTION.KEY=VALUE, got {text!r}")
+    try:
+        return section, key, tomllib.loads(f"value = {value}")["value"]
+    except tomllib.TOMLDecodeError:
+        return section, key, value
+
+
+def run_cluster(arguments: argparse.Namespace) -> None:
+    if not arguments.data_directory.is_dir():
+        raise InputError(f"the data directory {arguments.data_directory} does not exist")
+    overrides: dict[str, dict[str, object]] = {}
+    for section, key, value in arguments.overrides:
+        overrides.setdefault(section, {})[key] = value
+    topology = Topology(
+        replica_count=arguments.replicas,
+        site_count=arguments.sites,
+        relays_per_site=arguments.relays,
+        standbys_per_shard=arguments.standbys,
+        tls=arguments.tls,
+        training=build_settings(arguments, TrainingSettings),
+        overrides=overrides,
+    )
+    with contextlib.suppress(KeyboardInterrupt), open_local_cluster(topology, arguments.state_directory) as cluster:
+        _serve_snapshots(cluster, arguments.data_directory)
+
+
+def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
+    from detnewton.cluster.watcher import ShardWatcher
+
+    watcher = ShardWatcher(data_directory)
+    cluster.start_nodes(data_directory, watcher.find_new_shards())
+    cluster.wait_until_ready()
+    description = cluster.publish_description()
+    print_progress(f"ready: {len(description.workers)} workers, replicas at {', '.join(description.get_urls())}")
+    print_progress(f"tokens are in {cluster.state.description_path}, logs in {cluster.state.log_path}")
+    if not cluster.shards:
+        print_progress(f"no file matches {data_directory}/<snapshot>/<shard>.parquet yet; workers start when one does")
+    reported_exits: set[str] = set()
+    while True:
+        time.sleep(POLL_INTERVAL_SECONDS)
+        if shards := watcher.find_new_shards():
+            cluster.start_workers(shards)
+            cluster.publish_description()
+            print_progress(f"started workers for {len(shards)} new shards")
+        for message in sorted(set(cluster.describe_exits()) - reported_exits):
+            print_progress(message)
+            reported_exits.add(message)

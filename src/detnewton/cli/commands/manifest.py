@@ -1,0 +1,34 @@
+"""`detnewton manifest`"""
+
+import argparse
+
+from detnewton.cli.options import add_json_option
+from detnewton.cli.output import format_table, print_progress, print_result
+from detnewton.errors import InputError
+from detnewton.protocol.settings import DataSettings
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("snapshot_directory", metavar="SNAPSHOT_DIRECTORY", help="a local path or an object store URI")
+    parser.add_argument("--weight", metavar="COLUMN", help="the column of sample weights that retrains will use")
+    parser.add_argument(
+        "--write", action="store_true", help="save it in the snapshot, so that coordinators need not read the files"
+    )
+    add_json_option(parser)
+    parser.set_defaults(run=describe_snapshot)
+
+
+def describe_snapshot(arguments: argparse.Namespace) -> None:
+    from detnewton.data.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
+
+    settings = DataSettings(weight=arguments.weight)
+    entries = build_manifest(arguments.snapshot_directory, settings)
+    rows = [
+        (entry.shard, entry.row_count, f"{entry.weight_sum:g}", entry.fingerprint or "unreadable") for entry in entries
+    ]
+    print_result(entries, format_table(("shard", "rows", "weight", "fingerprint"), rows), as_json=arguments.json)
+    if unreadable := [entry.shard for entry in entries if entry.is_upper_bound]:
+        raise InputError(f"{len(unreadable)} shards cannot be measured, among them {unreadable[0]!r}")
+    if arguments.write:
+        write_manifest(arguments.snapshot_directory, settings, entries)
+        print_progress(f"wrote {MANIFEST_FILE_NAME}")

@@ -1,0 +1,59 @@
+"""`detnewton train`"""
+
+import argparse
+import os
+from pathlib import Path
+
+from detnewton.cli.options import add_json_option, add_optimizer_options, build_settings, parse_positive_integer
+from detnewton.cli.output import print_result
+from detnewton.cli.progress import ProgressPrinter, describe_model
+from detnewton.cluster.topology import REPLICA_COUNTS
+from detnewton.cluster.training import train_model
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.model import Model
+from detnewton.protocol.settings import TrainingSettings
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "shard_path", type=Path, metavar="SHARD_DIRECTORY", help="one worker runs for each file in it; or a single file"
+    )
+    parser.add_argument(
+        "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
+    )
+    parser.add_argument("--workers", type=parse_positive_integer, metavar="N", help="divide a single file in N shards")
+    parser.add_argument(
+        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
+    )
+    parser.add_argument("--replicas", type=int, choices=REPLICA_COUNTS, default=1, help="more than 1 needs etcd")
+    parser.add_argument(
+        "--state-directory", type=Path, metavar="DIR", help="keep versions and records here; a later run continues"
+    )
+    add_optimizer_options(parser)
+    add_json_option(parser)
+    parser.set_defaults(run=run_training)
+
+
+def run_training(arguments: argparse.Namespace) -> None:
+    _check_output_path(arguments.output)
+    result = train_model(
+        arguments.shard_path,
+        build_settings(arguments, TrainingSettings),
+        worker_count=arguments.workers,
+        replica_count=arguments.replicas,
+        state_directory=arguments.state_directory,
+        initial_model=arguments.initial_model and Model.load(arguments.initial_model),
+        on_status=ProgressPrinter().print_changes,
+    )
+    model = result.model
+    model.save(arguments.output)
+    print_result(model, f"wrote {arguments.output}, {describe_model(model)}", as_json=arguments.json)
+    if not model.converged:
+        raise DetnewtonError(f"training did not converge: {result.reason}")
+
+
+def _check_output_path(path: Path) -> None:
+    if path.exists() and not path.is_file():
+        raise InputError(f"cannot write {path}: it is not a regular file")
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK | os.X_OK)):
+        raise InputError(f"cannot write {path}: {path.parent} is not a writable directory")

@@ -1,0 +1,168 @@
+"""A running local cluster."""
+
+import contextlib
+import time
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from detnewton.client import Client, UnavailableError
+from detnewton.cluster.description import (
+    ClusterDescription,
+    CoordinatorDescription,
+    RelayDescription,
+    WorkerDescription,
+    write_description,
+)
+from detnewton.cluster.nodes import CoordinatorNode, Node, RelayNode, WorkerNode
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.cluster.processes import LauncherProcess, open_launchers
+from detnewton.cluster.state import StateDirectory, open_state_directory
+from detnewton.cluster.topology import Topology, build_config
+from detnewton.config.deployment import DeploymentConfig, write_config
+from detnewton.consensus.binary import find_etcd
+from detnewton.errors import DetnewtonError
+
+START_TIMEOUT_SECONDS = 300.0
+"""Includes compiling the kernels, the first time."""
+POLL_INTERVAL_SECONDS = 0.05
+
+
+class LocalCluster:
+    """Create it with `open_local_cluster`, then call `start_nodes`."""
+
+    config: DeploymentConfig
+    client: Client
+    """Has the operator's token. It gives up after a second, so that its caller can check whether nodes have died."""
+
+    def __init__(
+        self,
+        topology: Topology,
+        state: StateDirectory,
+        ports: PortReservations,
+        launchers: tuple[LauncherProcess, LauncherProcess],
+    ) -> None:
+        self.state = state
+        self.worker_launcher, self.server_launcher = launchers
+        self.shards: list[str] = []
+        self._topology = topology
+        self._ports = ports
+        self._workers: list[WorkerNode] = []
+
+    def start_nodes(self, data_directory: Path, shards: Sequence[str], preload_snapshot: str | None = None) -> None:
+        """Start the replicas, the relays and the workers of `shards`, without waiting for them."""
+        # Imported here and not above, so that the launchers have already started.
+        from detnewton.security import authority, credentials
+        from detnewton.security.tokens import Role
+
+        self.config = build_config(self._topology, self.state, self._ports, data_directory, len(shards))
+        directory = self.state.credential_directory
+        (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
+            directory,
+            replicas={coordinator.name: [HOST] for coordinator in self.config.coordinators},
+            relays={relay.name: [HOST] for relay in self.config.relays},
+        )
+        write_config(self.config, self.state.config_path)
+        replicas: list[Node] = [CoordinatorNode(coordinator.name) for coordinator in self.config.coordinators]
+        self.server_launcher.start_nodes(replicas + [RelayNode(relay.name) for relay in self.config.relays])
+        self.start_workers(shards, preload_snapshot)
+        self._operator_token = credentials.read_token(directory, Role.OPERATOR)
+        self._reader_token = credentials.read_token(directory, Role.READER)
+        self._ca_file = str(credentials.CredentialLayout(directory).ca_certificate_path) if self._topology.tls else None
+        urls = self.config.get_replica_urls()
+        self.client = Client(urls, self._operator_token, ca_file=self._ca_file, timeout_seconds=1.0)
+
+    def start_workers(self, shards: Sequence[str], preload_snapshot: str | None = None) -> None:
+        from detnewton.security.authority import issue_credentials
+
+        workers = [
+            worker
+            for index, shard in enumerate(shards, len(self.shards))
+            for worker in self._topology.plan_workers(shard, index, preload_snapshot)
+        ]
+        issue_credentials(self.state.credential_directory, workers={w.name: [str(w.shard)] for w in workers})
+        self.worker_launcher.start_nodes(workers)
+        self._workers += workers
+        self.shards += shards
+
+    def describe_exits(self) -> list[str]:
+        """Return a sentence for each node that has exited."""
+        return self.server_launcher.describe_exits() + self.worker_launcher.describe_exits()
+
+    def wait_until_ready(self) -> None:
+        """Wait until every replica is ready, one of them leads, and every worker is connected to it."""
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while problem := self._find_start_problem():
+            if exits := self.describe_exits():
+                raise DetnewtonError(f"the cluster did not start: {exits[0]}")
+            if time.monotonic() > deadline:
+                raise DetnewtonError(f"the cluster is not ready after {START_TIMEOUT_SECONDS:g} s: {problem}")
+            time.sleep(POLL_INTERVAL_SECONDS)
+
+    def _find_start_problem(self) -> str | None:
+        if not (self.worker_launcher.has_started_all() and self.server_launcher.has_started_all()):
+            return "some nodes have not been started"
+        try:
+            status = self.client.get_status()
+        except UnavailableError as error:
+            return str(error)
+        for replica in status.replicas:
+            if not replica.is_ready:
+                return f"{replica.name} is not ready: {replica.reason}"
+        if not any(replica.is_leader for replica in status.replicas):
+            return "no replica leads"
+        if len(status.workers) < len(self._workers):
+            return f"{len(status.workers)} of {len(self._workers)} workers are connected"
+        return None
+
+    def publish_description(self) -> ClusterDescription:
+        """Write and return `cluster.json`, once every requested node has a pid."""
+        while not self.worker_launcher.has_started_all():
+            self.describe_exits()
+            time.sleep(POLL_INTERVAL_SECONDS)
+        path = self.state.config_path
+        description = ClusterDescription(
+            operator_token=self._operator_token,
+            reader_token=self._reader_token,
+            coordinators=[
+                CoordinatorDescription(
+                    name=coordinator.name,
+                    url=coordinator.url,
+                    pid=self.server_launcher.get_pid(coordinator.name),
+                    data_directory=str(coordinator.data_directory),
+                    command=CoordinatorNode(coordinator.name).build_command(path),
+                )
+                for coordinator in self.config.coordinators
+            ],
+            workers=[
+                WorkerDescription(
+                    shard=str(worker.shard),
+                    pid=self.worker_launcher.get_pid(worker.name),
+                    command=worker.build_command(path),
+                )
+                for worker in self._workers
+            ],
+            relays=[
+                RelayDescription(
+                    name=relay.name,
+                    pid=self.server_launcher.get_pid(relay.name),
+                    command=RelayNode(relay.name).build_command(path),
+                )
+                for relay in self.config.relays
+            ],
+            ca_file=self._ca_file,
+        )
+        write_description(self.state.path, description)
+        return description
+
+
+@contextlib.contextmanager
+def open_local_cluster(topology: Topology, state_directory: Path | None) -> Iterator[LocalCluster]:
+    """Yield a cluster that has no node yet. No process outlives the block, or the calling process."""
+    if topology.replica_count > 1:
+        find_etcd()
+    with (
+        open_state_directory(state_directory) as state,
+        PortReservations() as ports,
+        open_launchers(state) as launchers,
+    ):
+        yield LocalCluster(topology, state, ports, launchers)

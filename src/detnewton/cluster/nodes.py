@@ -1,0 +1,93 @@
+"""The three kinds of node. Each runs in the calling process, or gives the command that runs it in a new one."""
+
+import sys
+from importlib import import_module
+from pathlib import Path
+
+import msgspec
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.worker import DEFAULT_SITE
+from detnewton.errors import InputError
+
+
+class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
+    name: str
+    force_recovery: bool = False
+
+    def build_command(self, config_path: Path) -> list[str]:
+        return _build_command("coordinator", config=config_path, name=self.name)
+
+    def run(self, config: DeploymentConfig) -> None:
+        from detnewton.coordinator.process import run_coordinator
+
+        run_coordinator(config, self.name, force_recovery=self.force_recovery)
+
+
+class RelayNode(msgspec.Struct, frozen=True, tag=True):
+    name: str
+
+    def build_command(self, config_path: Path) -> list[str]:
+        return _build_command("relay", config=config_path, name=self.name)
+
+    def run(self, config: DeploymentConfig) -> None:
+        from detnewton.relay.process import run_relay
+
+        _configure_node_logging(self.name, config)
+        run_relay(config.get_relay(self.name), config.security, replica_urls=config.get_replica_urls())
+
+
+class WorkerNode(msgspec.Struct, frozen=True, tag=True):
+    name: str
+    """The name of its credential."""
+    shard: str | None = None
+    site: str = DEFAULT_SITE
+    data_directory: str | None = None
+    preload_snapshot: str | None = None
+
+    def build_command(self, config_path: Path) -> list[str]:
+        return _build_command("worker", config=config_path, name=self.name, site=self.site)
+
+    def run(self, config: DeploymentConfig) -> None:
+        from detnewton.transport.frames import Preload
+        from detnewton.worker.process import run_worker
+
+        if not (data_directory := self.data_directory or config.snapshots.root):
+            raise InputError("the worker has no data: pass --data-directory, or set snapshots.root")
+        _configure_node_logging(self.name, config)
+        data_settings = config.training.get_data_settings()
+        run_worker(
+            config.worker,
+            config.security,
+            name=self.name,
+            shard=self.shard,
+            site=self.site,
+            data_directory=data_directory,
+            replica_urls=config.get_replica_urls(),
+            relay_urls=config.get_relay_urls(self.site),
+            preload=Preload(self.preload_snapshot, data_settings) if self.preload_snapshot else None,
+        )
+
+
+Node = CoordinatorNode | RelayNode | WorkerNode
+
+
+def _configure_node_logging(name: str, config: DeploymentConfig) -> None:
+    from detnewton.observability.logs import LogFormat, configure_logging
+
+    configure_logging(name, config.logging.level, LogFormat(config.logging.format))
+
+
+def _build_command(role: str, **options: object) -> list[str]:
+    return [sys.executable, "-P", "-m", "detnewton", role, *(f"--{name}={value}" for name, value in options.items())]
+
+
+def preload_libraries(*, for_workers: bool) -> None:
+    """Do the work that forked nodes would otherwise each repeat."""
+    if for_workers:
+        from detnewton.numerics.dense_shard import warm_up_kernels
+
+        import_module("detnewton.worker.process")
+        warm_up_kernels()
+    else:
+        import_module("detnewton.coordinator.process")

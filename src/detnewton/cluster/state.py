@@ -1,0 +1,73 @@
+"""The state directory of a local cluster."""
+
+import contextlib
+import fcntl
+import os
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from detnewton.cluster.description import DESCRIPTION_FILE_NAME
+from detnewton.errors import InputError
+
+LOCK_TIMEOUT_SECONDS = 5.0
+"""The nodes of a killed run hold the lock while they stop."""
+
+
+@dataclass(frozen=True)
+class StateDirectory:
+    """The file names differ from those of `detnewton init`, so that neither can overwrite the other's."""
+
+    path: Path
+    is_temporary: bool
+    lock_descriptor: int
+
+    @property
+    def config_path(self) -> Path:
+        return self.path / "local-cluster.toml"
+
+    @property
+    def credential_directory(self) -> Path:
+        return self.path / "local-credentials"
+
+    @property
+    def description_path(self) -> Path:
+        return self.path / DESCRIPTION_FILE_NAME
+
+    @property
+    def log_path(self) -> Path:
+        return self.path / "nodes.log"
+
+
+@contextlib.contextmanager
+def open_state_directory(path: Path | None) -> Iterator[StateDirectory]:
+    """Create and lock `path`. If it is None, use a temporary directory, which is removed afterwards."""
+    with contextlib.ExitStack() as stack:
+        is_temporary = path is None
+        if path is None:
+            path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="detnewton-")))
+        try:
+            path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            descriptor = os.open(path / "cluster.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        except OSError as error:
+            raise InputError(f"cannot use {path} as the state directory: {error.strerror}") from error
+        stack.callback(os.close, descriptor)
+        _acquire_lock(descriptor, path)
+        state = StateDirectory(path.absolute(), is_temporary, descriptor)
+        # The description exists only while a cluster runs.
+        state.description_path.unlink(missing_ok=True)
+        stack.callback(state.description_path.unlink, missing_ok=True)
+        yield state
+
+
+def _acquire_lock(descriptor: int, path: Path) -> None:
+    deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            return
+        if time.monotonic() > deadline:
+            raise InputError(f"the state directory {path} is in use by another `train` or `cluster up`")
+        time.sleep(0.02)

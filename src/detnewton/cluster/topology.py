@@ -1,0 +1,133 @@
+"""Which nodes a local cluster has, and the deployment configuration that describes them."""
+
+import contextlib
+import hashlib
+import os
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import msgspec
+
+from detnewton.cluster.nodes import WorkerNode
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.cluster.state import StateDirectory
+from detnewton.config.consensus import LOCAL_TIMEOUTS
+from detnewton.config.coordinator import CoordinatorConfig, SnapshotSettings
+from detnewton.config.deployment import DeploymentConfig, load_config
+from detnewton.config.relay import RelayConfig
+from detnewton.config.security import SecurityConfig
+from detnewton.config.worker import DEFAULT_SITE, WorkerConfig
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.protocol.settings import TrainingSettings
+
+REPLICA_COUNTS = (1, 3, 5, 7)
+ADJUSTABLE_SECTIONS = ("consensus", "history", "logging", "schedule", "snapshots", "timing", "training", "worker")
+
+
+@dataclass(frozen=True, kw_only=True)
+class Topology:
+    replica_count: int = 1
+    site_count: int = 1
+    relays_per_site: int = 0
+    standbys_per_shard: int = 0
+    tls: bool = False
+    training: TrainingSettings = field(default_factory=TrainingSettings)
+    overrides: Mapping[str, Mapping[str, object]] = field(default_factory=dict)
+    """Values for the `ADJUSTABLE_SECTIONS` of the configuration, by section and key."""
+
+    def __post_init__(self) -> None:
+        if self.replica_count not in REPLICA_COUNTS:
+            raise InputError(f"replica_count must be one of {REPLICA_COUNTS}, got {self.replica_count}")
+
+    def get_site_name(self, index: int) -> str:
+        return f"site-{index % self.site_count}" if self.site_count > 1 else DEFAULT_SITE
+
+    def plan_workers(self, shard: str, shard_index: int, preload_snapshot: str | None) -> list[WorkerNode]:
+        """Return the shard's primary worker and its standbys, each in the next site."""
+        name = _derive_worker_name(shard)
+        names = [name, *(f"{name}+standby{index + 1}" for index in range(self.standbys_per_shard))]
+        return [
+            WorkerNode(name, shard, self.get_site_name(shard_index + index), preload_snapshot=preload_snapshot)
+            for index, name in enumerate(names)
+        ]
+
+
+def _derive_worker_name(shard: str) -> str:
+    """Return a valid credential name that is the same in every run, because a worker's state is kept under it."""
+    if re.fullmatch(r"\w[\w.=-]{0,99}", shard, re.ASCII):
+        return shard
+    return f"shard@{hashlib.sha256(os.fsencode(shard)).hexdigest()[:16]}"
+
+
+def build_config(
+    topology: Topology, state: StateDirectory, ports: PortReservations, data_directory: Path, shard_count: int
+) -> DeploymentConfig:
+    worker_count = max(shard_count, 1) * (1 + topology.standbys_per_shard)
+    config = DeploymentConfig(
+        coordinators=_build_coordinators(topology, state, ports),
+        security=SecurityConfig(directory=str(state.credential_directory), tls=topology.tls),
+        relays=tuple(
+            RelayConfig(name=f"relay-{index}", site=topology.get_site_name(index), port=ports.reserve_free_port())
+            for index in range(topology.site_count * topology.relays_per_site)
+        ),
+        worker=WorkerConfig(
+            state_directory=None if state.is_temporary else str(state.path / "workers"),
+            thread_count=max(1, len(os.sched_getaffinity(0)) // worker_count),
+        ),
+        snapshots=SnapshotSettings(root=str(data_directory.absolute())),
+        training=topology.training,
+        consensus=LOCAL_TIMEOUTS,
+    )
+    for section, values in topology.overrides.items():
+        config = _override_section(config, section, values)
+    return config
+
+
+def _build_coordinators(
+    topology: Topology, state: StateDirectory, ports: PortReservations
+) -> tuple[CoordinatorConfig, ...]:
+    """Keep the ports of an earlier run. etcd stores its peer URLs, so those cannot change."""
+    previous = load_config(state.config_path).coordinators if state.config_path.exists() else ()
+    if previous and len(previous) != topology.replica_count:
+        raise InputError(
+            f"{state.path} holds a cluster of {len(previous)} replicas, not {topology.replica_count}: "
+            f"pass --replicas {len(previous)} or use another state directory"
+        )
+    coordinators = []
+    for index in range(topology.replica_count):
+        port = peer_port = None
+        if previous:
+            with contextlib.suppress(DetnewtonError):
+                port = _reserve_url_port(ports, previous[index].url)
+            peer_port = _reserve_url_port(ports, previous[index].etcd_peer_url)
+        elif topology.replica_count > 1:
+            peer_port = ports.reserve_free_port()
+        name = f"replica-{index}"
+        coordinator = CoordinatorConfig(
+            name=name,
+            url=f"{'https' if topology.tls else 'http'}://{HOST}:{port or ports.reserve_free_port()}",
+            data_directory=state.path / "replicas" / name,
+            etcd_peer_url=f"https://{HOST}:{peer_port}" if peer_port else None,
+        )
+        coordinators.append(coordinator)
+    return tuple(coordinators)
+
+
+def _reserve_url_port(ports: PortReservations, url: str | None) -> int | None:
+    if port := urlsplit(url or "").port:
+        ports.reserve_port(port)
+    return port
+
+
+def _override_section(config: DeploymentConfig, name: str, values: Mapping[str, object]) -> DeploymentConfig:
+    if name not in ADJUSTABLE_SECTIONS:
+        raise InputError(f"section {name!r} cannot be set; the sections are {', '.join(ADJUSTABLE_SECTIONS)}")
+    section = getattr(config, name)
+    try:
+        section = msgspec.convert(msgspec.to_builtins(section) | values, type(section))
+        return DeploymentConfig(**msgspec.structs.asdict(config) | {name: section})
+    except ValueError as error:
+        raise InputError(f"invalid setting in section {name!r}: {error}") from error
