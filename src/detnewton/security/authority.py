@@ -1,8 +1,6 @@
 """Creates a deployment's credentials, and issues more later. Only these functions read `authority.json`."""
 
-import os
 import secrets
-import tempfile
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -10,6 +8,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from detnewton.errors import InputError
+from detnewton.files import write_atomically
 from detnewton.security.certificates import KeyPair, create_ca, create_node_certificate
 from detnewton.security.credentials import (
     SECRETS_FILE_NAME,
@@ -126,11 +125,6 @@ def _write_files(files: Mapping[Path, str], *, is_durable: bool) -> None:
     for path, content in files.items():
         try:
             path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            with tempfile.NamedTemporaryFile("w", encoding="utf-8", dir=path.parent, delete=False) as file:
-                file.write(content)
-                if is_durable:
-                    file.flush()
-                    os.fsync(file.fileno())
-            os.replace(file.name, path)
+            write_atomically(path, content.encode(), is_durable=is_durable, mode=0o600)
         except OSError as error:
             raise InputError(f"cannot write credential file {path}: {error.strerror}") from error

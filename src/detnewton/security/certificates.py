@@ -29,7 +29,7 @@ def create_ca() -> KeyPair:
 
 
 def create_node_certificate(ca: KeyPair, name: str, hosts: Sequence[str], *, is_client: bool) -> KeyPair:
-    """Return a server certificate for `hosts`. With `is_client` it also authenticates a client, which admits to etcd."""
+    """Return a server certificate for `hosts`. With `is_client` it is also a client certificate for etcd."""
     ca_key = serialization.load_pem_private_key(ca.key.encode(), password=None)
     assert isinstance(ca_key, ec.EllipticCurvePrivateKey)
     key = ec.generate_private_key(ec.SECP256R1())

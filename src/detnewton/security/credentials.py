@@ -82,6 +82,8 @@ class NodeCredentials(msgspec.Struct, frozen=True, kw_only=True):
 
 class ReplicaCredentials(NodeCredentials, frozen=True, kw_only=True):
     token_digests: dict[Role, bytes]
+    etcd_tls: TlsFiles
+    """etcd members use TLS even if HTTP does not."""
 
     def identify_role(self, token: str) -> Role | None:
         """Return the role of an operator, reader or peer token, comparing in constant time."""
@@ -125,6 +127,7 @@ def load_replica_credentials(config: SecurityConfig, name: str) -> ReplicaCreden
     return ReplicaCredentials(
         token=secrets.peer_token,
         token_digests=secrets.token_digests,
+        etcd_tls=layout.get_tls_files(directory),
         verifier=TokenVerifier(secrets.public_key, config.revoked_names),
         tls=layout.get_tls_files(directory) if config.tls else None,
     )

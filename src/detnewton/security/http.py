@@ -55,4 +55,4 @@ def create_peer_session(credentials: NodeCredentials, urls: Iterable[str]) -> ai
 
 
 def _encode_error(code: str, message: str) -> str:
-    return msgspec.json.encode({"error": message, "code": code}).decode()
+    return msgspec.json.encode({"error": code, "message": message}).decode()

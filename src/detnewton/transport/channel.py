@@ -96,7 +96,7 @@ class Channel(Generic[MessageT]):
             async with asyncio.timeout(self._heartbeat.interval_seconds):
                 await self._websocket.send_bytes(data)
                 await self._websocket.close()
-        except OSError:
+        except (OSError, RuntimeError):
             self.abort()
 
     async def receive(self, get_size_limit: Callable[[], int]) -> list[MessageT] | None:

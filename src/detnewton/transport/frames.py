@@ -72,7 +72,13 @@ def count_hessian_values(dimension: int) -> int:
     return dimension * (dimension + 1) // 2
 
 
+def compute_contribution_limit(dimension: int) -> int:
+    """Return the size in bytes of the largest contribution, without its Hessian."""
+    return _CONTRIBUTION_BASE_BYTES + 8 * _MAX_CONTRIBUTION_VECTOR_COUNT * dimension
+
+
 def compute_upstream_limit(dimension: int, worker_count: int) -> int:
     """Return the size in bytes of the largest message from a connection that speaks for `worker_count` workers."""
-    contribution_bytes = _CONTRIBUTION_BASE_BYTES + 8 * _MAX_CONTRIBUTION_VECTOR_COUNT * dimension
-    return _BASE_MESSAGE_BYTES + 8 * count_hessian_values(dimension) + worker_count * contribution_bytes
+    return (
+        _BASE_MESSAGE_BYTES + 8 * count_hessian_values(dimension) + worker_count * compute_contribution_limit(dimension)
+    )
