@@ -62,6 +62,11 @@ class CholeskySolver:
             return 0.0
         return float(lapack.dpocon(self._factor / self._diagonal_roots[:, None], 1.0, uplo="L")[0])
 
+    def get_smallest_diagonal(self) -> float:
+        """Return the smallest diagonal entry, ignoring all-zero columns that have no penalty."""
+        diagonal = np.diag(self.matrix)
+        return float(diagonal.min(where=diagonal > 10 * _ABSOLUTE_DAMPING, initial=1.0))
+
     def invert_factor(self) -> np.ndarray:
         """Return the lower triangular T with `T @ matrix @ T.T` equal to the identity."""
         inverse: np.ndarray = lapack.dtrtri(self._factor, lower=True)[0]

@@ -16,7 +16,8 @@ def correct_step(step: np.ndarray, gradient: np.ndarray, pair: SecantPair) -> np
     """
     displacement, gradient_change = pair
     residual = compute_dot(displacement, gradient) - compute_dot(gradient_change, step)
-    return step + displacement * (residual / compute_dot(displacement, gradient_change))
+    corrected: np.ndarray = step + displacement * (residual / compute_dot(displacement, gradient_change))
+    return corrected
 
 
 def apply_inverse_bfgs(

@@ -11,7 +11,8 @@ _EXPONENT_RESOLUTION = 2.0**-16
 def compute_weights(shares: np.ndarray, log_determinants: np.ndarray, exponent: float) -> np.ndarray:
     """Return `shares * determinants ** exponent`, normalized to sum to 1. All `shares` must be positive."""
     weights: np.ndarray = shares * np.exp(exponent * (log_determinants - log_determinants.max()))
-    return weights / math.fsum(weights.tolist())
+    weights /= math.fsum(weights.tolist())
+    return weights
 
 
 def compute_effective_share(shares: np.ndarray, weights: np.ndarray) -> float:

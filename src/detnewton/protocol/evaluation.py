@@ -156,6 +156,7 @@ class Evaluator:
         solver = CholeskySolver(self._compute_hessian(task), task.basis.compute_penalty(task.l2))
         scalars[Scalar.LOG_DETERMINANT] = solver.compute_log_determinant()
         scalars[Scalar.SMALLEST_EIGENVALUE] = solver.estimate_smallest_eigenvalue()
+        scalars[Scalar.SMALLEST_DIAGONAL] = solver.get_smallest_diagonal()
         return solver.solve(targets)
 
     def _solve_with_reference(
@@ -163,8 +164,7 @@ class Evaluator:
     ) -> np.ndarray:
         """The log-determinant is relative to the reference's, which leaves the weights unchanged."""
         if reference.own_part is None:
-            steps: np.ndarray = targets @ reference.whitening.T @ reference.whitening
-            return steps
+            return np.asarray(targets @ reference.whitening.T @ reference.whitening)
         change = self._compute_hessian(task) - reference.own_part * (task.reference_scale / self._weight_sum)
         change_eigenvalues, eigenvectors = np.linalg.eigh(reference.whiten(change))
         eigenvalues = np.maximum(1 + change_eigenvalues, _MINIMUM_RELATIVE_EIGENVALUE)
@@ -172,14 +172,16 @@ class Evaluator:
         scalars[Scalar.SMALLEST_EIGENVALUE] = 1 + change_eigenvalues[0]
         scalars[Scalar.HAS_OWN_PART] = 1
         scalars[Scalar.LEVERAGE] = reference.leverage
-        steps = (targets @ reference.whitening.T @ eigenvectors / eigenvalues) @ eigenvectors.T @ reference.whitening
-        return steps
+        rotated_steps = targets @ reference.whitening.T @ eigenvectors / eigenvalues
+        return np.asarray(rotated_steps @ eigenvectors.T @ reference.whitening)
 
     def _compute_own_part(self, request: RoundRequest, task: RoundTask) -> np.ndarray:
         hessian = self._compute_hessian(task) if self._weight_sum > 0 else np.zeros((request.dimension,) * 2)
         # Sample weights can be in any unit, so float32 is safe only within its exponent range.
         fits_float32 = not task.use_float64 and 1e-10 < self._weight_sum < 1e20
-        part = (self._weight_sum * pack_symmetric(hessian)).astype(np.float32 if fits_float32 else np.float64)
+        part: np.ndarray = (self._weight_sum * pack_symmetric(hessian)).astype(
+            np.float32 if fits_float32 else np.float64
+        )
         self._own_parts.add_part(request.tag.request_digest, part)
         return part
 

@@ -51,7 +51,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     rejections: dict[str, int]
     contribution_bytes: int
     timings: dict[str, float]
-    """Seconds: `quorum` (request to minimum coverage), `gather` (request to close) and `combine`."""
+    """Seconds: `quorum` (request to minimum coverage) and `gather` (request to close)."""
     slowest_shards: dict[str, float]
     """Response seconds of the slowest few shards of each site."""
 

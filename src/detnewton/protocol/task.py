@@ -74,6 +74,8 @@ class Scalar(enum.IntEnum):
     """1 if the worker holds its part of the reference; 0 if it used the reference alone."""
     LEVERAGE = 5
     """The largest share of the reference's curvature, over all directions, that its own part holds."""
+    SMALLEST_DIAGONAL = 6
+    """Of the estimate, over the columns that have curvature. Sent only without a reference."""
 
 
 class CandidateScalar(enum.IntEnum):

@@ -1,0 +1,82 @@
+"""The step from the newest accepted point. The next model is that point minus the step."""
+
+import itertools
+
+import numpy as np
+
+from detnewton.numerics.linear_solver import CholeskySolver
+from detnewton.numerics.quasi_newton import SecantPair, apply_inverse_bfgs, correct_step
+from detnewton.numerics.summation import average_rows, compute_dot
+from detnewton.numerics.weights import compute_effective_share, compute_weights, find_exponent
+from detnewton.protocol.optimizer.checkpoint import Checkpoint, Point
+from detnewton.protocol.optimizer.responses import Responses
+from detnewton.protocol.reports import RoundKind, WeightDiagnostics
+from detnewton.protocol.settings import Curvature
+from detnewton.protocol.task import Scalar
+
+_FIXED_EXPONENTS = {Curvature.MEAN: 0.0, Curvature.CORRECTED_MEAN: 0.0, Curvature.RAW_DETERMINANT: 1.0}
+
+
+def compute_determinant_weights(responses: Responses, curvature: Curvature) -> tuple[np.ndarray, WeightDiagnostics]:
+    shares, log_determinants = responses.shares, responses.get_scalar(Scalar.LOG_DETERMINANT)
+    exponent = _FIXED_EXPONENTS[curvature] if curvature in _FIXED_EXPONENTS else find_exponent(shares, log_determinants)
+    weights = compute_weights(shares, log_determinants, exponent)
+    return weights, WeightDiagnostics(
+        exponent=exponent,
+        effective_sample_size=float(1 / np.sum(weights**2)),
+        effective_share=compute_effective_share(shares, weights),
+        largest_weight=float(weights.max()),
+        log_determinant_range=float(np.ptp(log_determinants)),
+        log_determinant_deviation=float(np.sqrt(shares @ (log_determinants - shares @ log_determinants) ** 2)),
+    )
+
+
+def compute_step(
+    checkpoint: Checkpoint,
+    responses: Responses,
+    index: int,
+    weights: np.ndarray | None,
+    reference_solver: CholeskySolver | None,
+) -> np.ndarray:
+    """`index` is the accepted candidate, and `reference_solver` includes this round's Hessians if it pooled."""
+    gradient, pairs = checkpoint.history[-1].gradient, _get_secant_pairs(checkpoint.history)
+    curvature = checkpoint.settings.curvature
+    if curvature is Curvature.LBFGS:
+        initial_scale = 1 / (checkpoint.click_rate * (1 - checkpoint.click_rate) * len(gradient))
+        if pairs:
+            initial_scale = compute_dot(*pairs[-1]) / compute_dot(pairs[-1][1], pairs[-1][1])
+        return apply_inverse_bfgs(gradient, pairs, lambda target: initial_scale * target)
+    if responses.task.kind is RoundKind.POOLED:
+        assert reference_solver is not None
+        step = reference_solver.solve_refined(gradient)
+        return correct_step(step, gradient, pairs[-1]) if index > 0 and pairs else step
+    if curvature is Curvature.REFERENCE_BFGS:
+        assert reference_solver is not None
+        pair_count = len(checkpoint.gap_estimates)
+        return apply_inverse_bfgs(gradient, pairs[len(pairs) - pair_count :], reference_solver.solve_refined)
+    assert weights is not None
+    step = _average_steps(checkpoint, responses, index, weights)
+    if reference_solver is not None:
+        # A control variate: the workers solved against predictions, and the gradient itself arrived with their steps.
+        step += reference_solver.solve_refined(gradient - average_rows(weights, responses.stack_targets(index)))
+    return correct_step(step, gradient, pairs[-1]) if pairs else step
+
+
+def _average_steps(checkpoint: Checkpoint, responses: Responses, index: int, weights: np.ndarray) -> np.ndarray:
+    steps, task = responses.stack_steps(index), responses.task
+    if checkpoint.settings.curvature is Curvature.CORRECTED_MEAN and task.base is not None:
+        # A step is the displacement from the base plus the solution for the base's gradient; only that is biased.
+        row_counts = {info.shard: info.training_row_count for info in checkpoint.shards}
+        factors = np.maximum(0.1, [1 - task.basis.dimension / row_counts[shard] for shard in responses.shards])[:, None]
+        steps = factors * steps + (1 - factors) * (task.candidates[index] - task.base)
+    return average_rows(weights, steps)
+
+
+def _get_secant_pairs(history: list[Point]) -> list[SecantPair]:
+    """Return the pairs since the last unusable one. An estimated gradient cannot be subtracted from an exact one."""
+    pairs: list[SecantPair] = []
+    for older, newer in itertools.pairwise(history):
+        pair = newer.coordinates - older.coordinates, newer.gradient - older.gradient
+        is_usable = (older.is_anchor or not newer.is_anchor) and compute_dot(*pair) > 1e-24 * newer.loss
+        pairs = [*pairs, pair] if is_usable else []
+    return pairs
