@@ -86,12 +86,23 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
         """Replace `path` atomically and durably."""
         write_atomically(Path(path), self.encode_json())
 
+    def list_terms(self) -> list[tuple[str, float]]:
+        """Return each input column with its coefficient. The offset column, if any, is last, with coefficient 1."""
+        terms = list(zip(self.feature_names, self.coefficients, strict=True))
+        return terms if self.offset_column is None else [*terms, (self.offset_column, 1.0)]
+
     def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
-        from detnewton.scoring import LinearScorer
+        from detnewton.scoring import compute_products, convert_offsets, is_table
 
-        scorer = LinearScorer(self.feature_names, self.coefficients, self.intercept, self.offset_column)
-        return scorer.compute_margins(rows, offsets)
+        if offsets is None and self.offset_column is not None and not is_table(rows):
+            raise InputError(f"the model was trained with offset column {self.offset_column!r}: pass offsets")
+        terms = self.list_terms()
+        margins = compute_products(terms if offsets is None else terms[: len(self.feature_names)], rows)
+        margins += self.intercept
+        if offsets is not None:
+            margins += convert_offsets(offsets, len(margins))
+        return margins
 
     def predict_proba(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the click probabilities (row_count,), computed in float64.

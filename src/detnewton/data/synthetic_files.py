@@ -14,6 +14,8 @@ from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 
 SUCCESS_MARKER = "_SUCCESS"
+# Dictionaries for continuous columns would make writing 15 times slower (journal/synthetic-data.md).
+_PARQUET_OPTIONS = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 65_536}
 
 
 def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
@@ -44,9 +46,7 @@ def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -
     with (
         replace_atomically(path, is_durable=False) as temporary_path,
         ThreadPoolExecutor(1) as executor,
-        pq.ParquetWriter(
-            temporary_path, table.schema, compression="none", use_dictionary=[LABEL_COLUMN], write_statistics=False
-        ) as writer,
+        pq.ParquetWriter(temporary_path, table.schema, **_PARQUET_OPTIONS) as writer,
     ):
         while table is not None:
             next_table = executor.submit(next, tables, None)

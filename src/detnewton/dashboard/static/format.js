@@ -1,0 +1,28 @@
+// Number and time formats. A null or undefined value is shown as a dash.
+
+const allowMissing = (format) => (value, ...options) => (value == null ? "–" : format(value, ...options));
+
+export const formatCount = allowMissing((value) => value.toLocaleString("en-US"));
+export const formatFixed = allowMissing((value, digitCount) => value.toFixed(digitCount));
+export const formatExponential = allowMissing((value) => value.toExponential(1));
+export const formatTime = allowMissing((seconds) => new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " "));
+
+// Rounds down, so that incomplete coverage never reads as 100%.
+export const formatPercent = allowMissing((share) => `${Math.floor(share * 1000 + 1e-9) / 10}%`);
+
+export const formatDuration = allowMissing((seconds) => {
+  if (seconds < 1) return `${Math.round(Math.max(0, seconds) * 1000)} ms`;
+  if (seconds < 100) return `${seconds.toFixed(1)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return `${(seconds / 3600).toFixed(1)} h`;
+});
+
+export const formatBytes = allowMissing((byteCount) => {
+  const exponent = Math.min(3, Math.floor(Math.log10(Math.max(1, byteCount)) / 3));
+  return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB"][exponent]}`;
+});
+
+export function formatNames(names, maxCount = 8) {
+  const listed = names.slice(0, maxCount).join(", ");
+  return names.length > maxCount ? `${listed} and ${formatCount(names.length - maxCount)} more` : listed;
+}

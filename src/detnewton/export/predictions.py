@@ -1,0 +1,121 @@
+"""Streaming scoring of files. Memory is bounded by a few columns of one row group."""
+
+import os
+import sys
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+
+from detnewton.data import cells
+from detnewton.data.columns import check_columns
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.snapshots import DataFile, find_files
+from detnewton.data.tables import RowSpan, TableFile, open_table
+from detnewton.errors import InputError
+from detnewton.files import replace_atomically
+from detnewton.model import Model
+from detnewton.scoring import compute_probabilities, sum_scaled_columns
+
+PROBABILITY_COLUMN = "probability"
+
+_WRITERS = {
+    ".csv": pyarrow.csv.CSVWriter,
+    ".parquet": partial(pq.ParquetWriter, use_dictionary=False),
+    ".arrow": pa.ipc.new_file,
+}
+# Fixed, so that the order of the additions does not depend on the number of threads.
+_COLUMNS_PER_TASK = 16
+_MAX_THREAD_COUNT = 8
+
+
+def _multiply_columns(span: RowSpan, terms: Sequence[tuple[str, float]]) -> np.ndarray:
+    names, coefficients = [name for name, _ in terms], [coefficient for _, coefficient in terms]
+    products = sum_scaled_columns(zip(cells.read_values(span, names), coefficients, strict=True), span.row_count)
+    if not np.isfinite(products).all():
+        for name in names:
+            cells.read_finite_values(span, name)
+        raise InputError(f"row {span.first_row + int(np.isfinite(products).argmin()) + 1}: the margin overflows")
+    return products
+
+
+def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
+    terms = model.list_terms()
+    tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
+    margins = sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
+    return pa.Array.from_buffers(pa.float64(), span.row_count, [None, pa.py_buffer(compute_probabilities(margins))])
+
+
+def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema:
+    fields = []
+    for name in keep_columns:
+        if table.schema.names.count(name) != 1:
+            raise InputError(f"column {name!r} to keep occurs {table.schema.names.count(name)} times, expected once")
+        data_type = table.schema.field(name).type
+        fields.append((name, data_type.value_type if pa.types.is_dictionary(data_type) else data_type))
+    return pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])
+
+
+def _score_files(
+    model: Model, files: list[DataFile], keep_columns: list[str], executor: Executor
+) -> Iterator[pa.Table]:
+    """Yield an empty table that has the output's schema, then the results in row order."""
+    input_columns = [name for name, _ in model.list_terms()]
+    schema = None
+    for file in files:
+        with translate_read_errors(f"file {file.path}"):
+            table = open_table(file)
+            check_columns(table, input_columns)
+            file_schema = _build_output_schema(table, keep_columns)
+            if schema is None:
+                schema = file_schema
+                yield pa.Table.from_batches([], schema)
+            for span in table.read_spans(list(dict.fromkeys(input_columns + keep_columns))):
+                kept = list(span.read_columns(keep_columns)) if keep_columns else []
+                yield pa.Table.from_arrays([*kept, _score_span(model, span, executor)], schema=schema)
+
+
+def _check_output(output_path: Path | None, files: list[DataFile], keep_columns: list[str]) -> None:
+    if PROBABILITY_COLUMN in keep_columns:
+        raise InputError(f"column {PROBABILITY_COLUMN!r} cannot be kept: the output has a column of that name")
+    if output_path is None:
+        return
+    if output_path.suffix.lower() not in _WRITERS:
+        raise InputError(f"the output's suffix must be one of {', '.join(_WRITERS)}, got {output_path.name!r}")
+    if any(Path(file.path).resolve() == output_path.resolve() for file in files):
+        raise InputError(f"the output {output_path} would replace an input file")
+
+
+def score_file(model: Model, input_path: str, output_path: Path | None, keep_columns: Sequence[str] = ()) -> int:
+    """Write `keep_columns` and each row's click probability in input order, and return the row count.
+
+    `input_path` is a file or a directory, local or an object store URI. The suffix of `output_path` selects the
+    format, and the file appears only if every row was scored. With None, CSV goes to standard output.
+    """
+    files, kept_names = find_files(input_path), list(dict.fromkeys(keep_columns))
+    if not files:
+        raise InputError(f"{input_path} holds no data file")
+    _check_output(output_path, files, kept_names)
+    create_writer = _WRITERS[output_path.suffix.lower() if output_path else ".csv"]
+    row_count = 0
+    with (
+        ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1)) as executor,
+        replace_atomically(output_path) if output_path else nullcontext(sys.stdout.buffer) as destination,
+    ):
+        tables = _score_files(model, files, kept_names, executor)
+        first_table = next(tables)
+        try:
+            writer = create_writer(destination, first_table.schema)
+        except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+            raise InputError(f"the output format cannot hold the kept columns {kept_names}: {error}") from error
+        with writer:
+            for table in tables:
+                writer.write_table(table)
+                row_count += table.num_rows
+    return row_count
