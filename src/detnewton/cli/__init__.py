@@ -26,7 +26,7 @@ COMMANDS = {
     "audit": "Recheck every stored round, offline",
     "backup": "Copy the saved versions and their records",
     "restore": "Load a backup into a new replica's data directory",
-    "replica": "Replace a replica that lost its disk",
+    "replica": "Prepare a new machine to replace a replica",
 }
 
 

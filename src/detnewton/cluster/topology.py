@@ -47,7 +47,7 @@ class Topology:
 
     def plan_workers(self, shard: str, shard_index: int, preload_snapshot: str | None) -> list[WorkerNode]:
         """Return the shard's primary worker and its standbys, each in the next site."""
-        name = _derive_worker_name(shard)
+        name = derive_worker_name(shard)
         names = [name, *(f"{name}+standby{index + 1}" for index in range(self.standbys_per_shard))]
         return [
             WorkerNode(name, shard, self.get_site_name(shard_index + index), preload_snapshot=preload_snapshot)
@@ -55,7 +55,7 @@ class Topology:
         ]
 
 
-def _derive_worker_name(shard: str) -> str:
+def derive_worker_name(shard: str) -> str:
     """Return a valid credential name that is the same in every run, because a worker's state is kept under it."""
     if re.fullmatch(r"\w[\w.=-]{0,99}", shard, re.ASCII):
         return shard

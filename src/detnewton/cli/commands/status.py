@@ -56,5 +56,5 @@ def _describe_retrain(retrain: RetrainStatus) -> list[str]:
     if progress := retrain.progress:
         if awaited := progress.awaited_shards:
             lines.append(f"  awaiting {len(awaited)} shards: {', '.join(awaited[:MAX_LISTED_SHARDS])}")
-        lines += list(f"  {error}" for error in progress.shard_errors.values())[:MAX_LISTED_SHARDS]
+        lines += [f"  {error}" for error in progress.shard_errors.values()][:MAX_LISTED_SHARDS]
     return lines

@@ -1,0 +1,35 @@
+"""`detnewton credential`"""
+
+import argparse
+
+from detnewton.cli.options import add_action, add_node_options
+from detnewton.cli.output import print_progress
+from detnewton.config.deployment import load_config
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = "Run it where authority.json is kept. An existing credential of the same name is replaced."
+    actions = parser.add_subparsers(required=True, metavar="ROLE")
+    worker = add_action(actions, "worker", "Issue a credential that is valid only for its shards", issue_for_worker)
+    add_node_options(worker, "the credential's name; a standby worker needs its own")
+    worker.add_argument("--shard", action="append", required=True, help="repeat it for a machine with several shards")
+    relay = add_action(actions, "relay", "Issue a relay's certificate and token", issue_for_relay)
+    add_node_options(relay, "the relay's name in the configuration")
+
+
+def issue_for_worker(arguments: argparse.Namespace) -> None:
+    from detnewton.security.authority import issue_credentials
+    from detnewton.security.credentials import CredentialLayout
+
+    directory = load_config(arguments.config).security.directory
+    issue_credentials(directory, workers={arguments.name: arguments.shard})
+    print_progress(f"wrote {CredentialLayout(directory).get_worker_path(arguments.name)}")
+
+
+def issue_for_relay(arguments: argparse.Namespace) -> None:
+    from detnewton.security.authority import issue_credentials
+    from detnewton.security.credentials import CredentialLayout
+
+    config = load_config(arguments.config)
+    issue_credentials(config.security.directory, relays={arguments.name: [config.get_relay(arguments.name).host]})
+    print_progress(f"wrote {CredentialLayout(config.security.directory).get_relay_directory(arguments.name)}")
