@@ -15,6 +15,7 @@ MAX_BODY_BYTES = 8 * 1024 * 1024
 MAX_WAIT_SECONDS = 300.0
 MAX_LIST_LENGTH = 200
 MAX_SHARD_COUNT = 10_000
+MAX_VERSION = 2**53
 FINISHED_STATES = frozenset({RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED})
 
 SnapshotName = Annotated[str, Meta(min_length=1, max_length=255)]
@@ -93,13 +94,13 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     round_count: int
     rounds: list[RoundOverview]
-    """The rounds committed so far; the last 100 of a longer retrain, and none once the record has been compacted."""
+    """The rounds committed so far; the last 100 of a longer retrain, and only the last once its record has expired."""
     version: int | None
     """The version of the retrain's newest model. When `state` is `published`, it is the published version."""
     is_input_error: bool
     gate: GateReport | None
     settings: TrainingSettings | None
-    """None once the record has been compacted."""
+    """None if they are very large, or once the record has expired."""
     attempt: int
     submitted_at: float
     finished_at: float | None
@@ -137,7 +138,7 @@ class VersionList(msgspec.Struct, frozen=True):
 
 
 class RevertRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    version: Annotated[int, Meta(ge=1)]
+    version: Annotated[int, Meta(ge=1, le=MAX_VERSION)]
 
 
 class PreloadRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -219,7 +220,7 @@ class NoQuery(msgspec.Struct, frozen=True):
 
 
 class ModelQuery(msgspec.Struct, frozen=True):
-    after: Annotated[int, Meta(ge=0, description="Answer only with a version above this one.")] | None = None
+    after: Annotated[int, Meta(ge=0, le=MAX_VERSION, description="Answer only with a higher version.")] | None = None
     wait: Annotated[float, Meta(ge=0, description="Seconds to wait for such a version; capped at 300.")] = 0.0
 
 
@@ -236,7 +237,7 @@ class RetrainListQuery(msgspec.Struct, frozen=True):
 
 class VersionListQuery(msgspec.Struct, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
-    before: Annotated[int, Meta(ge=1, description="List only versions below this one.")] | None = None
+    before: Annotated[int, Meta(ge=1, le=MAX_VERSION, description="List only lower versions.")] | None = None
     published: Annotated[bool, Meta(description="List only published versions.")] = False
 
 
@@ -291,6 +292,8 @@ ROUTES = (
           "Status 200 while the process serves requests", Health),
     Route("get_readiness", "GET", "/readyz", Access.PUBLIC,
           "Status 200 if the replica can confirm that it is current, otherwise 503", Health),
+    Route("get_openapi_document", "GET", "/v1/openapi.json", Access.PUBLIC,
+          "This API's OpenAPI description", dict),
     Route("get_metrics", "GET", "/metrics", Access.READER,
           "Prometheus metrics", None),
 )  # fmt: skip

@@ -1,6 +1,7 @@
 """The `[[coordinators]]`, `[snapshots]`, `[schedule]` and `[logging]` sections."""
 
 import math
+import time
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -76,6 +77,8 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 raise ValueError(f"{name} must be at most 1e9, got {getattr(self, name)}")
         if self.snapshot_pattern is None and not self.marker:
             raise ValueError("marker must not be empty unless snapshot_pattern is set")
+        if self.snapshot_pattern is not None and "/" in time.strftime(self.snapshot_pattern):
+            raise ValueError(f"snapshot_pattern must give a name without '/', got {self.snapshot_pattern!r}")
         if "/" in self.marker:
             raise ValueError(f"marker must be a file name, got {self.marker!r}")
 

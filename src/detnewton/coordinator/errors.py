@@ -1,0 +1,10 @@
+"""Refusals that the HTTP API reports to its caller."""
+
+from detnewton.api import ErrorCode
+from detnewton.errors import DetnewtonError
+
+
+class ApiError(DetnewtonError):
+    def __init__(self, code: ErrorCode, message: str) -> None:
+        super().__init__(message)
+        self.code = code

@@ -1,0 +1,121 @@
+"""Drives one retrain's state machine with the hub's events, and carries out its instructions."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from detnewton.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.coordinator.term import Term
+from detnewton.coordinator.waiting import wait_for_future
+from detnewton.protocol.instructions import Broadcast, CloseRound, Finish
+from detnewton.protocol.reports import Progress, RetrainState
+from detnewton.protocol.retrain import RetrainMachine
+from detnewton.protocol.settings import TimingSettings
+from detnewton.transport.hub import Hub
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+TIMER_SECONDS = 0.02
+"""Resolution of the machine's grace periods. Events wake the runner at once."""
+YIELD_SECONDS = 15.0
+"""A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
+
+
+async def create_machine(
+    term: Term, record: RetrainRecord, retrain: RetrainInput, timing: TimingSettings
+) -> RetrainMachine:
+    """Create the machine, from the attempt's last checkpoint if it has one."""
+    resume = await term.log.load_resume_state(record.id, after_version=record.after_version)
+    return RetrainMachine(
+        retrain.spec,
+        timing,
+        epoch=term.epoch,
+        now=time.monotonic(),
+        age_seconds=max(0.0, time.time() - record.submitted_at),
+        published_model=resume.published_model,
+        initial_model=retrain.initial_model,
+        checkpoint=resume.checkpoint,
+        previous_checkpoint=resume.previous_checkpoint,
+        reference_blob=resume.reference_blob,
+    )
+
+
+class RetrainRunner:
+    def __init__(
+        self, term: Term, record: RetrainRecord, machine: RetrainMachine, hub: Hub, on_commit: Callable[[], None]
+    ) -> None:
+        self.record = record
+        self._term = term
+        self._machine = machine
+        self._hub = hub
+        self._on_commit = on_commit
+        self._wakeup: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._error: Exception | None = None
+        self._delayed_since: float | None = None
+
+    def apply_event(self, event: Callable[[RetrainMachine, float], T]) -> T | None:
+        """Call `event(machine, now)`. An exception goes to `run`, which fails the retrain, instead of to the caller."""
+        if not self._wakeup.done():
+            self._wakeup.set_result(None)
+        try:
+            return event(self._machine, time.monotonic())
+        except Exception as error:
+            self._error = self._error or error
+            return None
+
+    def get_progress(self) -> Progress | None:
+        return self.apply_event(RetrainMachine.get_progress)
+
+    async def run(self) -> None:
+        """Return when the retrain is no longer active: finished, superseded, cancelled or requeued."""
+        for worker in self._hub.get_workers():
+            self._machine.connect_worker(worker.shard, worker.worker, time.monotonic())
+        self._hub.set_assignment(self._machine.assignment)
+        while self._term.is_active(self.record):
+            if self._error is not None:
+                raise self._error
+            match self._machine.poll(time.monotonic()):
+                case Broadcast(request, reference_blob):
+                    self._hub.set_request(request, reference_blob)
+                case CloseRound():
+                    await self._commit_round()
+                case Finish(outcome):
+                    async with self._term.lock_queue() as queue:
+                        if self._term.is_active(self.record):
+                            queue.finish(self.record.id, outcome, time.time())
+                            await self._term.save_changes()
+                case None:
+                    self._wakeup = asyncio.get_running_loop().create_future()
+                    await wait_for_future(self._wakeup, TIMER_SECONDS)
+                    await self._yield_if_delayed()
+
+    async def _commit_round(self) -> None:
+        async with self._term.lock_queue():
+            if not self._term.is_active(self.record):
+                return
+            commit = await asyncio.to_thread(self._machine.build_commit, await self._term.log.get_next_version())
+            await self._term.save_commit(commit)
+        self._machine.confirm_commit(time.monotonic())
+        self._on_commit()
+        summary = commit.summary
+        fields = {"retrain": self.record.id, "round": summary.round_number, "version": summary.version}
+        logger.info("round saved", extra=fields | {"kind": summary.kind, "coverage": summary.coverage})
+
+    async def _yield_if_delayed(self) -> None:
+        now = time.monotonic()
+        has_successor = len(self._term.queue.control.runnable_ids) > 1
+        if not has_successor or (progress := self._machine.get_progress(now)).state != RetrainState.DELAYED:
+            self._delayed_since = None
+            return
+        self._delayed_since = self._delayed_since or now
+        if now - self._delayed_since < YIELD_SECONDS * 2 ** min(self.record.attempt - 1, 6):
+            return
+        async with self._term.lock_queue() as queue:
+            if self._term.is_active(self.record):
+                reason = f"queued again after a delay: {progress.reason}"
+                queue.requeue_active(reason, await self._term.read_head_version())
+                await self._term.save_changes()

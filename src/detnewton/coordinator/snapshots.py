@@ -1,0 +1,69 @@
+"""Finding snapshots and their manifests. Every function blocks.
+
+The `data` modules are imported on first use, because they load pyarrow, which inline manifests do not need.
+"""
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.coordinator.snapshot_order import get_sort_key
+from detnewton.data.errors import DataUnavailableError
+from detnewton.protocol.settings import DataSettings, ManifestEntry
+
+DEFAULT_MARKER = "_SUCCESS"
+
+
+def find_manifest(config: SnapshotSettings, snapshot: str, settings: DataSettings, marker: str) -> list[ManifestEntry]:
+    """Return every shard of `snapshot`, or raise `DataUnavailableError` that says what is missing.
+
+    A configured shard that neither `_manifest.json` nor the files list is included at the configured upper bound.
+    """
+    if config.root is None and not config.shards:
+        raise DataUnavailableError(
+            "the snapshot's shards are unknown: send a manifest with the request, "
+            "or configure snapshots.root or snapshots.shards"
+        )
+    entries = [] if config.root is None else _load_entries(config.root, snapshot, settings, marker)
+    listed_shards = {entry.shard for entry in entries}
+    late_shards = [shard for shard in config.shards if shard not in listed_shards]
+    return entries + _create_upper_bounds(config, late_shards, settings)
+
+
+def _load_entries(root: str, snapshot: str, settings: DataSettings, marker: str) -> list[ManifestEntry]:
+    from detnewton.data.manifest import load_manifest
+    from detnewton.data.snapshots import get_snapshot_uri
+
+    if not is_complete(root, snapshot, marker):
+        raise DataUnavailableError(f"snapshot {snapshot!r} has no {marker} file yet")
+    return load_manifest(get_snapshot_uri(root, snapshot), settings)
+
+
+def _create_upper_bounds(config: SnapshotSettings, shards: list[str], settings: DataSettings) -> list[ManifestEntry]:
+    if not shards:
+        return []
+    row_count = config.max_shard_rows
+    weight_sum = row_count if settings.weight is None else config.max_shard_weight
+    if row_count is None or weight_sum is None:
+        key = "max_shard_rows" if row_count is None else "max_shard_weight"
+        raise DataUnavailableError(
+            f"the size of {len(shards)} configured shards (first: {shards[0]!r}) is unknown, "
+            f"and snapshots.{key} is not set"
+        )
+    return [
+        ManifestEntry(shard=shard, row_count=row_count, weight_sum=float(weight_sum), is_upper_bound=True)
+        for shard in shards
+    ]
+
+
+def is_complete(root: str, snapshot: str, marker: str) -> bool:
+    """Return whether `snapshot` contains the file `marker`; an empty `marker` requires none."""
+    from detnewton.data.snapshots import get_snapshot_uri, has_file
+
+    return not marker or has_file(get_snapshot_uri(root, snapshot), marker)
+
+
+def find_newest_snapshot(root: str, marker: str, after: str | None) -> str | None:
+    """Return the complete snapshot whose name sorts last, if it sorts after `after`."""
+    from detnewton.data.snapshots import list_snapshots
+
+    names = [name for name in list_snapshots(root) if after is None or get_sort_key(name) > get_sort_key(after)]
+    names.sort(key=get_sort_key, reverse=True)
+    return next((name for name in names if is_complete(root, name, marker)), None)
