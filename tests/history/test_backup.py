@@ -1,0 +1,84 @@
+import asyncio
+
+import pytest
+
+from detnewton.errors import InputError
+from detnewton.history.backup import create_backup, restore_backup
+from detnewton.history.entry import Channel
+from detnewton.history.errors import CorruptFileError
+from detnewton.history.index import VersionIndex
+from detnewton.protocol.reports import RetrainState
+from tests.history.replicas import flip_byte
+
+
+@pytest.fixture
+async def deployment(start_replicas):
+    replicas = await start_replicas()
+    commits = [await replicas[0].append_commit(state=state) for state in (None, RetrainState.PUBLISHED, None)]
+    for replica in replicas:
+        await replica.wait_until_complete(3)
+    return replicas, commits
+
+
+@pytest.mark.parametrize(("replica_count", "restored_count"), [(1, 1), (3, 1), (5, 5)])
+async def test_restored_deployment_continues_the_versions(
+    deployment, start_replicas, tmp_path, replica_count, restored_count
+):
+    _, commits = deployment
+    assert create_backup(tmp_path / "cluster", tmp_path / "backup").version == 3
+    for index in range(restored_count):
+        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}")
+    replicas = await start_replicas(replica_count, name="restored")
+    await replicas[0].log.confirm_head()
+    assert (await replicas[-1].log.read_channel(Channel.PUBLISHED)).decode_model() == commits[1].model
+    assert all(map(replicas[-1].has_blobs, commits))
+    assert (await replicas[-1].append_commit()).model.version == 4
+
+
+async def test_restore_passes_the_version_that_readers_have_seen(deployment, start_replicas, tmp_path):
+    _, commits = deployment
+    create_backup(tmp_path / "cluster", tmp_path / "backup")
+    for index in range(3):
+        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}", minimum_version=10)
+    replicas = await start_replicas(name="restored")
+    model = (await replicas[1].log.read_channel(Channel.PUBLISHED)).decode_model()
+    assert (model.version, model.coefficients) == (11, commits[1].model.coefficients)
+
+
+async def test_backup_during_commits_and_expiry_is_consistent(start_replicas, tmp_path):
+    leader, *_ = await start_replicas(max_record_bytes=5000, maintenance_interval_seconds=0.05)
+    await leader.append_commit()
+    await leader.log.confirm_head()
+    for attempt in range(10):
+        backup = asyncio.create_task(asyncio.to_thread(create_backup, tmp_path / "cluster", tmp_path / str(attempt)))
+        while not backup.done():
+            await leader.append_commit()
+        index = VersionIndex(tmp_path / str(attempt))
+        state = index.read_state()
+        assert state.version == backup.result().version
+        assert index.read_entry(state.version).digest == state.digest
+        for version in range(state.expired_version + 1, state.complete_version + 1):
+            assert all(map(index.blobs.read_blob, index.read_entry(version).entry.get_blob_digests()))
+
+
+async def test_backup_takes_a_corrupt_file_from_another_replica_or_fails(deployment, tmp_path):
+    replicas, commits = deployment
+    for replica in replicas[:2]:
+        flip_byte(replica.index.blobs.get_path(commits[0].record_digest))
+        flip_byte(replica.index.get_entry_path(2))
+    assert create_backup(tmp_path / "cluster", tmp_path / "backup").blob_count == 6
+    flip_byte(replicas[2].index.blobs.get_path(commits[0].record_digest))
+    with pytest.raises(CorruptFileError, match="version 1"):
+        create_backup(tmp_path / "cluster", tmp_path / "failed")
+    assert list((tmp_path / "failed").iterdir()) == []
+
+
+async def test_existing_data_is_never_overwritten(deployment, tmp_path):
+    replicas, _ = deployment
+    create_backup(tmp_path / "cluster", tmp_path / "backup")
+    with pytest.raises(InputError, match="not an empty directory"):
+        create_backup(tmp_path / "cluster", tmp_path / "backup")
+    with pytest.raises(InputError, match="not an empty directory"):
+        restore_backup(tmp_path / "backup", replicas[0].data_directory)
+    with pytest.raises(InputError, match="no saved version"):
+        create_backup(tmp_path / "absent", tmp_path / "second")

@@ -1,0 +1,146 @@
+import asyncio
+import shutil
+
+import pytest
+
+from detnewton.history.errors import HistoryUnavailableError, UnsupportedFormatError
+from detnewton.history.files import write_checksummed_file
+from detnewton.protocol.reports import RetrainState
+from tests.history.replicas import flip_byte, wait_until
+
+
+def read_files(replica):
+    paths = [path for name in ("blobs", "versions", "outcomes") for path in (replica.index.path / name).iterdir()]
+    return {path.relative_to(replica.index.path): path.read_bytes() for path in paths}
+
+
+def has_files(replica, files):
+    paths = {replica.index.path / name: data for name, data in files.items()}
+    return all(path.exists() and path.read_bytes() == data for path, data in paths.items())
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_catch_up_restores_every_file_before_the_store_is_used(start_replicas, tmp_path, disk):
+    leader, other, recovering = await start_replicas()
+    await leader.append_commit()
+    await recovering.stop()
+    shutil.copytree(recovering.data_directory, tmp_path / "old")
+    (tmp_path / "empty").mkdir()
+    await recovering.start()
+    for _ in range(12):
+        await leader.append_commit(state=RetrainState.PUBLISHED)
+    await leader.wait_until_complete(13)
+    await other.wait_until_complete(13)
+    await recovering.stop()
+    shutil.rmtree(recovering.data_directory)
+    shutil.copytree(tmp_path / disk, recovering.data_directory)
+    await recovering.serve_routes()
+    await recovering.history.catch_up()
+    assert has_files(recovering, read_files(leader))
+    assert recovering.history.get_statistics().version == 13
+
+
+async def test_catch_up_waits_for_enough_peers_and_says_why(start_replicas):
+    _, stopped, recovering = await start_replicas()
+    await stopped.stop()
+    await recovering.stop()
+    await recovering.serve_routes()
+    catch_up = asyncio.create_task(recovering.history.catch_up())
+    await wait_until(lambda: "replica-1 is unreachable" in (recovering.history.problem or ""))
+    assert not catch_up.done()
+    await stopped.start()
+    await catch_up
+    assert recovering.history.problem is None
+
+
+async def test_replica_that_missed_uploads_serves_the_versions_and_fetches_their_blobs(start_replicas):
+    leader, _, lagging = await start_replicas()
+    await lagging.stop()
+    commits = [await leader.append_commit() for _ in range(20)]
+    await lagging.serve_routes()
+    await lagging.open_log()
+    assert (await lagging.log.confirm_head()).decode_model() == commits[-1].model
+    await lagging.wait_until_complete(20)
+    assert all(map(lagging.has_blobs, commits))
+
+
+async def test_reads_replace_corrupt_files_from_a_peer(start_replicas):
+    replicas = await start_replicas()
+    commits = [await replicas[0].append_commit() for _ in range(2)]
+    for replica in replicas:
+        await replica.wait_until_complete(2)
+    for replica in replicas[:2]:
+        flip_byte(replica.index.blobs.get_path(commits[1].checkpoint_digest))
+        flip_byte(replica.index.get_entry_path(1))
+    checkpoint = commits[1].blobs[commits[1].checkpoint_digest]
+    assert (await replicas[0].log.load_resume_state("retrain")).checkpoint == checkpoint
+    assert (await replicas[0].log.read_version(1)).decode_model() == commits[0].model
+    assert replicas[0].index.blobs.read_blob(commits[1].checkpoint_digest) == checkpoint
+    assert replicas[0].index.read_entry(1).entry.decode_model() == commits[0].model
+
+
+@pytest.mark.parametrize("damage_file", [flip_byte, lambda path: path.unlink()], ids=["altered", "deleted"])
+async def test_restarted_replica_repairs_every_damaged_file(start_replicas, damage_file):
+    replicas = await start_replicas()
+    for state in (None, RetrainState.PUBLISHED, None):
+        await replicas[0].append_commit(state=state)
+    for replica in replicas:
+        await replica.wait_until_complete(3)
+    damaged = replicas[2]
+    await damaged.stop()
+    for path in damaged.index.path.rglob("*"):
+        if path.is_file():
+            damage_file(path)
+    await damaged.start()
+    await wait_until(lambda: has_files(damaged, read_files(replicas[0])))
+
+
+async def test_scrub_repairs_files_that_nobody_reads(start_replicas):
+    replicas = await start_replicas(scrub_interval_hours=0.05 / 3600)
+    commits = [await replicas[0].append_commit(state=RetrainState.PUBLISHED) for _ in range(3)]
+    for replica in replicas:
+        await replica.wait_until_complete(3)
+    flip_byte(replicas[1].index.blobs.get_path(commits[0].record_digest))
+    replicas[1].index.get_entry_path(2).unlink()
+    replicas[1].index.get_outcome_path("retrain").unlink()
+    await wait_until(lambda: has_files(replicas[1], read_files(replicas[0])))
+
+
+async def test_lost_checkpoint_is_omitted_but_an_unreachable_one_is_an_error(start_replicas):
+    replicas = await start_replicas()
+    commit = await replicas[0].append_commit()
+    for replica in replicas:
+        await replica.wait_until_complete(1)
+    for replica in replicas:
+        flip_byte(replica.index.blobs.get_path(commit.checkpoint_digest))
+    assert (await replicas[0].log.load_resume_state("retrain")).checkpoint is None
+    await replicas[1].stop()
+    await replicas[2].stop()
+    with pytest.raises(HistoryUnavailableError, match="unreachable"):
+        await replicas[0].log.load_resume_state("retrain")
+
+
+async def test_single_replica_recovers_from_a_crash_before_indexing(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    await replica.append_commit()
+    await replica.log.confirm_head()
+
+    async def copy_disk(send_request):
+        shutil.copytree(replica.data_directory, tmp_path / "crashed")
+        return await send_request()
+
+    replica.store.on_transaction = copy_disk
+    commit = await replica.append_commit()
+    await replica.stop()
+    shutil.rmtree(replica.data_directory)
+    shutil.move(tmp_path / "crashed", replica.data_directory)
+    await replica.start()
+    assert (await replica.log.confirm_head()).decode_model() == commit.model
+
+
+async def test_unknown_format_version_is_refused(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    await replica.stop()
+    write_checksummed_file(replica.index.state_path, b'{"format_version": 2}', tmp_path)
+    with pytest.raises(UnsupportedFormatError, match="format version 2"):
+        await replica.start()

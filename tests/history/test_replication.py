@@ -1,0 +1,185 @@
+import asyncio
+import gc
+import itertools
+import shutil
+import weakref
+
+import aiohttp
+import msgspec
+import pytest
+
+from detnewton.config.history import HistoryConfig
+from detnewton.history import wire
+from detnewton.history.errors import HistoryUnavailableError
+from detnewton.history.replication import compute_majority, compute_recovery_peer_count
+from detnewton.protocol.codec import compute_digest
+from tests.history.replicas import FENCE, build_commit, wait_until
+
+FULL_DISK = HistoryConfig(min_free_bytes=2**62)
+
+
+def is_upload(request):
+    return request.method == "POST" and request.path.endswith("/blobs")
+
+
+async def never_respond(_request):
+    await asyncio.Event().wait()
+
+
+@pytest.mark.parametrize("replica_count", [3, 5, 7])
+def test_recovery_peers_include_another_member_of_every_majority(replica_count):
+    peers = range(1, replica_count)
+    for other_members in itertools.combinations(peers, compute_majority(replica_count) - 1):
+        for copied_peers in itertools.combinations(peers, compute_recovery_peer_count(replica_count)):
+            assert set(other_members) & set(copied_peers)
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+async def test_p2_blobs_are_on_a_majority_before_the_transaction(start_replicas, replica_count):
+    replicas = await start_replicas(replica_count)
+    commit = build_commit(1, record_bytes=3 * wire.CHUNK_BYTES + 1)
+    holder_counts = []
+
+    async def count_holders(send_request):
+        holder_counts.append(sum(replica.has_blobs(commit) for replica in replicas))
+        return await send_request()
+
+    for replica in replicas[compute_majority(replica_count) :]:
+        replica.on_request = never_respond
+    replicas[0].store.on_transaction = count_holders
+    await replicas[0].log.append_commit(commit, FENCE)
+    assert holder_counts == [compute_majority(replica_count)]
+
+
+async def test_p2_nothing_is_saved_without_a_majority(start_replicas):
+    leader, stopped, unresponsive = await start_replicas(transfer_timeout_seconds=0.5)
+    await stopped.stop()
+    unresponsive.on_request = never_respond
+    with pytest.raises(HistoryUnavailableError, match="2 of 3 replicas must store") as error:
+        await leader.append_commit()
+    assert "replica-1 is unreachable" in str(error.value)
+    assert "replica-2 timed out" in str(error.value)
+    assert await leader.log.confirm_head() is None
+
+
+async def test_full_disk_acknowledges_nothing_and_says_why(start_replicas):
+    leader, full, other = await start_replicas()
+    await full.stop()
+    full.config = FULL_DISK
+    await full.start()
+    commit = await leader.append_commit()
+    await wait_until(lambda: "the disk is full" in (full.history.problem or ""))
+    assert not full.has_blobs(commit)
+    await other.stop()
+    with pytest.raises(HistoryUnavailableError, match=r"replica-1 answered 507: .*the disk is full"):
+        await leader.append_commit()
+    assert (await leader.log.confirm_head()).version == 1
+
+
+async def test_problem_clears_when_the_disk_is_writable_again(start_replicas):
+    (replica,) = await start_replicas(1)
+    temporary_directory = replica.index.path / "incoming"
+    await replica.log.confirm_head()
+    temporary_directory.rmdir()
+    with pytest.raises(HistoryUnavailableError, match="cannot write"):
+        await replica.append_commit()
+    assert "cannot write" in replica.history.problem
+    temporary_directory.mkdir()
+    await wait_until(lambda: replica.history.problem is None)
+    await replica.append_commit()
+
+
+async def test_backlog_to_an_unresponsive_peer_is_bounded(start_replicas):
+    class TrackedBlob(bytearray):
+        pass
+
+    leader, _, unresponsive = await start_replicas(transfer_timeout_seconds=600)
+    unresponsive.on_request = never_respond
+    references = []
+    for version in range(1, 11):
+        commit = build_commit(version, record_bytes=100_000)
+        commit.blobs[commit.record_digest] = TrackedBlob(commit.blobs[commit.record_digest])
+        references.append(weakref.ref(commit.blobs[commit.record_digest]))
+        await leader.log.append_commit(commit, FENCE)
+    await wait_until(lambda: gc.collect() >= 0 and sum(reference() is not None for reference in references) <= 2)
+    await unresponsive.wait_until_complete(10)
+
+
+async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers_before_the_commit(start_replicas):
+    """1. Replica 1 acknowledges. 2. It loses its disk. 3. It copies from replicas 2 to 4, which have no blob yet,
+    while the leader does not answer it. 4. Replica 2 acknowledges. The commit must not count the first acknowledgement.
+    """
+    leader, wiped, slow, *others = await start_replicas(5, transfer_timeout_seconds=600)
+    await leader.append_commit()
+    for replica in (wiped, slow, *others):
+        await replica.wait_until_complete(1)
+    commit = build_commit(2)
+    may_store = asyncio.Event()
+    holder_names = []
+
+    async def delay_upload(request):
+        if is_upload(request):
+            await may_store.wait()
+
+    async def drop_upload(request):
+        if is_upload(request):
+            await never_respond(request)
+
+    async def record_holders(send_request):
+        holder_names.extend(replica.name for replica in (leader, wiped, slow, *others) if replica.has_blobs(commit))
+        return await send_request()
+
+    slow.on_request = delay_upload
+    for replica in others:
+        replica.on_request = drop_upload
+    leader.on_request = never_respond
+    leader.store.on_transaction = record_holders
+    append = asyncio.create_task(leader.log.append_commit(commit, FENCE))
+    await wait_until(lambda: wiped.has_blobs(commit))
+    await wiped.stop()
+    shutil.rmtree(wiped.data_directory)
+    await wiped.start()
+    may_store.set()
+    await append
+    assert holder_names == ["replica-0", "replica-1", "replica-2"]
+
+
+async def test_replica_that_keeps_retrying_its_recovery_does_not_block_commits(start_replicas):
+    leader, _, recovering = await start_replicas()
+    await leader.append_commit()
+    await recovering.stop()
+    shutil.rmtree(recovering.data_directory)
+    recovering.config = FULL_DISK
+    await recovering.serve_routes()
+    catch_up = asyncio.create_task(recovering.history.catch_up())
+    for _ in range(10):
+        await leader.append_commit()
+    await wait_until(lambda: "the disk is full" in recovering.history.problem)
+    assert not catch_up.done()
+    catch_up.cancel()
+
+
+def encode_upload(sizes, data):
+    manifest = msgspec.msgpack.encode(sizes)
+    return len(manifest).to_bytes(wire.MANIFEST_LENGTH_BYTES) + manifest + data
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        pytest.param(b"", id="empty"),
+        pytest.param(b"\xff\xff\xff\xff", id="oversized-manifest"),
+        pytest.param(b"\x00\x00\x00\x01\xc1", id="malformed-manifest"),
+        pytest.param(encode_upload({"../state": 1}, b"x"), id="invalid-digest"),
+        pytest.param(encode_upload({compute_digest(b"x"): wire.MAX_BLOB_BYTES + 1}, b"x"), id="oversized-blob"),
+        pytest.param(encode_upload({compute_digest(b"x"): 1}, b"y"), id="wrong-content"),
+        pytest.param(encode_upload({compute_digest(b"xx"): 2}, b"x"), id="truncated"),
+    ],
+)
+async def test_invalid_upload_is_refused_and_leaves_no_file(start_replicas, body):
+    (replica,) = await start_replicas(1)
+    async with aiohttp.ClientSession() as session:
+        response = await session.post(f"{replica.url}{wire.ROUTE_PREFIX}/blobs", data=body)
+    assert response.status == 400
+    assert [path.name for path in replica.index.path.rglob("*") if path.is_file()] == ["state"]
+    assert replica.history.problem is None

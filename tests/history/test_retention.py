@@ -1,0 +1,79 @@
+import asyncio
+import shutil
+
+import pytest
+
+from detnewton.config.history import HistoryConfig
+from detnewton.consensus.store import ValueEquals
+from detnewton.history.errors import CommitRejectedError
+from detnewton.history.index import VersionIndex
+from detnewton.history.retention import RetainedVersion, find_expired_version
+from detnewton.protocol.reports import RetrainState
+from tests.history.replicas import FENCE, build_commit, wait_until
+
+FREQUENT_MAINTENANCE = {"maintenance_interval_seconds": 0.1}
+
+
+@pytest.mark.parametrize(
+    ("ages_in_hours", "expected_version"),
+    [([1, 1, 1], 0), ([30, 25, 1], 2), ([30, 30, 30], 2), ([30, 1, 9000, 1], 1)],
+)
+def test_age_expires_a_prefix_and_never_the_newest_version(tmp_path, ages_in_hours, expected_version):
+    versions = [RetainedVersion(index + 1, -age * 3600, set()) for index, age in enumerate(ages_in_hours)]
+    config = HistoryConfig(record_retention_hours=24)
+    assert find_expired_version(versions, VersionIndex(tmp_path).blobs, config, 0) == expected_version
+
+
+async def test_expiry_keeps_models_and_what_the_newest_version_needs(start_replicas):
+    replicas = await start_replicas(record_retention_hours=0, **FREQUENT_MAINTENANCE)
+    first = await replicas[0].append_commit(state=RetrainState.PUBLISHED, reference=b"first")
+    published = await replicas[0].append_commit(state=RetrainState.PUBLISHED, reference=b"published")
+    await replicas[0].append_commit(reference=b"third")
+    newest = await replicas[0].append_commit()
+    expected_digests = {published.checkpoint_digest, published.reference_digest, *newest.blobs}
+    await wait_until(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    assert (await replicas[1].log.read_version(1)).decode_summary() == first.summary
+    entry = await replicas[0].log.republish_version(1, FENCE)
+    assert entry.decode_model().coefficients == first.model.coefficients
+    assert (await replicas[2].log.load_resume_state("next")).reference_blob == b"published"
+
+
+async def test_size_limit_expires_the_oldest_records_and_a_rebuilt_replica_agrees(start_replicas):
+    replicas = await start_replicas(max_record_bytes=35_000, **FREQUENT_MAINTENANCE)
+    commits = [await replicas[0].append_commit(record_bytes=10_000) for _ in range(8)]
+    expected_digests = {digest for commit in commits[5:] for digest in commit.blobs}
+    await wait_until(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    await replicas[2].stop()
+    shutil.rmtree(replicas[2].data_directory)
+    await replicas[2].start()
+    await replicas[2].wait_until_complete(8)
+    assert replicas[2].history.get_statistics().expired_version == 5
+    assert replicas[2].index.blobs.list_digests() == expected_digests
+
+
+async def test_blobs_of_a_rejected_commit_are_collected(start_replicas):
+    replicas = await start_replicas(**FREQUENT_MAINTENANCE)
+    saved = await replicas[0].append_commit()
+    with pytest.raises(CommitRejectedError):
+        await replicas[0].log.append_commit(build_commit(2), ValueEquals(FENCE.key, b"superseded"))
+    await wait_until(lambda: all(replica.index.blobs.list_digests() == set(saved.blobs) for replica in replicas))
+
+
+async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(start_replicas):
+    replicas = await start_replicas(**FREQUENT_MAINTENANCE)
+    commit = build_commit(1)
+    is_paused, may_resume = asyncio.Event(), asyncio.Event()
+
+    async def pause_transaction(send_request):
+        replicas[0].store.on_transaction = None
+        is_paused.set()
+        await may_resume.wait()
+        return await send_request()
+
+    replicas[0].store.on_transaction = pause_transaction
+    append = asyncio.create_task(replicas[0].log.append_commit(commit, FENCE))
+    await is_paused.wait()
+    await wait_until(lambda: not any(replica.index.blobs.list_digests() for replica in replicas))
+    may_resume.set()
+    await append
+    assert sum(replica.has_blobs(commit) for replica in replicas) >= 2
