@@ -139,3 +139,12 @@ def _check_limits(conditions: Sequence[Condition], operations: Sequence[Operatio
     byte_count += sum(len(item.value) for item in items if isinstance(item, Put | ValueEquals))
     if byte_count > MAX_TRANSACTION_BYTES:
         raise ValueError(f"a transaction of {byte_count} bytes exceeds the limit of {MAX_TRANSACTION_BYTES}")
+
+
+def get_key_bounds(prefix: str, after: str | None = None, reverse: bool = False) -> tuple[bytes, bytes]:
+    """Return the half-open interval of UTF-8 keys that a range read covers."""
+    # No UTF-8 text contains the byte 0xFF, and no key is empty.
+    start, end = prefix.encode() or b"\0", prefix.encode() + b"\xff"
+    if after is None:
+        return start, end
+    return (start, min(end, after.encode())) if reverse else (max(start, after.encode() + b"\0"), end)

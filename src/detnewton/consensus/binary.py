@@ -1,0 +1,21 @@
+"""Lookup of the etcd executable."""
+
+import os
+import shutil
+from pathlib import Path
+
+from detnewton.errors import InputError
+
+ENVIRONMENT_VARIABLE = "DETNEWTON_ETCD"
+
+
+def find_etcd() -> Path:
+    """Return the executable that `DETNEWTON_ETCD` names, or else `etcd` on `PATH`."""
+    configured = os.environ.get(ENVIRONMENT_VARIABLE)
+    if path := shutil.which(configured or "etcd"):
+        return Path(path).absolute()
+    cause = f"{ENVIRONMENT_VARIABLE}={configured} is not an executable" if configured else "etcd is not on PATH"
+    raise InputError(
+        f"{cause}. More than one replica needs etcd 3.4.23 or later: install it (Debian: `apt install etcd-server`; "
+        f"others: https://github.com/etcd-io/etcd/releases), and put it on PATH or set {ENVIRONMENT_VARIABLE}"
+    )

@@ -1,0 +1,175 @@
+"""Leader election on one key, which holds the leader's name and epoch.
+
+Safety rests on the fence alone: a transaction that compares the key's value fails once another leader has replaced
+it. The timeouts decide only when a follower tries, so no clock needs to be right.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, asynccontextmanager, suppress
+from dataclasses import dataclass, field
+
+import msgspec
+
+from detnewton.config.consensus import ConsensusTimeouts
+from detnewton.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, StoreFactory
+from detnewton.consensus.notification import ChangeNotifier
+from detnewton.consensus.store import RESERVED_PREFIX, Entry, Put, RevisionEquals, Store, StoreError, ValueEquals
+from detnewton.consensus.tasks import run_in_background, wait_for_event
+
+logger = logging.getLogger(__name__)
+
+LEADER_KEY = f"{RESERVED_PREFIX}leader"
+_RETRY_INTERVAL = 0.02
+
+
+class Leader(msgspec.Struct, frozen=True):
+    name: str
+    epoch: int
+    has_resigned: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Leadership:
+    epoch: int
+    fence: ValueEquals
+    """The condition that every write of the leader must include."""
+    lost: asyncio.Event = field(default_factory=asyncio.Event)
+
+    async def wait_until_lost(self) -> None:
+        await self.lost.wait()
+
+
+@dataclass(frozen=True, slots=True)
+class FailureDetection:
+    """What an election among several replicas needs."""
+
+    open_store: StoreFactory
+    """Opens a separate connection for the thread that renews the lease."""
+    is_refusing_connections: Callable[[str], Awaitable[bool]]
+
+
+class Election:
+    def __init__(
+        self, store: Store, name: str, timeouts: ConsensusTimeouts, detection: FailureDetection | None = None
+    ) -> None:
+        self._store = store
+        self._name = name
+        self._timeouts = timeouts
+        self._detection = detection
+        self._entry: Entry | None = None
+        self._entry_time = time.monotonic()
+        self._changes = ChangeNotifier()
+        self._resignation_time = -math.inf
+
+    @property
+    def leader(self) -> Leader | None:
+        """The last leader seen, which may have failed since."""
+        leader = _decode_leader(self._entry)
+        return None if leader is None or leader.has_resigned else leader
+
+    async def read_leader(self) -> Leader | None:
+        """Raises `StoreUnavailableError` if the result cannot be confirmed."""
+        previous = self._entry
+        entry = await self._store.get(LEADER_KEY)
+        if previous and self._entry is previous and (entry is None or entry.revision < previous.revision):
+            # Only a forced recovery or a restore lowers the revision.
+            self._entry = None
+        self._observe_entry(entry)
+        return self.leader
+
+    async def follow_leader(self) -> None:
+        """Keep `leader` current. This must run for as long as the election is used."""
+        async with aclosing(self._store.watch_prefix(LEADER_KEY)) as changes:
+            async for _ in changes:
+                with suppress(StoreError):
+                    self._observe_entry(await self._store.get(LEADER_KEY, allow_stale=True))
+
+    @asynccontextmanager
+    async def acquire_leadership(self) -> AsyncIterator[Leadership]:
+        """Wait until this replica is elected. Leaving the block resigns, and gives the others one lease period."""
+        await asyncio.sleep(max(0.0, self._resignation_time + self._timeouts.leader_lease - time.monotonic()))
+        leader = await self._win_election()
+        leadership = Leadership(leader.epoch, ValueEquals(LEADER_KEY, msgspec.json.encode(leader)))
+        logger.info("replica %s leads in epoch %d", self._name, leader.epoch)
+        try:
+            async with run_in_background(self._hold_leadership(leadership)):
+                yield leadership
+        finally:
+            if not leadership.lost.is_set():
+                leadership.lost.set()
+                await self._resign_leadership(leader, leadership.fence)
+
+    def _observe_entry(self, entry: Entry | None) -> None:
+        if entry and (self._entry is None or entry.revision > self._entry.revision):
+            self._entry, self._entry_time = entry, time.monotonic()
+            self._changes.notify_waiters()
+
+    async def _win_election(self) -> Leader:
+        while True:
+            try:
+                entry = await self._wait_for_vacancy()
+                # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
+                leader = Leader(self._name, max(_get_epoch(entry) + 1, time.time_ns() // 10**6))
+                value = msgspec.json.encode(leader)
+                is_unchanged = RevisionEquals(LEADER_KEY, entry.revision if entry else 0)
+                if revision := await self._store.transact([is_unchanged], [Put(LEADER_KEY, value)]):
+                    self._observe_entry(Entry(LEADER_KEY, value, revision))
+                    return leader
+            except StoreError:
+                await asyncio.sleep(_RETRY_INTERVAL)
+
+    async def _wait_for_vacancy(self) -> Entry | None:
+        """Return the entry to replace. A renewal that arrives first makes the replacement fail."""
+        await self.read_leader()
+        while self._detection and (leader := self.leader) and leader.name != self._name:
+            if await self._confirm_failure(leader, self._changes.get_next_change(), self._detection):
+                break
+        return self._entry
+
+    async def _confirm_failure(self, leader: Leader, change: asyncio.Event, detection: FailureDetection) -> bool:
+        """Return False as soon as the leader's key changes."""
+        lease = self._timeouts.leader_lease
+        interval = lease / RENEWALS_PER_LEASE
+        while time.monotonic() - self._entry_time < 0.75 * lease:
+            if await wait_for_event(change, 1.5 * interval):
+                return False
+            if await detection.is_refusing_connections(leader.name):
+                return not change.is_set()
+        # The leader cannot renew while etcd itself elects, so the last quarter counts from a confirmed read.
+        await self.read_leader()
+        return not await wait_for_event(change, 0.25 * lease)
+
+    async def _hold_leadership(self, leadership: Leadership) -> None:
+        async with run_in_background(self._wait_for_successor(leadership)):
+            if self._detection:
+                await LeaseRenewer(self._detection.open_store, leadership.fence, self._timeouts).renew_until_lost()
+                leadership.lost.set()
+            await leadership.lost.wait()
+        logger.warning("replica %s has lost the leadership of epoch %d", self._name, leadership.epoch)
+
+    async def _wait_for_successor(self, leadership: Leadership) -> None:
+        while _get_epoch(self._entry) <= leadership.epoch:
+            await self._changes.get_next_change().wait()
+        leadership.lost.set()
+
+    async def _resign_leadership(self, leader: Leader, fence: ValueEquals) -> None:
+        """If the write fails, the lease expires instead."""
+        self._resignation_time = time.monotonic()
+        value = msgspec.json.encode(Leader(leader.name, leader.epoch, has_resigned=True))
+        with suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(self._timeouts.raft_election):
+                if revision := await self._store.transact([fence], [Put(LEADER_KEY, value)]):
+                    self._observe_entry(Entry(LEADER_KEY, value, revision))
+
+
+def _decode_leader(entry: Entry | None) -> Leader | None:
+    return msgspec.json.decode(entry.value, type=Leader) if entry else None
+
+
+def _get_epoch(entry: Entry | None) -> int:
+    leader = _decode_leader(entry)
+    return leader.epoch if leader else 0

@@ -1,0 +1,111 @@
+"""The entry point of the package: one replica's store, election and etcd member."""
+
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.consensus.directory import check_store_kind, lock_directory
+from detnewton.consensus.election import Election, FailureDetection
+from detnewton.consensus.etcd.member import EtcdMember
+from detnewton.consensus.etcd.store import open_etcd_store
+from detnewton.consensus.recovery.admissions import Admissions
+from detnewton.consensus.recovery.peers import Peers
+from detnewton.consensus.recovery.routes import build_routes
+from detnewton.consensus.recovery.supervisor import BeforeVoting, Supervisor
+from detnewton.consensus.sqlite_store import open_sqlite_store
+from detnewton.consensus.store import Store
+from detnewton.consensus.tasks import run_in_background
+from detnewton.errors import InputError
+from detnewton.security.tls import TlsFiles
+
+
+@dataclass(frozen=True, slots=True)
+class Consensus:
+    store: Store
+    election: Election
+    routes: list[web.RouteDef] = field(default_factory=list)
+    """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
+    peer_urls: Mapping[str, str] = field(default_factory=dict)
+    """The other replicas' URLs by name. The mapping changes when a replica moves."""
+    _supervisor: Supervisor | None = None
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica cannot use the store, or None if it can."""
+        return self._supervisor.problem if self._supervisor else None
+
+    async def wait_until_ready(self) -> None:
+        if self._supervisor:
+            await self._supervisor.is_ready.wait()
+
+    def force_recovery(self) -> None:
+        """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
+        if self._supervisor:
+            self._supervisor.force_recovery()
+
+
+@asynccontextmanager
+async def open_consensus(
+    config: ConsensusConfig,
+    name: str,
+    data_directory: Path,
+    *,
+    session: aiohttp.ClientSession,
+    certificates: TlsFiles | None,
+    before_voting: BeforeVoting,
+) -> AsyncIterator[Consensus]:
+    """Open the store of the replica `name`. With several replicas, the member recovers in the background.
+
+    `session` carries the peer credential. `before_voting` completes before the member first starts. Enter the block
+    on a thread that outlives it, because the kernel kills the member when that thread exits.
+    """
+    directory = data_directory / "consensus"
+    check_store_kind(directory, len(config.replicas))
+    if len(config.replicas) == 1:
+        context = _open_single(config, name, directory, before_voting)
+    elif certificates is None:
+        raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
+    else:
+        context = _open_replicated(config, name, directory, session, certificates, before_voting)
+    async with context as consensus, run_in_background(consensus.election.follow_leader()):
+        yield consensus
+
+
+@asynccontextmanager
+async def _open_single(
+    config: ConsensusConfig, name: str, directory: Path, before_voting: BeforeVoting
+) -> AsyncIterator[Consensus]:
+    async with open_sqlite_store(directory) as store:
+        await before_voting(False)
+        yield Consensus(store, Election(store, name, config.timeouts))
+
+
+@asynccontextmanager
+async def _open_replicated(
+    config: ConsensusConfig,
+    name: str,
+    directory: Path,
+    session: aiohttp.ClientSession,
+    certificates: TlsFiles,
+    before_voting: BeforeVoting,
+) -> AsyncIterator[Consensus]:
+    member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
+    open_store = partial(open_etcd_store, directory, config.timeouts)
+    peers = Peers(config, name, session)
+    with lock_directory(directory):
+        async with open_store() as store:
+            supervisor = Supervisor(config, member, store, peers, before_voting)
+            routes = build_routes(supervisor.get_report, Admissions(store, peers), peers, config.timeouts.write)
+            detection = FailureDetection(open_store, peers.is_refusing_connections)
+            election = Election(store, name, config.timeouts, detection)
+            async with run_in_background(supervisor.supervise_member()):
+                try:
+                    yield Consensus(store, election, routes, peers.urls, supervisor)
+                finally:
+                    await supervisor.transfer_leadership()
