@@ -8,6 +8,9 @@ DEVELOPMENT := .venv/development.stamp
 
 export DETNEWTON_ETCD := $(or $(DETNEWTON_ETCD),$(shell command -v etcd),$(CURDIR)/.tools/bin/etcd)
 
+# Without cached bytecode, every process of a local cluster spends seconds on imports.
+unexport PYTHONDONTWRITEBYTECODE
+
 .PHONY: demo test lint setup lock
 
 demo: $(RUNTIME) $(DETNEWTON_ETCD)

@@ -108,6 +108,12 @@ def add_training_options(parser: argparse.ArgumentParser) -> None:
     group.add_argument(
         "--gate", action=argparse.BooleanOptionalAction, help="reject a clearly worse model (default: on)"
     )
+    group.add_argument(
+        "--gate-min-click-ratio", type=float, metavar="RATIO", help="reject below this share of the expected clicks"
+    )
+    group.add_argument(
+        "--gate-max-loss-increase", type=float, metavar="SHARE", help="reject above this relative rise in log-loss"
+    )
 
 
 def get_given_options(arguments: argparse.Namespace, settings_type: type[msgspec.Struct]) -> dict[str, Any]:

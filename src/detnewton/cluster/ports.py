@@ -20,7 +20,7 @@ class PortReservations(contextlib.ExitStack):
     """
 
     def reserve_free_port(self) -> int:
-        for port in random.SystemRandom().sample(PORT_RANGE, 200):
+        for port in random.SystemRandom().choices(PORT_RANGE, k=200):
             if self._bind_port(port, is_shared=False):
                 return port
         raise DetnewtonError(f"no free port between {PORT_RANGE.start} and {PORT_RANGE.stop} on {HOST}")

@@ -83,7 +83,7 @@ def create_deployment(arguments: argparse.Namespace) -> None:
         workers={derive_worker_name(shard): [shard] for shard in config.snapshots.shards},
     )
     write_config(config, config_path)
-    names = [node.name for node in (*config.coordinators, *config.relays)]
+    names = [coordinator.name for coordinator in config.coordinators] + [relay.name for relay in config.relays]
     print_progress(f"wrote {config_path} for {', '.join(names)}")
     print_progress(f"wrote certificates, tokens and {len(config.snapshots.shards)} worker credentials")
     print_progress(f"copy to each machine only ca.crt and its own node's files from {credential_directory}")

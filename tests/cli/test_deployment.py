@@ -1,0 +1,67 @@
+"""A deployment made by `init`, whose nodes are started by their own commands."""
+
+import contextlib
+import subprocess
+
+from detnewton import Model
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
+from tests.support.commands import COMMAND, run_command
+from tests.support.reference import compute_model_gap
+from tests.support.shards import write_shards
+
+
+@contextlib.contextmanager
+def run_node(*arguments):
+    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+
+
+def test_nodes_from_init_train_over_tls(tmp_path):
+    paths = write_shards(tmp_path / "data/hour-0", shard_count=2)
+    config = ["--config", tmp_path / "deployment.toml"]
+    with contextlib.ExitStack() as stack:
+        ports = stack.enter_context(PortReservations())
+        replica, relay = (f"{HOST}:{ports.reserve_free_port()}" for _ in range(2))
+        options = ["--replica", replica, "--relay", f"eu={relay}", "--data", tmp_path / "data", "--shard", "shard-0"]
+        assert run_command("init", tmp_path, *options).returncode == 0
+        assert run_command("credential", "worker", *config, "--name", "second", "--shard", "shard-1").returncode == 0
+        assert run_command("credential", "relay", *config, "--name", "relay-0").returncode == 0
+        stack.enter_context(run_node("coordinator", *config, "--name", "replica-0"))
+        stack.enter_context(run_node("relay", *config, "--name", "relay-0"))
+        stack.enter_context(run_node("worker", *config, "--name", "shard-0"))
+        stack.enter_context(run_node("worker", *config, "--name", "second", "--site", "eu"))
+        connection = ["--url", f"https://{replica}", "--connect-timeout", 120]
+        connection += ["--token-file", tmp_path / "credentials/operator.token"]
+        connection += ["--ca-file", tmp_path / "credentials/ca.crt"]
+        result = run_command("retrain", "hour-0", "--wait", *connection)
+        assert result.returncode == 0, result.stderr
+        model = Model.decode_json(run_command("model", "get", *connection).stdout)
+    assert compute_model_gap(model, paths) <= 1e-8
+
+
+def test_init_never_overwrites_a_deployment(tmp_path):
+    assert run_command("init", tmp_path, "--replica", "a.invalid").returncode == 0
+    contents = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    assert run_command("init", tmp_path, "--replica", "b.invalid").returncode == 2
+    assert {path: path.read_bytes() for path in contents} == contents
+
+
+def test_replica_replace_changes_only_that_replica(tmp_path):
+    run_command("init", tmp_path, "--replica", "a.invalid", "--replica", "b.invalid", "--replica", "c.invalid")
+    path, certificate_path = tmp_path / "deployment.toml", tmp_path / "credentials/replicas/replica-1/tls.crt"
+    path.write_text(text := "# A comment.\n" + path.read_text())
+    certificate = certificate_path.read_text()
+    arguments = ["replica", "replace", "--config", path, "--name", "replica-1", "--address"]
+
+    assert run_command(*arguments, "a.invalid").returncode == 2
+    assert (path.read_text(), certificate_path.read_text()) == (text, certificate)
+
+    assert run_command(*arguments, "d.invalid").returncode == 0
+    assert path.read_text() == text.replace("b.invalid", "d.invalid")
+    assert load_config(path).get_coordinator("replica-1").etcd_peer_url == "https://d.invalid:7401"
+    assert certificate_path.read_text() != certificate

@@ -1,0 +1,197 @@
+"""The client against scripted replicas on loopback, which can be stale, silent or unavailable on demand."""
+
+import contextlib
+import socket
+import subprocess
+import sys
+import threading
+import time
+from email.utils import formatdate
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, urlsplit
+
+import msgspec
+import pytest
+
+from detnewton import Client, InputError, Model
+from detnewton.client import NotFoundError, UnavailableError
+from tests.support.waiting import wait_until
+
+TOKEN = "secret"
+
+
+def build_model(version):
+    return Model(
+        version=version,
+        snapshot="hour-0",
+        feature_names=["x"],
+        coefficients=[float(version)],
+        intercept=-1.0,
+        l2=1e-6,
+        converged=True,
+        coverage=1.0,
+        missing_shards=[],
+        round_count=3,
+        pooled_round_count=0,
+    )
+
+
+class ReplicaHandler(BaseHTTPRequestHandler):
+    def do_GET(self):
+        replica = self.server
+        replica.targets.append(self.path)
+        after = int(parse_qs(urlsplit(self.path).query).get("after", ["-1"])[0])
+        if self.headers["Authorization"] != f"Bearer {TOKEN}":
+            self.send_json(401, {"error": "unauthenticated", "message": "the token is not valid"})
+        elif replica.mode == "unavailable":
+            self.send_json(503, {"error": "unavailable", "message": "no quorum"})
+        elif replica.version == 0 and after < 0:
+            self.send_json(404, {"error": "not_found", "message": "no model is published"})
+        elif replica.version <= after and replica.mode != "ignores_after":
+            self.send_json(204, None)
+        else:
+            self.send_json(200, build_model(replica.version))
+
+    def send_json(self, status, value):
+        body = b"" if value is None else msgspec.json.encode(value)
+        self.send_response(status)
+        self.send_header("Last-Modified", formatdate(time.time() - 7200, usegmt=True))
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body[: len(body) // 2] if self.server.mode == "truncates" else body)
+
+    def log_message(self, *_):
+        pass
+
+
+@pytest.fixture
+def start_replica():
+    with contextlib.ExitStack() as stack:
+
+        def start_replica(version, mode="current"):
+            replica = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), ReplicaHandler))
+            replica.version, replica.mode, replica.targets = version, mode, []
+            replica.url = f"http://127.0.0.1:{replica.server_port}"
+            threading.Thread(target=replica.serve_forever, args=[0.01], daemon=True).start()
+            stack.callback(replica.shutdown)
+            return replica
+
+        yield start_replica
+
+
+@pytest.fixture
+def silent_url():
+    """Accepts connections and never answers, like a paused process."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.fixture
+def refusing_url():
+    with socket.socket() as holder:
+        holder.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{holder.getsockname()[1]}"
+
+
+def test_fails_over_past_every_kind_of_failed_replica(start_replica, silent_url, refusing_url):
+    unavailable, truncating, current = start_replica(9, "unavailable"), start_replica(9, "truncates"), start_replica(5)
+    urls = [refusing_url, silent_url, unavailable.url, truncating.url, current.url]
+    assert Client(urls, TOKEN, request_timeout_seconds=0.5).get_model() == build_model(5)
+
+
+def test_stays_with_the_replica_that_answered(start_replica):
+    unavailable, current = start_replica(5, "unavailable"), start_replica(5)
+    client = Client([unavailable.url, current.url], TOKEN)
+    assert [client.get_model().version for _ in range(3)] == [5, 5, 5]
+    assert len(unavailable.targets) == 1
+
+
+@pytest.mark.parametrize("stale_version", [0, 4])
+def test_skips_a_replica_below_the_seen_version(start_replica, stale_version):
+    first, stale, current = start_replica(5), start_replica(stale_version), start_replica(6)
+    client = Client([first.url, stale.url, current.url], TOKEN)
+    assert client.get_model().version == 5
+    first.mode = "unavailable"
+    assert client.get_model().version == 6
+
+
+def test_never_returns_a_lower_version_even_if_a_replica_sends_one(start_replica):
+    replica = start_replica(5)
+    client = Client(replica.url, TOKEN)
+    client.get_model()
+    replica.version, replica.mode = 4, "ignores_after"
+    assert client.get_model().version == 5
+
+
+def test_unavailable_error_names_each_replica_and_its_cause(start_replica, refusing_url):
+    replica = start_replica(5, "unavailable")
+    with pytest.raises(UnavailableError) as raised:
+        Client([replica.url, refusing_url], TOKEN, timeout_seconds=0.1).get_model()
+    assert f"{replica.url}: no quorum" in str(raised.value)
+    assert refusing_url in str(raised.value)
+
+
+def test_follow_models_outlasts_an_outage(start_replica):
+    replica = start_replica(1)
+    models = Client(replica.url, TOKEN, timeout_seconds=0).follow_models()
+    assert next(models).version == 1
+    replica.mode = "unavailable"
+
+    def end_outage():
+        wait_until(lambda: len(replica.targets) > 3)
+        replica.version, replica.mode = 7, "current"
+
+    threading.Thread(target=end_outage).start()
+    assert next(models).version == 7
+
+
+def test_wait_for_model_returns_none_on_timeout(start_replica):
+    client = Client(start_replica(3).url, TOKEN)
+    assert client.wait_for_model(3, timeout_seconds=0.05) is None
+    assert client.wait_for_model(2, timeout_seconds=0).version == 3
+
+
+def test_model_age_is_known_without_a_request(start_replica):
+    replica = start_replica(3)
+    client = Client(replica.url, TOKEN)
+    assert client.get_model_age_seconds() is None
+    client.get_model()
+    replica.mode = "unavailable"
+    assert client.get_model_age_seconds() == pytest.approx(7200, abs=120)
+
+
+def test_missing_model_and_wrong_token_are_not_retried(start_replica):
+    replica = start_replica(0)
+    with pytest.raises(NotFoundError, match="no model is published"):
+        Client(replica.url, TOKEN).get_model()
+    with pytest.raises(InputError, match="the token is not valid"):
+        Client(replica.url, "other").get_model()
+    assert len(replica.targets) == 2
+
+
+def test_retrain_id_stays_one_path_segment(start_replica):
+    replica = start_replica(0)
+    with pytest.raises(NotFoundError):
+        Client(replica.url, TOKEN).get_retrain("../status?x=1")
+    assert replica.targets == ["/v1/retrains/..%2Fstatus%3Fx%3D1"]
+
+
+@pytest.mark.parametrize(
+    ("urls", "token", "message"),
+    [
+        ([], TOKEN, "at least one"),
+        (["127.0.0.1:7400"], TOKEN, "invalid URL"),
+        (["http://127.0.0.1:port"], TOKEN, "invalid URL"),
+        (["http://replica.invalid:7400"], TOKEN, "without TLS"),
+        (["http://127.0.0.1:7400"], "two\nlines", "token"),
+    ],
+)
+def test_invalid_arguments_are_refused_before_any_connection(urls, token, message):
+    with pytest.raises(InputError, match=message):
+        Client(urls, token)
+
+
+def test_import_loads_no_worker_library():
+    script = "import sys; from detnewton import Client, Model; print(*sys.modules)"
+    modules = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout.split()
+    assert not {"numpy", "numba", "pyarrow", "scipy", "aiohttp", "cryptography"} & set(modules)
