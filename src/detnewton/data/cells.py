@@ -10,7 +10,8 @@ from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
-_NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in ["f2", "f4", "f8", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8"]}
+_NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBHIQ"}
+"""The floating-point and integer types, which NumPy reads in place."""
 
 
 def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:

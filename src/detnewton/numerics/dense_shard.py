@@ -14,11 +14,12 @@ from threadpoolctl import threadpool_limits
 from detnewton.numerics import kernels
 from detnewton.numerics.moments import combine_moments
 from detnewton.numerics.parallel import Result, map_in_threads
-from detnewton.numerics.row_block import RowBlock, RowBlockBuilder
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
 from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.simd import LANE_COUNT
 
 _SLICE_ROW_COUNT = 16_384
-_PANEL_ROW_COUNT = 2048
+_PANEL_ROW_COUNT = 4112
 """Rows in one BLAS call. Their products are accumulated in the panel's precision, and panels in float64."""
 _VALIDATION_ROW_COUNT = 65_536
 _MINIMUM_CURVATURE = 1e-60
@@ -112,9 +113,10 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     stored_points = np.zeros((len(points), column_count + 1))
     stored_points[:, :feature_count] = points[:, :-1] * multipliers
     stored_points[:, -1] = points[:, -1] + (points[:, :-1] * addends).sum(axis=1)
-    sums = np.zeros((len(points), column_count + 2))
-    scratch = np.empty((len(points), tile_row_count))
-    kernels.accumulate_gradients(block.tiles, block.labels, block.weights, block.offsets, stored_points, scratch, sums)
+    lanes = allocate_aligned((len(points), column_count + 2, LANE_COUNT), np.float64)
+    scratch = allocate_aligned((tile_row_count,), np.float64)
+    kernels.accumulate_gradients(block.tiles, block.labels, block.weights, block.offsets, stored_points, scratch, lanes)
+    sums = lanes.sum(axis=2)
     return np.hstack([sums[:, :feature_count] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
 
 

@@ -8,6 +8,7 @@ import numpy as np
 from detnewton.numerics import kernels
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
+from detnewton.numerics.simd import LANE_COUNT
 
 _TILE_BYTES = 400 * 1024
 _SIMD_ROW_COUNT = 32
@@ -90,9 +91,9 @@ class RowBlockBuilder:
             held_out_weights=weights[held_out_rows].astype(np.float64),
         )
         self.block.weights[held_out_rows] = 0
-        self._is_training = self.block.weights[: len(labels)] > 0
-        self._is_all_training = bool(self._is_training.all())
-        self._statistics = np.zeros((feature_count, 5))
+        training_rows = np.flatnonzero(self.block.weights)
+        self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
+        self._statistics = np.zeros((feature_count, 5, LANE_COUNT))
 
     def store_column(self, column: int, values: np.ndarray) -> None:
         """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
@@ -101,24 +102,22 @@ class RowBlockBuilder:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
         values = values.view()
         values.flags.writeable = False  # Numba would compile a second kernel for writable arrays.
-        shift = _choose_shift(values)
-        *sums, magnitude = kernels.store_column(values, shift, 1.0, block.weights, block.labels, block.tiles, column)
+        block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
+        arguments = block.weights, block.labels, block.tiles, column, self._statistics
+        magnitude = kernels.store_column(values, shift, 1.0, *arguments)
         if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
             raise InvalidValueError(f"column {column} has a value that is not finite or exceeds {MAX_MAGNITUDE}")
-        if magnitude > 1e20 or 1e-300 < magnitude < 1e-10:
+        if magnitude > 1e20 or 1e-290 < magnitude < 1e-10:
             # Keep clear of float32's overflow and subnormal ranges. Scaling by a power of two is exact.
             block.units[column] = unit = math.ldexp(1.0, math.frexp(magnitude)[1] - 32)
-            kernels.store_column(values, shift, 1 / unit, block.weights, block.labels, block.tiles, column)
-        block.shifts[column] = shift
-        training = values if self._is_all_training else values[self._is_training]
-        self._statistics[column] = *sums, training.min(initial=np.inf), training.max(initial=-np.inf)
+            kernels.store_column(values, shift, 1 / unit, *arguments)
 
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
         block = self.block
         weight_sum = float(block.weights.sum())
         click_weight_sum = float(block.weights[block.labels > 0].sum())
-        totals, square_totals, click_totals, minima, maxima = self._statistics.T
+        totals, square_totals, click_totals = self._statistics[:, :3].sum(axis=2).T
         divisor = weight_sum or 1.0
         return ColumnMoments(
             weight_sum=weight_sum,
@@ -127,14 +126,14 @@ class RowBlockBuilder:
             means=block.shifts + totals / divisor,
             variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
             click_means=block.shifts + click_totals / (click_weight_sum or 1.0),
-            minima=minima,
-            maxima=maxima,
+            minima=self._statistics[:, 3].min(axis=1),
+            maxima=self._statistics[:, 4].max(axis=1),
         )
 
 
-def _choose_shift(values: np.ndarray) -> float:
+def _choose_shift(sample: list[float]) -> float:
     """Return a sample median if the column's offset dwarfs its spread, otherwise 0, which keeps float32 input exact."""
-    sample: list[float] = sorted(values[:: len(values) // _SHIFT_SAMPLE_SIZE + 1].tolist())
+    sample = sorted(sample) or [0.0]
     margin = len(sample) // 8
     median, spread = sample[len(sample) // 2], sample[-1 - margin] - sample[margin]
     return median if abs(median) > 16 * spread else 0.0
@@ -148,11 +147,15 @@ def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
         _round_up(row_count, _SIMD_ROW_COUNT),
         _MAX_TILE_ROW_COUNT,
     )
-    shape = (math.ceil(row_count / tile_row_count), column_count, tile_row_count)
-    byte_count = 4 * math.prod(shape)
+    return allocate_aligned((math.ceil(row_count / tile_row_count), column_count, tile_row_count), np.float32)
+
+
+def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
+    """Return zeros that start at a cache line boundary."""
+    byte_count = np.dtype(dtype).itemsize * math.prod(shape)
     memory = np.zeros(byte_count + _CACHE_LINE_BYTES, np.uint8)
     start = -memory.ctypes.data % _CACHE_LINE_BYTES
-    return memory[start : start + byte_count].view(np.float32).reshape(shape)
+    return memory[start : start + byte_count].view(dtype).reshape(shape)
 
 
 def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
