@@ -62,13 +62,13 @@ async def open_consensus(
 ) -> AsyncIterator[Consensus]:
     """Open the store of the replica `name`. With several replicas, the member recovers in the background.
 
-    `session` carries the peer credential. `before_voting` completes before the member first starts. Enter the block
+    `session` carries the peer credential. `before_voting` completes before an etcd member starts. Enter the block
     on a thread that outlives it, because the kernel kills the member when that thread exits.
     """
     directory = data_directory / "consensus"
     check_store_kind(directory, len(config.replicas))
     if len(config.replicas) == 1:
-        context = _open_single(config, name, directory, before_voting)
+        context = _open_single(config, name, directory)
     elif certificates is None:
         raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
     else:
@@ -78,11 +78,8 @@ async def open_consensus(
 
 
 @asynccontextmanager
-async def _open_single(
-    config: ConsensusConfig, name: str, directory: Path, before_voting: BeforeVoting
-) -> AsyncIterator[Consensus]:
+async def _open_single(config: ConsensusConfig, name: str, directory: Path) -> AsyncIterator[Consensus]:
     async with open_sqlite_store(directory) as store:
-        await before_voting(False)
         yield Consensus(store, Election(store, name, config.timeouts))
 
 

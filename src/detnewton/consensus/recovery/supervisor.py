@@ -77,10 +77,11 @@ class Supervisor:
             while True:
                 try:
                     await self._run_member(await self._wait_for_plan())
-                except (DetnewtonError, OSError) as error:
+                except Exception as error:
                     was_voting = self._report.phase is Phase.VOTING
                     backoff = _SHORT_INTERVAL if was_voting else min(4 * backoff, _MAXIMUM_BACKOFF)
-                    logger.warning("restarting the etcd member: %s", error)
+                    is_expected = isinstance(error, DetnewtonError | OSError)
+                    logger.warning("restarting the etcd member: %s", error, exc_info=not is_expected)
                     self._set_problem(str(error))
                 self._report = Report(
                     self._report.name, secrets.token_hex(16), Phase.PREPARING, is_forced=self._report.is_forced
