@@ -79,7 +79,9 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         feature_names = list(getattr(self, "feature_names_in_", positional_names))
         columns = dict(zip(positional_names, features.T, strict=True)) | {"label": labels.astype(np.int8)}
         if sample_weight is not None:
-            columns["weight"] = check_array(sample_weight, ensure_2d=False, dtype=float, input_name="sample_weight")
+            columns["weight"] = check_array(
+                sample_weight, ensure_2d=False, dtype=float, ensure_non_negative=True, input_name="sample_weight"
+            )
             check_consistent_length(labels, columns["weight"])
         with tempfile.TemporaryDirectory(prefix="detnewton-") as directory:
             _write_shards(columns, self._choose_worker_count(len(labels)), Path(directory))

@@ -24,7 +24,11 @@ def _build_graph(model: Model) -> onnx.ModelProto:
         nodes=[
             helper.make_node("MatMul", ["features", "coefficients"], ["products"]),
             helper.make_node("Add", ["products", "intercept"], ["margin"]),
-            helper.make_node("Sigmoid", ["margin"], ["probability"]),
+            # ONNX Runtime's Sigmoid has a small absolute error, but a large relative error in the lower tail.
+            helper.make_node("Neg", ["margin"], ["negated_margin"]),
+            helper.make_node("Exp", ["negated_margin"], ["inverse_odds"]),
+            helper.make_node("Add", ["inverse_odds", "one"], ["inverse_probability"]),
+            helper.make_node("Div", ["one", "inverse_probability"], ["probability"]),
         ],
         name="logistic_regression",
         inputs=[helper.make_tensor_value_info("features", TensorProto.DOUBLE, ["row_count", len(terms)])],
@@ -34,6 +38,7 @@ def _build_graph(model: Model) -> onnx.ModelProto:
         initializer=[
             numpy_helper.from_array(np.array([coefficient for _, coefficient in terms], np.float64), "coefficients"),
             numpy_helper.from_array(np.array(model.intercept, np.float64), "intercept"),
+            numpy_helper.from_array(np.array(1.0), "one"),
         ],
     )
     exported = helper.make_model(

@@ -15,7 +15,7 @@ import pyarrow.parquet as pq
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
-from detnewton.data.errors import translate_read_errors
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
@@ -98,9 +98,11 @@ def score_file(model: Model, input_path: str, output_path: Path | None, keep_col
     `input_path` is a file or a directory, local or an object store URI. The suffix of `output_path` selects the
     format, and the file appears only if every row was scored. With None, CSV goes to standard output.
     """
-    files, kept_names = find_files(input_path), list(dict.fromkeys(keep_columns))
-    if not files:
-        raise InputError(f"{input_path} holds no data file")
+    try:
+        files = find_files(input_path)
+    except DataUnavailableError as error:
+        raise InputError(str(error)) from error
+    kept_names = list(dict.fromkeys(keep_columns))
     _check_output(output_path, files, kept_names)
     create_writer = _WRITERS[output_path.suffix.lower() if output_path else ".csv"]
     row_count = 0

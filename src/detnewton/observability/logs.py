@@ -9,6 +9,8 @@ import json
 import logging
 from datetime import UTC, datetime
 
+import msgspec
+
 _RECORD_ATTRIBUTES = frozenset(vars(logging.makeLogRecord({}))) | {"message", "asctime"}
 
 
@@ -47,7 +49,10 @@ class StructuredFormatter(logging.Formatter):
 
 
 def _encode_value(value: object) -> str:
-    return json.dumps(value, default=str)
+    try:
+        return msgspec.json.encode(value, enc_hook=str).decode()
+    except UnicodeEncodeError:  # A file name that is not UTF-8 holds lone surrogates.
+        return json.dumps(value, default=str)
 
 
 def configure_logging(node: str, level: str = "info", log_format: LogFormat = LogFormat.JSON) -> None:

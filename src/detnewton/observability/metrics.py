@@ -50,9 +50,10 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
     yield "leader", "1 if this replica leads.", state.is_leader
     yield "ready", "1 if this replica has confirmed that it is current.", state.is_ready
     yield "replicas", "Configured replicas.", state.replica_count
-    yield "live_replicas", "Replicas that hold a lease.", state.live_replica_count
+    yield "live_replicas", "Ready replicas that this replica can reach.", state.live_replica_count
     yield "latest_version", "The highest saved version.", state.latest_version
     yield "published_timestamp_seconds", "Unix time of the last publication.", state.published_time
+    yield "retrain_age_seconds", "Age of the unfinished retrain.", state.retrain_age_seconds
     yield "retrain_deadline_seconds", "The age at which a retrain is late.", state.deadline_seconds
     yield "disk_free_bytes", "Free space in the data directory's file system.", state.disk_free_bytes
     yield "disk_size_bytes", "Size of the data directory's file system.", state.disk_size_bytes
@@ -63,7 +64,6 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
         yield "published_rounds", "Rounds that the published model took.", model.round_count
         yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
     if progress := state.progress:
-        yield "retrain_age_seconds", "Age of the active retrain.", state.retrain_age_seconds
         yield "retrain_delayed", "1 if the active retrain is delayed.", progress.state == RetrainState.DELAYED
         yield "retrain_round", "The open round's number; 0 while the workers load.", progress.round_number
         yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage

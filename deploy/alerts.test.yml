@@ -1,0 +1,173 @@
+# Run: promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a healthy cluster with one failover and late submissions raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="detnewton", instance="a"}', values: 1x180}
+      - {series: 'up{job="detnewton", instance="b"}', values: 1x180}
+      - {series: 'up{job="detnewton", instance="c"}', values: 1x60 0 1x118}
+      - {series: 'detnewton_ready{job="detnewton", instance="a"}', values: 1x180}
+      - {series: 'detnewton_ready{job="detnewton", instance="b"}', values: 1x180}
+      - {series: 'detnewton_ready{job="detnewton", instance="c"}', values: 1x60 stale 1x118}
+      - {series: 'detnewton_leader{job="detnewton", instance="a"}', values: 0x60 1x119}
+      - {series: 'detnewton_leader{job="detnewton", instance="c"}', values: 1x60 stale 0x118}
+      - {series: 'detnewton_elections_won_total{job="detnewton", instance="a"}', values: 0x60 1x119}
+      - {series: 'detnewton_published_version{job="detnewton", instance="a"}', values: 4x68 8x51 12x59}
+      - {series: 'detnewton_published_timestamp_seconds{job="detnewton", instance="a"}', values: 0x68 4140x51 7260x59}
+      - {series: 'detnewton_published_coverage_ratio{job="detnewton", instance="a"}', values: 0.99x180}
+      - {series: 'detnewton_retrain_delayed{job="detnewton", instance="a"}', values: _x61 1 1 0x5 stale}
+      - {series: 'detnewton_last_retrain_state{job="detnewton", instance="a", state="published"}', values: 1x180}
+      - {series: 'detnewton_last_retrain_state{job="detnewton", instance="a", state="failed"}', values: 0x180}
+      - {series: 'detnewton_weight_exponent{job="detnewton", instance="a"}', values: 0x68 1x111}
+      - {series: 'detnewton_rejections_total{job="detnewton", instance="a", reason="wrong_round"}', values: 0+5x180}
+      - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="east"}', values: 200x60 198x119}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
+
+  - name: the model ages and has low coverage
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_ready{job="detnewton", instance="a"}', values: 1x80}
+      - {series: 'detnewton_published_timestamp_seconds{job="detnewton", instance="a"}', values: 0x80}
+      - {series: 'detnewton_published_coverage_ratio{job="detnewton", instance="a"}', values: 0.92x80}
+    alert_rule_test:
+      - {alertname: DetnewtonModelStale, eval_time: 70m, exp_alerts: []}
+      - alertname: DetnewtonModelStale
+        eval_time: 72m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: The published model is more than 70 minutes old.}
+      - alertname: DetnewtonCoverageLow
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: warning}
+            exp_annotations: {summary: The published model covers 92% of its snapshot.}
+
+  - name: the first retrain is delayed past its deadline
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_ready{job="detnewton", instance="a"}', values: 1x80}
+      - {series: 'detnewton_retrain_delayed{job="detnewton", instance="a"}', values: 1x80}
+      - {series: 'detnewton_retrain_age_seconds{job="detnewton", instance="a"}', values: 0+60x80}
+      - {series: 'detnewton_retrain_deadline_seconds{job="detnewton", instance="a"}', values: 600x80}
+    alert_rule_test:
+      - alertname: DetnewtonRetrainDelayed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: A round has been below the minimum coverage for 3 minutes.}
+      - {alertname: DetnewtonRetrainLate, eval_time: 10m, exp_alerts: []}
+      - alertname: DetnewtonRetrainLate
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: The active retrain has passed its deadline.}
+      - alertname: DetnewtonNoModel
+        eval_time: 71m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: No model has been published.}
+
+  - name: a retrain is rejected, and the next one fails on non-finite contributions
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_last_retrain_state{job="detnewton", state="rejected"}', values: 1x9 0x10}
+      - {series: 'detnewton_last_retrain_state{job="detnewton", state="failed"}', values: 0x9 1x10}
+      - {series: 'detnewton_rejections_total{job="detnewton", reason="non_finite"}', values: 0x9 3x10}
+    alert_rule_test:
+      - alertname: DetnewtonRetrainRejected
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: The release gate rejected the last retrain.}
+      - {alertname: DetnewtonRetrainRejected, eval_time: 12m, exp_alerts: []}
+      - alertname: DetnewtonRetrainFailed
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: The last retrain failed.}
+      - alertname: DetnewtonInvalidSubmissions
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: detnewton, reason: non_finite, severity: warning}
+            exp_annotations: {summary: Submissions were rejected as non_finite.}
+
+  - name: weights collapse through the exponent in one deployment and through the share in another
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_weight_exponent{job="detnewton-a"}', values: 0.01x140}
+      - {series: 'detnewton_weight_effective_share_ratio{job="detnewton-a"}', values: 0.25x140}
+      - {series: 'detnewton_weight_exponent{job="detnewton-b"}', values: 1x140}
+      - {series: 'detnewton_weight_effective_share_ratio{job="detnewton-b"}', values: 0.002x140}
+    alert_rule_test:
+      - alertname: DetnewtonWeightCollapse
+        eval_time: 131m
+        exp_alerts:
+          - exp_labels: {job: detnewton-a, severity: warning}
+            exp_annotations: {summary: Determinant weights have collapsed in three successive retrains.}
+          - exp_labels: {job: detnewton-b, severity: warning}
+            exp_annotations: {summary: Determinant weights have collapsed in three successive retrains.}
+
+  - name: five replicas fail one after another
+    interval: 1m
+    input_series:
+      - {series: 'up{job="detnewton", instance="a"}', values: 0x40}
+      - {series: 'up{job="detnewton", instance="b"}', values: 1x29 0x10}
+      - {series: 'up{job="detnewton", instance="c"}', values: 1x29 0x10}
+      - {series: 'up{job="detnewton", instance="d"}', values: 1x29 0x10}
+      - {series: 'up{job="detnewton", instance="e"}', values: 1x29 0x10}
+      - {series: 'detnewton_ready{job="detnewton", instance="b"}', values: 1x9 0x19 stale}
+      - {series: 'detnewton_ready{job="detnewton", instance="c"}', values: 1x19 0x9 stale}
+      - {series: 'detnewton_ready{job="detnewton", instance="d"}', values: 1x19 0x9 stale}
+      - {series: 'detnewton_ready{job="detnewton", instance="e"}', values: 1x19 0x9 stale}
+      - {series: 'detnewton_leader{job="detnewton", instance="e"}', values: 1x19 0x9 stale}
+    alert_rule_test:
+      - alertname: DetnewtonReplicaDown
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {job: detnewton, instance: a, severity: warning}
+            exp_annotations: {summary: Replica a is unreachable or not ready.}
+      - {alertname: DetnewtonQuorumAtRisk, eval_time: 9m, exp_alerts: []}
+      - alertname: DetnewtonQuorumAtRisk
+        eval_time: 13m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: "Only 3 replicas are ready, so the cluster can lose no other."}
+      - alertname: DetnewtonNoLeader
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: No replica leads.}
+      - alertname: DetnewtonQuorumAtRisk
+        eval_time: 39m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: page}
+            exp_annotations: {summary: "Only 0 replicas are ready, so the cluster can lose no other."}
+
+  - name: a site disappears, the leader flaps and a disk fills
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="east"}', values: 200x9 stale}
+      - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="west"}', values: 200x20}
+      - {series: 'detnewton_elections_won_total{job="detnewton", instance="a"}', values: 0+1x20}
+      - {series: 'detnewton_disk_free_bytes{job="detnewton", instance="a"}', values: 10x20}
+      - {series: 'detnewton_disk_size_bytes{job="detnewton", instance="a"}', values: 100x20}
+    alert_rule_test:
+      - alertname: DetnewtonWorkersLost
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: detnewton, site: east, severity: warning}
+            exp_annotations: {summary: Site east has lost more than 5% of its workers.}
+      - alertname: DetnewtonLeaderFlapping
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: detnewton, severity: warning}
+            exp_annotations: {summary: The leader changed more than 3 times in 30 minutes.}
+      - alertname: DetnewtonDiskLow
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: detnewton, instance: a, severity: warning}
+            exp_annotations: {summary: Replica a has less than 15% of its disk free.}

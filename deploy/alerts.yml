@@ -1,0 +1,113 @@
+# Prometheus alert rules for an hourly schedule. Each deployment needs its own `job` label.
+# docs/runbook.md has a section for each alert. Test: promtool test rules deploy/alerts.test.yml
+groups:
+  - name: detnewton-models
+    rules:
+      - alert: DetnewtonModelStale
+        # One interval of 60 minutes plus the deadline of 10 minutes.
+        expr: time() - max by (job) (detnewton_published_timestamp_seconds) > 70 * 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The published model is more than 70 minutes old.
+      - alert: DetnewtonNoModel
+        expr: count by (job) (detnewton_ready) unless count by (job) (detnewton_published_version)
+        for: 70m
+        labels: {severity: page}
+        annotations:
+          summary: No model has been published.
+      - alert: DetnewtonCoverageLow
+        expr: min by (job) (detnewton_published_coverage_ratio and detnewton_ready == 1) < 0.97
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The published model covers {{ $value | humanizePercentage }} of its snapshot.
+
+  - name: detnewton-retrains
+    rules:
+      - alert: DetnewtonRetrainDelayed
+        expr: max by (job) (detnewton_retrain_delayed) == 1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: A round has been below the minimum coverage for 3 minutes.
+      - alert: DetnewtonRetrainLate
+        expr: max by (job) (detnewton_retrain_age_seconds - detnewton_retrain_deadline_seconds) > 0
+        labels: {severity: page}
+        annotations:
+          summary: The active retrain has passed its deadline.
+      - alert: DetnewtonRetrainRejected
+        expr: max by (job) (detnewton_last_retrain_state{state="rejected"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The release gate rejected the last retrain.
+      - alert: DetnewtonRetrainFailed
+        expr: max by (job) (detnewton_last_retrain_state{state="failed"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: The last retrain failed.
+      - alert: DetnewtonWeightCollapse
+        # Tempering keeps the effective share up by lowering the exponent, so a collapse shows in either.
+        expr: >-
+          min by (job) (detnewton_weight_exponent) < 0.05
+          or min by (job) (detnewton_weight_effective_share_ratio) < 0.2
+        for: 130m
+        labels: {severity: warning}
+        annotations:
+          summary: Determinant weights have collapsed in three successive retrains.
+      - alert: DetnewtonInvalidSubmissions
+        # Late and duplicate submissions are ordinary, and are not counted here.
+        expr: >-
+          sum by (job, reason)
+          (increase(detnewton_rejections_total{reason=~"malformed|non_finite|unauthorized|oversized"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Submissions were rejected as {{ $labels.reason }}.
+
+  - name: detnewton-cluster
+    rules:
+      - alert: DetnewtonNoLeader
+        expr: max by (job) (detnewton_leader) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No replica leads.
+      - alert: DetnewtonReplicaDown
+        expr: >-
+          max by (job, instance) (up{job=~"detnewton.*"})
+          unless max by (job, instance) (detnewton_ready) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} is unreachable or not ready.
+      - alert: DetnewtonQuorumAtRisk
+        # Fewer than 3 of 3, 4 of 5 or 5 of 7. The `or` counts 0 ready replicas when none answers the scrape.
+        expr: >-
+          (sum by (job) (detnewton_ready) or 0 * count by (job) (up{job=~"detnewton.*"}))
+          < ceil(0.7 * count by (job) (up{job=~"detnewton.*"}))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: Only {{ $value }} replicas are ready, so the cluster can lose no other.
+      - alert: DetnewtonLeaderFlapping
+        expr: sum by (job) (increase(detnewton_elections_won_total[30m])) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The leader changed more than 3 times in 30 minutes.
+      - alert: DetnewtonWorkersLost
+        # The second operand keeps a site whose series ended with its last worker.
+        expr: >-
+          (
+            max by (job, site) (detnewton_connected_workers)
+            or 0 * max by (job, site) (max_over_time(detnewton_connected_workers[6h]))
+          ) < 0.95 * max by (job, site) (max_over_time(detnewton_connected_workers[6h]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Site {{ $labels.site }} has lost more than 5% of its workers.
+      - alert: DetnewtonDiskLow
+        expr: detnewton_disk_free_bytes / detnewton_disk_size_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Replica {{ $labels.instance }} has less than 15% of its disk free.

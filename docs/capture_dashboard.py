@@ -1,0 +1,45 @@
+"""Regenerate docs/dashboard.png from a real local cluster. Run from the repository root, with Chromium and etcd:
+
+python -m docs.capture_dashboard
+"""
+
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from detnewton.data.synthetic_files import write_snapshot
+from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from tests.support.browser import open_page
+from tests.support.cluster import RunningCluster
+
+HOUR_COUNT = 8
+SPEC = SyntheticSpec(
+    shard_count=24, rows_per_shard=40_000, feature_count=40, site_count=4, layout=Layout.REGIONAL, sizes=ShardSizes.ZIPF
+)
+# The fifth hour has lost most of its clicks, so the release gate rejects it.
+SNAPSHOTS = {
+    f"clicks-{hour:02d}h": replace(SPEC, hour=hour, click_rate=0.002 if hour == 4 else SPEC.click_rate)
+    for hour in range(HOUR_COUNT)
+}
+
+
+def capture_dashboard(directory: Path, output_path: Path) -> None:
+    for snapshot, spec in SNAPSHOTS.items():
+        write_snapshot(spec, directory / "data" / snapshot)
+    options = ["--sites", SPEC.site_count, "--holdout-fraction", 0.05, "--set", "timing.deadline_seconds=10"]
+    cluster = RunningCluster(directory / "data", directory / "state", *options, replica_count=5)
+    try:
+        cluster.wait_until_ready()
+        for snapshot in SNAPSHOTS:
+            cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
+        with open_page(viewport={"width": 1440, "height": 900}) as page:
+            page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+            page.wait_for_selector("#rounds table")
+            page.screenshot(path=output_path, full_page=True)
+    finally:
+        cluster.stop()
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        capture_dashboard(Path(temporary_directory), Path(__file__).with_name("dashboard.png"))

@@ -1,0 +1,78 @@
+import io
+
+import numpy as np
+import pandas as pd
+import pytest
+from scipy.special import expit
+
+from detnewton.errors import InputError
+from detnewton.export.predictions import score_file
+from tests.support.models import build_model
+
+FEATURE_NAMES = [f"f{index}" for index in range(20)]
+MODEL = build_model(feature_names=FEATURE_NAMES, coefficients=np.linspace(-1, 1, 20).tolist(), offset_column="position")
+READERS = {".csv": pd.read_csv, ".parquet": pd.read_parquet, ".arrow": pd.read_feather}
+
+
+def build_frame(row_count):
+    values = np.random.default_rng(0).normal(size=(row_count, 21))
+    frame = pd.DataFrame(values, columns=["position", *reversed(FEATURE_NAMES)])
+    return frame.assign(request=pd.Categorical([f'id,"{index % 50}"' for index in range(row_count)]))
+
+
+def compute_expected(frame):
+    return expit(frame[FEATURE_NAMES].to_numpy() @ MODEL.coefficients + frame["position"].to_numpy() + MODEL.intercept)
+
+
+@pytest.mark.parametrize("suffix", READERS)
+def test_directory_is_scored_in_row_order_with_kept_columns(tmp_path, suffix):
+    frame = build_frame(80_000)
+    (tmp_path / "input").mkdir()
+    frame[:79_000].to_parquet(tmp_path / "input" / "a.parquet", row_group_size=35_000)
+    frame[79_000:].to_csv(tmp_path / "input" / "b.csv", index=False)
+    output_path = tmp_path / f"scores{suffix}"
+    assert score_file(MODEL, str(tmp_path / "input"), output_path, ["request"]) == 80_000
+    output = READERS[suffix](output_path)
+    assert list(output) == ["request", "probability"]
+    assert list(output["request"]) == list(frame["request"])
+    np.testing.assert_allclose(output["probability"], compute_expected(frame), rtol=1e-10)
+
+
+@pytest.mark.parametrize("row_count", [0, 5])
+def test_standard_output_gets_csv(tmp_path, capsysbinary, row_count):
+    frame = build_frame(row_count)
+    frame.to_parquet(tmp_path / "rows.parquet")
+    score_file(MODEL, str(tmp_path / "rows.parquet"), None)
+    output = pd.read_csv(io.BytesIO(capsysbinary.readouterr().out), dtype=float)
+    np.testing.assert_allclose(output["probability"], compute_expected(frame), rtol=1e-10)
+
+
+@pytest.mark.parametrize("value", [np.nan, np.inf])
+def test_invalid_cell_is_named_and_the_previous_output_is_kept(tmp_path, value):
+    frame = build_frame(40_000)
+    frame.loc[39_000, "f17"] = value
+    frame.to_parquet(tmp_path / "rows.parquet", row_group_size=35_000)
+    (tmp_path / "scores.csv").write_text("previous")
+    with pytest.raises(InputError, match=r"rows\.parquet: column 'f17', row 39001"):
+        score_file(MODEL, str(tmp_path / "rows.parquet"), tmp_path / "scores.csv")
+    assert (tmp_path / "scores.csv").read_text() == "previous"
+    assert len(list(tmp_path.iterdir())) == 2
+
+
+@pytest.mark.parametrize(
+    ("input_name", "output_name", "keep_columns", "message"),
+    [
+        ("no-offset.parquet", "scores.csv", [], "'position' is missing"),
+        ("absent.parquet", "scores.csv", [], "does not exist"),
+        ("rows.parquet", "rows.parquet", [], "would replace an input file"),
+        ("rows.parquet", "scores.txt", [], "suffix must be one of"),
+        ("rows.parquet", "scores.csv", ["absent"], "'absent' to keep occurs 0 times"),
+        ("rows.parquet", "scores.csv", ["probability"], "cannot be kept"),
+        ("rows.parquet", "scores.csv", ["tags"], "cannot hold the kept columns"),
+    ],
+)
+def test_invalid_arguments_are_refused(tmp_path, input_name, output_name, keep_columns, message):
+    build_frame(2).assign(tags=[[1], [2, 3]]).to_parquet(tmp_path / "rows.parquet")
+    build_frame(2).drop(columns="position").to_parquet(tmp_path / "no-offset.parquet")
+    with pytest.raises(InputError, match=message):
+        score_file(MODEL, str(tmp_path / input_name), tmp_path / output_name, keep_columns)

@@ -1,0 +1,60 @@
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from detnewton.observability.metrics import CoordinatorMetrics, ReplicaState
+from tests.support.http import send_request
+from tests.support.shards import write_shards
+from tests.support.waiting import wait_until
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def parse_samples(text):
+    families = text_string_to_metric_families(text)
+    return {(sample.name, *sample.labels.values()): sample.value for family in families for sample in family.samples}
+
+
+def test_unknown_values_export_no_sample_and_site_names_stay_text():
+    site = 'a"} 1\ndetnewton_leader 1'
+    state = ReplicaState(is_leader=False, is_ready=False, worker_counts={site: 7})
+    samples = parse_samples(CoordinatorMetrics().render_text(state).decode())
+    assert samples["detnewton_connected_workers", site] == 7
+    assert samples["detnewton_leader",] == samples["detnewton_rejections_total", "non_finite"] == 0
+    assert ("detnewton_published_version",) not in samples
+
+
+def test_running_cluster_exports_every_metric_that_the_alerts_and_docs_name(tmp_path, start_cluster):
+    for hour in range(2):
+        write_shards(tmp_path / "data" / f"hour-{hour}", row_count=20_000, seed=hour)
+    cluster = start_cluster(tmp_path / "data", "--sites", 2, replica_count=1)
+
+    def fetch_text():
+        return send_request(f"{cluster.urls[0]}/metrics", cluster.reader_token)[2].decode()
+
+    start_time = time.time()
+    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0"))
+    cluster.kill_node("shard-0")
+    cluster.client.submit_retrain("hour-1")
+    wait_until(lambda: parse_samples(fetch_text()).get(("detnewton_retrain_delayed",)))
+    text = fetch_text()
+    samples = parse_samples(text)
+    assert samples["detnewton_published_version",] == status.version
+    assert start_time <= samples["detnewton_published_timestamp_seconds",] <= time.time()
+    assert samples["detnewton_connected_workers", "site-0"] == 1
+    assert samples["detnewton_retrains_total", "published"] == samples["detnewton_last_retrain_state", "published"] == 1
+    assert sum(value for key, value in samples.items() if key[0] == "detnewton_rounds_total") == status.round_count
+
+    exported_names = set(re.findall(r"^# TYPE (detnewton_\w+)", text, re.MULTILINE))
+    assert set(re.findall(r"detnewton_\w+", (REPOSITORY / "deploy" / "alerts.yml").read_text())) <= exported_names
+    documented_names = set(re.findall(r"`(\w+)", (REPOSITORY / "docs" / "monitoring.md").read_text()))
+    assert {name.removeprefix("detnewton_") for name in exported_names if "_created" not in name} <= documented_names
+    if shutil.which("promtool") is None:
+        pytest.skip("promtool is not on PATH")
+    result = subprocess.run(["promtool", "check", "metrics"], input=text, capture_output=True, text=True)
+    assert (result.returncode, result.stderr.strip()) == (0, "")

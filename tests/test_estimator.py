@@ -1,0 +1,71 @@
+import asyncio
+
+import numpy as np
+import pandas as pd
+import pytest
+from sklearn import linear_model
+from sklearn.base import clone
+from sklearn.exceptions import ConvergenceWarning, NotFittedError
+from sklearn.model_selection import cross_val_score
+from sklearn.pipeline import make_pipeline
+from sklearn.preprocessing import StandardScaler
+
+from detnewton.estimator import LogisticRegression
+from tests.support.shards import build_columns
+
+FRAME = pd.DataFrame(build_columns(row_count=6000))
+LABELS = FRAME.pop("label").map({0: "no", 1: "yes"})
+FRAME.columns = ["label", "weight", "x1", "x*", "x0"]
+WEIGHTS = np.random.default_rng(0).gamma(2, size=len(FRAME))
+
+
+async def test_fit_inside_an_event_loop_matches_scikit_learn():
+    other_thread = asyncio.create_task(asyncio.to_thread(LogisticRegression(1.0).fit, FRAME, LABELS))
+    await asyncio.sleep(0)
+    estimator = LogisticRegression(1e-3, worker_count=3).fit(FRAME, LABELS, WEIGHTS)
+    expected = linear_model.LogisticRegression(C=1e3 / WEIGHTS.sum(), solver="newton-cholesky", tol=1e-12)
+    expected.fit(FRAME.astype(float), LABELS, WEIGHTS)
+    np.testing.assert_allclose(estimator.coef_, expected.coef_, atol=3e-4)
+    np.testing.assert_allclose(estimator.predict_proba(FRAME), expected.predict_proba(FRAME), atol=3e-4)
+    assert np.mean(estimator.predict(FRAME) == expected.predict(FRAME)) > 0.999
+    np.testing.assert_allclose(
+        estimator.model_.predict_proba(FRAME.iloc[:, ::-1]), estimator.predict_proba(FRAME)[:, 1]
+    )
+    assert estimator.rounds_[0].shard_count == 3
+    assert np.abs((await other_thread).coef_).sum() < np.abs(estimator.coef_).sum() / 2
+
+
+def test_warm_start_matches_features_by_name():
+    estimator = LogisticRegression(warm_start=True).fit(FRAME, LABELS)
+    coefficients, cold_round_count = estimator.coef_, estimator.n_iter_[0]
+    estimator.fit(FRAME.iloc[:, ::-1], LABELS)
+    assert estimator.n_iter_[0] < cold_round_count
+    np.testing.assert_allclose(estimator.coef_[:, ::-1], coefficients, atol=3e-4)
+
+
+def test_cross_validation_of_a_pipeline():
+    pipeline = make_pipeline(StandardScaler(), LogisticRegression(np.float64(1e-4)))
+    assert cross_val_score(pipeline, FRAME.to_numpy(), LABELS, cv=2, scoring="roc_auc").min() > 0.7
+
+
+def test_round_limit_warns():
+    with pytest.warns(ConvergenceWarning):
+        assert not LogisticRegression(max_rounds=1).fit(FRAME, LABELS).model_.converged
+
+
+@pytest.mark.parametrize(
+    ("parameters", "labels", "weights", "message"),
+    [
+        ({"l2": -1}, LABELS, None, "l2"),
+        ({"worker_count": 0}, LABELS, None, "worker_count"),
+        ({}, np.arange(6000) % 3, None, "Only binary"),
+        ({}, LABELS, WEIGHTS[:5], "inconsistent numbers"),
+        ({}, LABELS, -WEIGHTS, "Negative values"),
+    ],
+)
+def test_invalid_input_raises_value_error(parameters, labels, weights, message):
+    estimator = clone(LogisticRegression(**parameters))
+    with pytest.raises(ValueError, match=message):
+        estimator.fit(FRAME, labels, weights)
+    with pytest.raises(NotFittedError):
+        estimator.predict(FRAME)
