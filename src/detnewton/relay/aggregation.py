@@ -14,11 +14,11 @@ _BATCH_DELAY_SECONDS = 0.005
 # A sum is sent when arrivals pause. The pause and the longest delay grow with the round's duration, so that they
 # cost a bounded share of it. See journal/relay-batching.md.
 _QUIET_SHARE, _MIN_QUIET_SECONDS, _MAX_QUIET_SECONDS = 0.1, 0.1, 0.25
-_DELAY_SHARE, _MIN_DELAY_SECONDS = 0.5, 0.4
+_DELAY_SHARE, _MIN_DELAY_SECONDS = 0.3, 0.4
 _RESUBMISSION_DELAY_SECONDS = 0.01
 """Time for the other rejections of the same sum to arrive."""
-_MAX_HESSIAN_MAGNITUDE = 1e300
-"""A sum of smaller values cannot overflow."""
+_MAX_HESSIAN_MAGNITUDE = 1e140
+"""Keeps any sum below the magnitude that the leader refuses."""
 
 
 class Entry(NamedTuple):
@@ -82,9 +82,10 @@ class RoundAggregator:
         if rejection.worker not in shard_entries:
             return
         if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
-            del shard_entries[rejection.worker]
-            if rejection.reason is RejectionReason.DUPLICATE_SHARD:
-                shard_entries.clear()
+            is_counted = rejection.reason is RejectionReason.DUPLICATE_SHARD
+            for worker in list(shard_entries) if is_counted else [rejection.worker]:
+                del shard_entries[worker]
+                self._pending.pop((rejection.shard, worker), None)
         successor = next(iter(shard_entries.values()), None)
         if successor is not None and successor.hessian is not None:
             self._add_pending(successor, now)

@@ -7,9 +7,8 @@ import aiohttp
 import msgspec
 from aiohttp import hdrs, web
 
-from detnewton.security.credentials import NodeCredentials, ReplicaCredentials
+from detnewton.security.credentials import NodeCredentials
 from detnewton.security.tls import create_client_context, validate_token_destination
-from detnewton.security.tokens import Role
 
 
 def get_bearer_token(request: web.Request) -> str:
@@ -20,21 +19,12 @@ def get_bearer_token(request: web.Request) -> str:
 
 def build_unauthorized_error() -> web.HTTPUnauthorized:
     return web.HTTPUnauthorized(
-        text=_encode_error("unauthorized", "the bearer token is missing or invalid"),
+        text=msgspec.json.encode(
+            {"error": "unauthenticated", "message": "the bearer token is missing or invalid"}
+        ).decode(),
         content_type="application/json",
         headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
     )
-
-
-def require_role(request: web.Request, credentials: ReplicaCredentials, *allowed_roles: Role) -> Role:
-    """Return the caller's role. Raise 401 for an unknown token, and 403 for a role outside `allowed_roles`."""
-    role = credentials.identify_role(get_bearer_token(request))
-    if role is None:
-        raise build_unauthorized_error()
-    if role not in allowed_roles:
-        message = f"this request needs the role {' or '.join(allowed_roles)}, but the token has the role {role}"
-        raise web.HTTPForbidden(text=_encode_error("forbidden", message), content_type="application/json")
-    return role
 
 
 def create_session(token: str, ca_certificate_path: Path | None, urls: Iterable[str]) -> aiohttp.ClientSession:
@@ -52,7 +42,3 @@ def create_session(token: str, ca_certificate_path: Path | None, urls: Iterable[
 def create_peer_session(credentials: NodeCredentials, urls: Iterable[str]) -> aiohttp.ClientSession:
     """Return a replica's or a relay's session for requests to the replicas at `urls`."""
     return create_session(credentials.token, credentials.tls.ca_certificate_path if credentials.tls else None, urls)
-
-
-def _encode_error(code: str, message: str) -> str:
-    return msgspec.json.encode({"error": code, "message": message}).decode()

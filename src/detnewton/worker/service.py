@@ -5,7 +5,15 @@ import contextlib
 import logging
 
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.protocol.messages import Announcement, Assignment, Rejection, RoundRequest, ShardFailure
+from detnewton.protocol.messages import (
+    Announcement,
+    Assignment,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    RoundTag,
+    ShardFailure,
+)
 from detnewton.transport.backoff import Backoff
 from detnewton.transport.frames import Preload
 from detnewton.transport.runtime import run_in_daemon_thread
@@ -34,6 +42,7 @@ class Worker:
         self._request: RoundRequest | None = None
         self._reference_blob: bytes | None = None
         self._answered_request: RoundRequest | None = None
+        self._repeated_tag: RoundTag | None = None
         self._reported_failure: str | None = None
         self._state_changed = asyncio.Event()
         self._backoff = Backoff()
@@ -63,6 +72,12 @@ class Worker:
 
     def handle_rejection(self, rejection: Rejection) -> None:
         logger.info("message rejected", extra={"reason": rejection.reason, "detail": rejection.detail})
+        # The leader forgets an announcement at a disconnection, which can overtake a reply held by a relay.
+        request = self._request
+        is_forgotten = rejection.reason is RejectionReason.NOT_ANNOUNCED and rejection.tag != self._repeated_tag
+        if is_forgotten and request is not None and rejection.tag == request.tag:
+            self._repeated_tag, self._needs_announcement, self._answered_request = request.tag, True, None
+            self._state_changed.set()
 
     async def run(self) -> None:
         await run_in_daemon_thread(self._host.warm_up)

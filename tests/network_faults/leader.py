@@ -1,0 +1,47 @@
+"""A leader without storage: the real retrain state machine on a real hub."""
+
+import time
+
+from detnewton.data.manifest import build_manifest
+from detnewton.protocol.instructions import Broadcast, CloseRound
+from detnewton.protocol.retrain import RetrainMachine
+from detnewton.protocol.settings import RetrainSpec, TimingSettings, TrainingSettings
+from tests.network_faults.harness import RecordingReplica, wait_until
+
+
+class InMemoryLeader(RecordingReplica):
+    machine = None
+
+    def handle_connect(self, worker):
+        super().handle_connect(worker)
+        if self.machine:
+            self.machine.connect_worker(worker.shard, worker.worker, time.monotonic())
+
+    def handle_disconnect(self, worker):
+        super().handle_disconnect(worker)
+        if self.machine:
+            self.machine.disconnect_worker(worker.shard, worker.worker, time.monotonic())
+
+    async def run_retrain(self, snapshot_directory, after_broadcast=None, **settings):
+        """Return the commits of a retrain in which every round needs every shard."""
+        settings = TrainingSettings(l2=1e-3, gate=False, minimum_coverage=1.0, **settings)
+        manifest = build_manifest(str(snapshot_directory), settings)
+        spec = RetrainSpec(snapshot=snapshot_directory.name, manifest=manifest, settings=settings)
+        machine = self.machine = RetrainMachine(spec, TimingSettings(), epoch=1, now=time.monotonic())
+        self.handle = lambda message: machine.handle_message(message, time.monotonic())
+        for worker in self.hub.get_workers():
+            machine.connect_worker(worker.shard, worker.worker, time.monotonic())
+        self.hub.set_assignment(machine.assignment)
+        commits = []
+        while not (commits and commits[-1].outcome):
+            instruction = await wait_until(lambda: machine.poll(time.monotonic()))
+            if isinstance(instruction, Broadcast):
+                self.hub.set_request(instruction.request, instruction.reference_blob)
+                if after_broadcast:
+                    await after_broadcast(instruction.request)
+            else:
+                assert isinstance(instruction, CloseRound), instruction
+                commits.append(machine.build_commit(len(commits) + 1))
+                machine.confirm_commit(time.monotonic())
+        self.hub.set_assignment(None)
+        return commits

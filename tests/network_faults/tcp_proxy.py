@@ -1,0 +1,68 @@
+"""A loopback TCP proxy that can stall, cut or throttle its connections."""
+
+import asyncio
+import contextlib
+from urllib.parse import urlsplit
+
+_READ_BYTES = 16 << 10
+
+
+class TcpProxy:
+    """Use as `async with TcpProxy(url) as proxy`, and connect to `proxy.url`. TLS passes through unchanged."""
+
+    def __init__(self, target_url, bytes_per_second=None):
+        self._target = urlsplit(target_url)
+        self._bytes_per_second = bytes_per_second
+        self._is_forwarding = asyncio.Event()
+        self._is_forwarding.set()
+        self._is_refusing = False
+        self._tasks = set()
+
+    async def __aenter__(self):
+        self._server = await asyncio.start_server(self._serve_connection, "127.0.0.1", 0)
+        self.url = f"{self._target.scheme}://127.0.0.1:{self._server.sockets[0].getsockname()[1]}"
+        return self
+
+    async def __aexit__(self, *_exception):
+        self._server.close()
+        self.cut()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    def stall(self):
+        """Keep the connections open but forward nothing, as a stopped peer does."""
+        self._is_forwarding.clear()
+
+    def cut(self):
+        """Close every connection and refuse new ones."""
+        self._is_refusing = True
+        for task in self._tasks:
+            task.cancel()
+
+    def heal(self):
+        self._is_refusing = False
+        self._is_forwarding.set()
+
+    async def _serve_connection(self, reader, writer):
+        self._tasks.add(asyncio.current_task())
+        with contextlib.ExitStack() as stack, contextlib.suppress(OSError, asyncio.CancelledError):
+            stack.callback(self._tasks.discard, asyncio.current_task())
+            stack.callback(writer.close)
+            if self._is_refusing:
+                return
+            target_reader, target_writer = await asyncio.open_connection(self._target.hostname, self._target.port)
+            stack.callback(target_writer.close)
+            streams = [(reader, target_writer), (target_reader, writer)]
+            copies = [asyncio.create_task(self._copy_stream(*pair)) for pair in streams]
+            for copy in copies:
+                stack.callback(copy.cancel)
+            await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
+
+    async def _copy_stream(self, reader, writer):
+        with contextlib.suppress(OSError):
+            while data := await reader.read(_READ_BYTES):
+                await self._is_forwarding.wait()
+                if self._bytes_per_second:
+                    await asyncio.sleep(len(data) / self._bytes_per_second)
+                writer.write(data)
+                await writer.drain()
+            await self._is_forwarding.wait()

@@ -1,0 +1,159 @@
+"""A real relay between real connections, with and without faults."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission
+from detnewton.protocol.replay import verify_record
+from detnewton.protocol.settings import Curvature
+from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.leader import InMemoryLeader
+from tests.network_faults.tcp_proxy import TcpProxy
+from tests.support.reference import compute_model_gap
+from tests.support.shards import write_shards
+
+
+async def start_site(network, request, worker_names="abc", reference_blob=None):
+    replica = await network.start_replica()
+    relay_url, _ = network.start_relay("relay", [replica.url])
+    workers = [network.start_scripted_worker(name, [], [relay_url]) for name in worker_names]
+    replica.hub.set_assignment(build_assignment())
+    await wait_until(lambda: len(replica.get_messages(Announcement)) == len(workers))
+    replica.hub.set_request(request, reference_blob)
+    for worker in workers:
+        await worker.wait_for_request(request)
+    return replica, workers
+
+
+def get_sums(replica):
+    return [
+        ("".join(entry.shard for entry in submission.contributions), submission.hessian[0])
+        for submission in replica.get_messages(Submission)
+    ]
+
+
+async def test_pooled_round_moves_one_reference_and_one_hessian_between_sites(network):
+    blob = bytes(500_000)
+    replica, workers = await start_site(network, build_request(is_pooled=True, reference_blob=blob), "abc", blob)
+    for index, worker in enumerate(workers):
+        assert worker.reference_blob == blob
+        worker.submit(np.full(6, 10.0**index, np.float32))
+
+    assert await wait_until(lambda: get_sums(replica)) == [("abc", 111)]
+    assert replica.hub.get_byte_counts()[0] // len(blob) == 1
+
+
+@pytest.mark.parametrize("hessian", [None, np.ones(6)])
+async def test_straggler_does_not_hold_the_other_replies(network, hessian):
+    replica, (fast, straggler) = await start_site(network, build_request(is_pooled=hessian is not None), "ab")
+    fast.submit(hessian)
+    await wait_until(lambda: replica.get_messages(Submission))
+    straggler.submit(hessian)
+    await wait_until(lambda: len(replica.get_messages(Submission)) == 2)
+
+
+async def test_overlapping_sum_is_formed_again_without_the_rejected_shard(network):
+    replica, workers = await start_site(network, build_request(is_pooled=True))
+
+    def reject_sums_with_b(submission):
+        reasons = {"a": "overlapping_sum", "b": "duplicate_shard", "c": "overlapping_sum"}
+        shards = [entry.shard for entry in submission.contributions]
+        return [
+            Rejection(reason=RejectionReason(reasons[shard]), shard=shard, worker=shard, tag=submission.tag)
+            for shard in shards
+            if "b" in shards
+        ]
+
+    replica.handle = reject_sums_with_b
+    for index, worker in enumerate(workers):
+        worker.submit(np.full(6, 10.0**index))
+
+    await wait_until(lambda: len(get_sums(replica)) == 2 and workers[1].rejections)
+    assert get_sums(replica) == [("abc", 111), ("ac", 101)]
+    assert [[entry.reason for entry in worker.rejections] for worker in workers] == [[], ["duplicate_shard"], []]
+
+
+async def test_non_finite_and_late_hessians_do_not_enter_the_sum(network):
+    replica, (valid, non_finite, late) = await start_site(network, build_request(2, is_pooled=True))
+    late.submit(np.ones(6), tag=build_request(1).tag)
+    non_finite.submit(np.full(6, np.nan))
+    valid.submit(np.full(6, 7.0))
+
+    await wait_until(lambda: len(replica.get_messages(Submission)) == 2 and non_finite.rejections)
+    submissions = {submission.tag.round_number: submission for submission in replica.get_messages(Submission)}
+    assert submissions[1].hessian is None and submissions[2].hessian.tolist() == [7.0] * 6
+    assert non_finite.rejections[0].reason is RejectionReason.NON_FINITE
+
+
+async def test_connections_are_reported_to_every_replica_also_after_it_reconnects(network):
+    replicas = [await network.start_replica() for _ in range(3)]
+    relay_url, _ = network.start_relay("relay", [replica.url for replica in replicas])
+    workers = [network.start_scripted_worker(name, [], [relay_url]) for name in "ab"]
+    await wait_until(lambda: all(replica.get_routes() == {"a": "relay", "b": "relay"} for replica in replicas))
+
+    replicas[0].hub.close_connections()
+    await workers[0].stop()
+
+    await wait_until(lambda: all(replica.get_routes() == {"b": "relay"} for replica in replicas))
+
+
+async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(network):
+    replica = await network.start_replica()
+    first_url, stop_first = network.start_relay("first", [replica.url])
+    second_url, _ = network.start_relay("second", [replica.url])
+    proxy = await network.enter_async_context(TcpProxy(second_url))
+    proxy.cut()
+    replica.hub.set_assignment(build_assignment())
+    worker = network.start_scripted_worker("w", [replica.url], [first_url, proxy.url])
+    await wait_until(lambda: replica.get_routes() == {"w": "first"})
+
+    proxy.heal()
+    await stop_first()
+    await wait_until(lambda: replica.get_routes() == {"w": "second"})
+    proxy.stall()
+    await wait_until(lambda: replica.get_routes() == {"w": None})
+    proxy.cut()
+    proxy.heal()
+    await wait_until(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
+
+
+async def test_relay_cut_off_from_the_replicas_releases_its_workers(network):
+    replica = await network.start_replica()
+    proxy = await network.enter_async_context(TcpProxy(replica.url))
+    relay_url, _ = network.start_relay("relay", [proxy.url])
+    network.start_scripted_worker("w", [replica.url], [relay_url])
+    await wait_until(lambda: replica.get_routes() == {"w": "relay"})
+
+    proxy.cut()
+
+    await wait_until(lambda: replica.get_routes() == {"w": None})
+    assert (await network.open_session("").get(relay_url + "/readyz")).status == 503
+
+
+@pytest.mark.parametrize("curvature", [Curvature.POOLED, Curvature.AUTO])
+async def test_each_shard_counts_once_with_standbys_and_a_connection_cut_in_every_round(network, tmp_path, curvature):
+    paths = write_shards(tmp_path / "hour-0", shard_count=6)
+    leader = await network.start_replica(InMemoryLeader)
+    upstream = [await network.enter_async_context(TcpProxy(leader.url)) for _ in range(2)]
+    relay_urls = [network.start_relay(f"relay-{index}", [proxy.url])[0] for index, proxy in enumerate(upstream)]
+    downstream = [await network.enter_async_context(TcpProxy(url)) for url in relay_urls]
+    for index, path in enumerate(paths):
+        urls = [proxy.url for proxy in (downstream if index % 2 else downstream[::-1])]
+        network.start_worker(path.stem, tmp_path, [leader.url], urls)
+        if index < 3:
+            network.start_worker(path.stem, tmp_path, [leader.url], urls[::-1] if index else urls, f"standby-{index}")
+
+    async def cut_one_proxy(request):
+        await asyncio.sleep(0.002 * (request.tag.round_number % 3))
+        proxy = [*upstream, *downstream][request.tag.round_number % 4]
+        proxy.cut()
+        proxy.heal()
+
+    commits = await leader.run_retrain(tmp_path / "hour-0", cut_one_proxy, curvature=curvature)
+
+    blobs = {digest: blob for commit in commits for digest, blob in commit.blobs.items()}
+    for commit in commits:
+        assert verify_record(commit.record_digest, blobs.__getitem__).summary.shards == [path.stem for path in paths]
+    assert compute_model_gap(commits[-1].model, paths) <= 1e-8

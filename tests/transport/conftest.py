@@ -1,0 +1,3 @@
+from tests.network_faults.harness import network
+
+__all__ = ["network"]

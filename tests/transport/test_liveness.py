@@ -1,0 +1,36 @@
+import numpy as np
+
+from detnewton.protocol.messages import Submission
+from detnewton.transport.channel import Heartbeat
+from detnewton.transport.frames import count_hessian_values
+from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.tcp_proxy import TcpProxy
+
+
+async def test_silent_worker_is_disconnected_and_announces_again(network):
+    replica = await network.start_replica(heartbeat=Heartbeat(0.1, max_silent_intervals=10))
+    proxy = await network.enter_async_context(TcpProxy(replica.url))
+    replica.hub.set_assignment(build_assignment())
+    network.start_scripted_worker("w", [proxy.url])
+    await wait_until(lambda: replica.messages)
+
+    proxy.stall()
+    await wait_until(lambda: ("disconnect", "w") in replica.events)
+    proxy.heal()
+
+    await wait_until(lambda: len(replica.messages) >= 2)
+
+
+async def test_transfer_longer_than_the_heartbeat_timeout_completes(network):
+    """4 MB at 1 MB/s takes twice the timeout of 2 s."""
+    replica = await network.start_replica(heartbeat=Heartbeat(0.1, max_silent_intervals=20))
+    proxy = await network.enter_async_context(TcpProxy(replica.url, bytes_per_second=1e6))
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.set_request(request := build_request(dimension=1000, is_pooled=True))
+    worker = network.start_scripted_worker("w", [proxy.url])
+    await worker.wait_for_request(request)
+
+    worker.submit(np.ones(count_hessian_values(1000)))
+
+    await wait_until(lambda: replica.get_messages(Submission))
+    assert replica.events == [("connect", "w")]

@@ -1,0 +1,125 @@
+"""Bad credentials and bad frames get a typed refusal, and never reach the listener."""
+
+import aiohttp
+import numpy as np
+import pytest
+
+from detnewton.protocol.codec import decode_value, encode_value
+from detnewton.protocol.messages import Rejection, RejectionReason, ShardFailure, Submission
+from detnewton.security.authority import issue_credentials
+from detnewton.security.credentials import load_relay_credentials, read_token
+from detnewton.security.tokens import Role
+from detnewton.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
+from tests.network_faults.harness import build_assignment, build_contribution, build_request, wait_until
+
+TAG = build_request().tag
+
+
+async def open_websocket(network, replica, token):
+    return await network.open_session(token).ws_connect(replica.url + CONNECT_PATH)
+
+
+async def open_relay_websocket(network, replica):
+    issue_credentials(network.security.directory, relays={"relay": ["127.0.0.1"]})
+    return await open_websocket(network, replica, load_relay_credentials(network.security, "relay").token)
+
+
+async def receive_rejections(websocket):
+    payload = decode_value(await websocket.receive_bytes(), Rejection | list[Rejection])
+    return [(entry.worker, entry.reason) for entry in (payload if isinstance(payload, list) else [payload])]
+
+
+def encode_submission(*identities, hessian=None):
+    contributions = [build_contribution(*identity) for identity in identities]
+    return encode_value(Submission(tag=TAG, contributions=contributions, hessian=hessian))
+
+
+async def test_other_tokens_cannot_connect(network):
+    replica = await network.start_replica()
+    tokens = ["", "wrong", network.replica_credentials.token]
+    tokens += [read_token(network.security.directory, role) for role in (Role.OPERATOR, Role.READER)]
+    for token in tokens:
+        response = await network.open_session(token).get(replica.url + CONNECT_PATH)
+        assert (response.status, (await response.json())["error"]) == (401, "unauthenticated")
+    assert replica.hub.refusal_counts == {RejectionReason.UNAUTHORIZED: len(tokens)}
+    assert replica.events == []
+
+
+@pytest.mark.parametrize(
+    ("frames", "reason"),
+    [
+        pytest.param([b"\xc1"], RejectionReason.MALFORMED, id="invalid_messagepack"),
+        pytest.param([b""], RejectionReason.MALFORMED, id="empty"),
+        pytest.param([b"\x81\xa1x" + b"\x91" * 100_000], RejectionReason.MALFORMED, id="deep_nesting"),
+        pytest.param([b"\xdd\xff\xff\xff\xff"], RejectionReason.MALFORMED, id="false_array_length"),
+        pytest.param([b"\x81\xa4type\xa2\xff\xff"], RejectionReason.MALFORMED, id="invalid_utf8"),
+        pytest.param([encode_value(build_assignment())], RejectionReason.MALFORMED, id="wrong_direction"),
+        pytest.param(["text"], RejectionReason.MALFORMED, id="invalid_length"),
+        pytest.param(["200000", b"x"], RejectionReason.MALFORMED, id="short_chunk"),
+        pytest.param([encode_submission()], RejectionReason.MALFORMED, id="no_contribution"),
+        pytest.param([encode_submission(("s", "w"), ("s", "w"))], RejectionReason.MALFORMED, id="batch"),
+        pytest.param([str(compute_upstream_limit(0, 1) + 1)], RejectionReason.OVERSIZED, id="declared_length"),
+        pytest.param([encode_value(WorkerLeft("s", "w"))], RejectionReason.UNAUTHORIZED, id="relay_message"),
+    ],
+)
+async def test_bad_frame_is_refused_and_closes_only_its_connection(network, frames, reason):
+    replica = await network.start_replica()
+    network.start_scripted_worker("healthy", [replica.url])
+    await wait_until(lambda: replica.events)
+    websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
+    for frame in frames:
+        await (websocket.send_str if isinstance(frame, str) else websocket.send_bytes)(frame)
+
+    assert await receive_rejections(websocket) == [("w", reason)]
+    assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
+    await wait_until(lambda: replica.get_routes() == {"healthy": None})
+    assert replica.hub.refusal_counts == {reason: 1}
+    assert replica.messages == []
+
+
+async def test_oversized_frame_closes_the_connection(network):
+    replica = await network.start_replica()
+    websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
+    await websocket.send_bytes(bytes(200_000))
+
+    await wait_until(lambda: ("disconnect", "w") in replica.events)
+    assert replica.hub.refusal_counts == {RejectionReason.OVERSIZED: 1}
+
+
+async def test_worker_cannot_name_another_shard_or_worker(network):
+    replica = await network.start_replica()
+    websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
+    failure = ShardFailure(retrain_id="retrain", shard="other", worker="w", message="", is_input_error=True)
+    for data in (encode_submission(("other", "w")), encode_submission(("s", "other")), encode_value(failure)):
+        await websocket.send_bytes(data)
+        assert [reason for _, reason in await receive_rejections(websocket)] == [RejectionReason.UNAUTHORIZED]
+    assert replica.messages == []
+
+
+async def test_relay_speaks_only_for_workers_whose_tokens_it_presented(network):
+    replica = await network.start_replica()
+    websocket = await open_relay_websocket(network, replica)
+    joins = [WorkerJoined(network.issue_worker_token("w", "s"), "site"), WorkerJoined("forged", "site")]
+    await websocket.send_bytes(encode_value(joins))
+
+    await websocket.send_bytes(encode_submission(("s", "w"), ("t", "x"), hessian=np.ones(6)))
+    assert await receive_rejections(websocket) == [("x", "unauthorized"), ("w", "overlapping_sum")]
+    assert replica.messages == []
+
+    await websocket.send_bytes(encode_submission(("s", "w"), ("t", "x")))
+    assert await receive_rejections(websocket) == [("x", "unauthorized")]
+    assert [entry.worker for entry in replica.messages[0].contributions] == ["w"]
+    assert replica.get_routes() == {"w": "relay"}
+
+
+async def test_relay_cannot_disconnect_a_direct_worker(network):
+    replica = await network.start_replica()
+    network.start_scripted_worker("w", [replica.url], shard="s")
+    await wait_until(lambda: replica.events)
+    websocket = await open_relay_websocket(network, replica)
+
+    await websocket.send_bytes(encode_value(WorkerLeft("s", "w")))
+    await websocket.send_bytes(encode_submission(("s", "w")))
+
+    assert await receive_rejections(websocket) == [("w", "unauthorized")]
+    assert replica.events == [("connect", "w")]
