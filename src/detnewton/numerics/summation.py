@@ -23,7 +23,7 @@ def sum_rows(rows: np.ndarray) -> np.ndarray:
 
 
 def average_rows(weights: np.ndarray, rows: np.ndarray) -> np.ndarray:
-    """Return the sum of `rows` with the given normalized `weights`."""
+    """Return the sum of `rows` with the given `weights`, which sum to 1 in most uses."""
     return sum_rows(weights[:, None] * rows)
 
 

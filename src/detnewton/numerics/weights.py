@@ -4,7 +4,6 @@ import math
 
 import numpy as np
 
-MINIMUM_EFFECTIVE_SHARE = 0.5
 _EXPONENT_RESOLUTION = 2.0**-16
 
 
@@ -21,14 +20,17 @@ def compute_effective_share(shares: np.ndarray, weights: np.ndarray) -> float:
 
 
 def find_exponent(shares: np.ndarray, log_determinants: np.ndarray) -> float:
-    """Return the largest exponent in [0, 1] that keeps MINIMUM_EFFECTIVE_SHARE.
+    """Return the largest exponent in [0, 1] that keeps the effective share of the data above a floor.
+
+    The floor is a half. With many workers it falls to an eighth, since their number averages the weights' noise away.
 
     The result lies on a binary grid, so that last-bit differences in `exp` between machines do not change it.
     """
+    minimum_share = min(0.5, max(0.125, 125 / len(shares)))
 
     def is_feasible(exponent: float) -> bool:
         weights = compute_weights(shares, log_determinants, exponent)
-        return compute_effective_share(shares, weights) >= MINIMUM_EFFECTIVE_SHARE
+        return compute_effective_share(shares, weights) >= minimum_share
 
     if is_feasible(1.0):
         return 1.0

@@ -10,7 +10,7 @@ from detnewton.numerics.shard import ShardData
 from detnewton.protocol.codec import decode_value
 from detnewton.protocol.messages import Contribution, RoundRequest, Submission
 from detnewton.protocol.reports import RoundKind
-from detnewton.protocol.task import Reference, RoundTask, Scalar, compute_expected_layout
+from detnewton.protocol.task import RETAINED_SHARE, Reference, RoundTask, Scalar, compute_expected_layout
 from detnewton.protocol.worker_reference import LocalReference, OwnParts, WorkerState
 
 __all__ = ["Evaluator", "WorkerState"]
@@ -117,19 +117,19 @@ class Evaluator:
             *task.candidates,
             *(task.pending[index].coordinates for index in task.get_pending_indices(self._shard)),
         ]
-        losses, gradients = shard.compute_gradients(points if task.base is None else [*points, task.base])
+        losses, gradients = shard.compute_gradients([*points, *task.base_points])
         contribution.gradients[:] = self._weight_sum * gradients[: len(points)].ravel()
 
         candidates, penalty = np.array(task.candidates), task.basis.compute_penalty(task.l2)
         remainders = np.zeros(count)
         if task.base_gradient is None:
             targets = gradients[:count] + penalty * candidates
-        elif task.base is None:
+        elif not task.base_points:
             targets = np.tile(task.base_gradient, (count, 1))
         else:
-            displacements = candidates - task.base
-            remainders = losses[:count] - losses[-1] - displacements @ gradients[-1]
-            changes = gradients[:count] - gradients[-1]
+            remainders = losses[:count] - losses[-1] - (candidates - task.base_points[-1]) @ gradients[-1]
+            displacements = candidates - task.base_weights @ task.base_points
+            changes = gradients[:count] - task.base_weights @ gradients[len(points) :]
             if reference is None or reference.own_part is None:
                 changes += penalty * displacements
             else:
@@ -165,11 +165,12 @@ class Evaluator:
         """The log-determinant is relative to the reference's, which leaves the weights unchanged."""
         if reference.own_part is None:
             return np.asarray(targets @ reference.whitening.T @ reference.whitening)
-        change = self._compute_hessian(task) - reference.own_part * (task.reference_scale / self._weight_sum)
-        change_eigenvalues, eigenvectors = np.linalg.eigh(reference.whiten(change))
+        hessian = reference.whiten(self._compute_hessian(task))
+        own_part = reference.whitened_own_part * (task.reference_scale / self._weight_sum)
+        change_eigenvalues, eigenvectors = np.linalg.eigh(hessian - own_part)
         eigenvalues = np.maximum(1 + change_eigenvalues, _MINIMUM_RELATIVE_EIGENVALUE)
         scalars[Scalar.LOG_DETERMINANT] = np.log(eigenvalues).sum()
-        scalars[Scalar.SMALLEST_EIGENVALUE] = 1 + change_eigenvalues[0]
+        scalars[Scalar.SMALLEST_EIGENVALUE] = np.linalg.eigvalsh(hessian - RETAINED_SHARE * own_part)[0]
         scalars[Scalar.HAS_OWN_PART] = 1
         scalars[Scalar.LEVERAGE] = reference.leverage
         rotated_steps = targets @ reference.whitening.T @ eigenvectors / eigenvalues

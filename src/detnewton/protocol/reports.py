@@ -29,6 +29,8 @@ class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
     largest_weight: float
     log_determinant_range: float
     log_determinant_deviation: float
+    blend: float = 1.0
+    """With a reference: the share of the average's correction to the reference's step that was applied."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,12 +1,15 @@
 """The numerical content of a request, and the layout of a contribution that answers it.
 
-With `base` b, its committed gradient g(b), and the shard's mean gradient g_i, a worker predicts the global gradient
-at each candidate w as
+With a base point b, its committed gradient g(b), and the shard's mean gradient g_i, a worker predicts the global
+gradient at each candidate w as
 
     target = g(b) + g_i(w) - g_i(b) + (penalty + reference - own part of the reference) (w - b)
 
 and solves `estimate @ step = target`. The estimate is its penalized Hessian at the first candidate, plus the
 reference minus its own part. Without a reference those two terms vanish.
+
+The target's noise grows with w - b. So b, g(b) and g_i(b) are one affine combination over the last few accepted
+points, chosen to lie near w. For any combination, the mean of all targets is the gradient at w.
 """
 
 import enum
@@ -18,6 +21,9 @@ from detnewton.numerics.basis import Basis
 from detnewton.numerics.metrics import STATISTIC_COUNT
 from detnewton.protocol.messages import Contribution
 from detnewton.protocol.reports import RoundKind
+
+RETAINED_SHARE = 0.5
+"""The share of its own part of the reference that a worker compares its Hessian with, to bound the curvature."""
 
 
 class Reference(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -45,9 +51,11 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     l2: float
     candidates: list[np.ndarray]
     """The step-size ladder. The Hessian and the validation statistics belong to the first point."""
-    base: np.ndarray | None
+    base_points: list[np.ndarray]
+    """The last few accepted points, oldest first."""
+    base_weights: np.ndarray
     base_gradient: np.ndarray | None
-    """Without a base, a prediction of the gradient, used as the target; without that, the shard's own gradient."""
+    """Without base points, a prediction that serves as the target. If None, the shard's own gradient does."""
     pending: list[PendingPoint]
     reference_scale: float
     """A shard's own part of the mean reference is its pooled Hessian sum times this, over its sample weight sum."""
@@ -69,7 +77,8 @@ class Scalar(enum.IntEnum):
     SAMPLING_RATE = 1
     LOG_DETERMINANT = 2
     SMALLEST_EIGENVALUE = 3
-    """Of the estimate: relative to the reference if there is one, else scaled to a unit diagonal."""
+    """Without a reference: of the penalized Hessian, scaled to a unit diagonal. With one: of the Hessian less
+    RETAINED_SHARE times its own part, relative to the reference."""
     HAS_OWN_PART = 4
     """1 if the worker holds its part of the reference; 0 if it used the reference alone."""
     LEVERAGE = 5
@@ -83,7 +92,7 @@ class CandidateScalar(enum.IntEnum):
 
     LOSS_SUM = 0
     REMAINDER_SUM = 1
-    """The loss sum's change from the base, less its linear term."""
+    """The loss sum's change from the last base point, less its linear term."""
     DECREMENT = 2
     """target @ step"""
 

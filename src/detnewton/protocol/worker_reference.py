@@ -71,9 +71,8 @@ class LocalReference:
         self.matrix = solver.matrix
         self.whitening = solver.invert_factor()
         self.own_part = None if packed_part is None else unpack_symmetric(packed_part, len(penalty))
-        self.leverage = 0.0
-        if self.own_part is not None:
-            self.leverage = float(np.linalg.eigvalsh(self.whiten(self.own_part))[-1]) / reference.weight_sum
+        self.whitened_own_part = np.zeros((1, 1)) if self.own_part is None else self.whiten(self.own_part)
+        self.leverage = float(np.linalg.eigvalsh(self.whitened_own_part)[-1]) / reference.weight_sum
 
     def whiten(self, matrix: np.ndarray) -> np.ndarray:
         """Express `matrix` in the coordinates in which the penalized reference is the identity."""

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.numerics.linear_solver import CholeskySolver
-from detnewton.numerics.summation import compute_dot, sum_rows
+from detnewton.numerics.summation import average_rows, compute_dot, sum_rows
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, Point
 from detnewton.protocol.optimizer.responses import Responses
 from detnewton.protocol.task import CandidateScalar
@@ -24,6 +24,15 @@ def get_pending_points(history: list[Point]) -> list[Point]:
     recent = history[-PENDING_POINT_COUNT:]
     start = max((index + 1 for index, point in enumerate(recent) if point.is_anchor), default=0)
     return recent[start:]
+
+
+def combine_bases(checkpoint: Checkpoint) -> tuple[list[np.ndarray], np.ndarray | None]:
+    """Return the planned round's base points, and the gradient that the workers' predictions start from."""
+    weights = np.array(checkpoint.plan.base_weights)
+    if not len(weights):
+        return [], checkpoint.predicted_gradient
+    points = checkpoint.history[-len(weights) :]
+    return [point.coordinates for point in points], average_rows(weights, np.array([p.gradient for p in points]))
 
 
 def complete_sums(checkpoint: Checkpoint, responses: Responses) -> list[Point]:
@@ -69,6 +78,7 @@ def apply_exclusion(checkpoint: Checkpoint, excluded_shards: list[str]) -> Check
         plan=replace(
             checkpoint.plan,
             candidates=checkpoint.plan.candidates if history else checkpoint.plan.candidates[:1],
+            base_weights=[1.0] if history else [],
             is_awaited=checkpoint.plan.is_awaited and bool(stragglers.miss_counts),
         ),
         gap_estimates=[],
@@ -98,16 +108,18 @@ def build_point(
         weight_sum=responses.weight_sum,
         missing_shards=[shard for shard in declared_shards if shard not in responses.reported_shards],
     )
-    if point.is_anchor or task.base_gradient is None or not checkpoint.history:
+    _, base_gradient = combine_bases(checkpoint)
+    if point.is_anchor or not task.base_points or base_gradient is None:
         return _normalize_sums(point, penalty)
-    base = checkpoint.history[-1]
     change = responses.average_targets(index) - task.base_gradient
     if reference_solver is not None:
         # The reporters' targets hold the reference minus their own parts, which leaves the absent shards' curvature.
         absent_share = 1 - responses.weight_sum / checkpoint.compute_declared_weight()
-        change += absent_share * (reference_solver.multiply(point.coordinates - base.coordinates) - change)
+        displacement = point.coordinates - average_rows(task.base_weights, np.array(task.base_points))
+        change += absent_share * (reference_solver.multiply(displacement) - change)
+    base = checkpoint.history[-1]
     loss = base.loss + estimate_loss_change(base, responses, index, penalty)
-    return replace(point, loss=loss, gradient=base.gradient + change)
+    return replace(point, loss=loss, gradient=base_gradient + change)
 
 
 def _normalize_sums(point: Point, penalty: np.ndarray) -> Point:

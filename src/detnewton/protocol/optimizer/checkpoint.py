@@ -51,6 +51,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     kind: RoundKind
     reason: str
     candidates: list[np.ndarray]
+    base_weights: list[float] = []
+    """The affine combination of the last points of the history that the workers predict the gradient from."""
     is_awaited: bool = False
     """The round waits for every declared shard, up to the straggler timeout."""
 

@@ -12,7 +12,7 @@ from detnewton.numerics.linear_solver import FLOAT32_EIGENVALUE_LIMIT, CholeskyS
 from detnewton.numerics.summation import compute_dot
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, LocalBound, Point
 from detnewton.protocol.optimizer.responses import Responses
-from detnewton.protocol.task import CandidateScalar, Reference, Scalar
+from detnewton.protocol.task import RETAINED_SHARE, CandidateScalar, Reference, Scalar
 
 GAP_TOLERANCE = 1e-8
 MAX_MARGIN_CHANGE = 0.5
@@ -55,8 +55,8 @@ def compute_reference_floor(
 ) -> float:
     """Return c such that the Hessian at the first candidate is at least c times the reference.
 
-    The Hessian is the reference plus each shard's change, and each reporter sends its change's smallest eigenvalue.
-    A member that did not is assumed to have lost all the curvature that it gave, which its leverage bounds.
+    The Hessian is RETAINED_SHARE times the reference plus one remainder per shard, and each reporter sends its
+    remainder's smallest eigenvalue. A member that did not may have lost all its curvature, which its leverage bounds.
     """
     has_own_part = responses.get_scalar(Scalar.HAS_OWN_PART) > 0
     compared_shards = {shard for shard, flag in zip(responses.shards, has_own_part, strict=True) if flag}
@@ -65,10 +65,10 @@ def compute_reference_floor(
     )
     member_share = responses.task.reference_scale * reference.weight_sum / request_weight_sum
     shares = responses.get_scalar(Scalar.WEIGHT_SUM)[has_own_part] / request_weight_sum
-    change = compute_dot(shares, responses.get_scalar(Scalar.SMALLEST_EIGENVALUE)[has_own_part] - 1)
+    change = compute_dot(shares, responses.get_scalar(Scalar.SMALLEST_EIGENVALUE)[has_own_part])
     dilution = min(1.0, request_weight_sum / checkpoint.compute_declared_weight())
     sampling_rate = float(responses.get_scalar(Scalar.SAMPLING_RATE).min())
-    return max(0.0, member_share * (1 - lost_leverage) + change) * dilution * sampling_rate
+    return max(0.0, RETAINED_SHARE * member_share * (1 - lost_leverage) + change) * dilution * sampling_rate
 
 
 def compute_margin_change(checkpoint: Checkpoint, step: np.ndarray) -> float:

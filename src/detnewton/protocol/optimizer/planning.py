@@ -2,19 +2,23 @@
 
 import numpy as np
 
+from detnewton.numerics.quasi_newton import compute_projection_weights
 from detnewton.numerics.summation import compute_dot
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, Plan
 from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, MAX_MARGIN_CHANGE, compute_margin_change
 from detnewton.protocol.optimizer.responses import Responses
+from detnewton.protocol.optimizer.step import get_local_pairs
 from detnewton.protocol.optimizer.stragglers import get_slow_shards
 from detnewton.protocol.reports import RoundKind, WeightDiagnostics
 from detnewton.protocol.settings import Curvature
-from detnewton.protocol.task import Scalar
+from detnewton.protocol.task import RETAINED_SHARE, Scalar
 
 LONG_STEP_GAP = 5e-3
 """Above this estimated gap, the Hessian changes too much over one step to be reused."""
+REPOOLING_GAP = 2e-4
+"""A reference serves later hours too, so pooling continues until it is taken this near the optimum."""
 _MAX_LOG_DETERMINANT_DEVIATION = 10.0
-_MIN_RELATIVE_EIGENVALUE = 0.25
+_MIN_RELATIVE_EIGENVALUE = 0.2
 _MAX_TWO_ROUND_CONTRACTION = 0.1
 _LONG_STEP_LADDER = (1.0, 0.5, 1.6)
 _COLD_STEP_LADDER = (0.7, 1.0, 0.4, 0.15)
@@ -54,7 +58,7 @@ def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | Non
     shares = responses.shares * responses.get_scalar(Scalar.HAS_OWN_PART)
     if shares.sum() < 0.5:
         return f"workers with {1 - shares.sum():.0%} of the data lack their part of the reference"
-    eigenvalue = compute_dot(shares, responses.get_scalar(Scalar.SMALLEST_EIGENVALUE)) / shares.sum()
+    eigenvalue = RETAINED_SHARE + compute_dot(shares, responses.get_scalar(Scalar.SMALLEST_EIGENVALUE)) / shares.sum()
     if eigenvalue < _MIN_RELATIVE_EIGENVALUE:
         return f"the reference is stale (smallest relative eigenvalue {eigenvalue:.2f} on average)"
     return None
@@ -115,4 +119,6 @@ def plan_round(checkpoint: Checkpoint, steps: list[np.ndarray], pooling_reason: 
         # Pooling without the slow shards would discard their curvature.
         pooling_reason = None
     kind, reason = choose_round_kind(checkpoint, pooling_reason, gap_estimate)
-    return Plan(kind=kind, reason=reason, candidates=candidates, is_awaited=is_awaited)
+    pairs = get_local_pairs(checkpoint.history) if len(candidates) == 1 and not is_awaited else []
+    base_weights = compute_projection_weights(-steps[0], pairs).tolist()
+    return Plan(kind=kind, reason=reason, candidates=candidates, base_weights=base_weights, is_awaited=is_awaited)

@@ -2,9 +2,11 @@
 
 import math
 
+import numpy as np
+
 from detnewton.protocol.codec import compute_digest, encode_value
 from detnewton.protocol.messages import RoundRequest, RoundTag
-from detnewton.protocol.optimizer.anchors import get_pending_points
+from detnewton.protocol.optimizer.anchors import combine_bases, get_pending_points
 from detnewton.protocol.optimizer.checkpoint import Checkpoint
 from detnewton.protocol.reports import RoundKind
 from detnewton.protocol.task import PendingPoint, Reference, RoundTask
@@ -19,7 +21,7 @@ def uses_reference(checkpoint: Checkpoint) -> bool:
 
 def build_task(checkpoint: Checkpoint, reference: Reference | None) -> RoundTask:
     settings, plan = checkpoint.settings, checkpoint.plan
-    base = checkpoint.history[-1] if checkpoint.history else None
+    bases, base_gradient = combine_bases(checkpoint)
     reference_scale = 0.0
     if reference is not None:
         members = set(reference.shards)
@@ -35,8 +37,9 @@ def build_task(checkpoint: Checkpoint, reference: Reference | None) -> RoundTask
         basis=checkpoint.basis,
         l2=settings.l2,
         candidates=plan.candidates,
-        base=base.coordinates if base else None,
-        base_gradient=base.gradient if base else checkpoint.predicted_gradient,
+        base_points=bases,
+        base_weights=np.array(plan.base_weights, float),
+        base_gradient=base_gradient,
         pending=[PendingPoint(p.coordinates, p.missing_shards) for p in get_pending_points(checkpoint.history)],
         reference_scale=reference_scale,
         use_float64=checkpoint.use_float64,

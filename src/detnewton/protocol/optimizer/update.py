@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from detnewton.errors import InputError
 from detnewton.numerics.linear_solver import FLOAT32_EIGENVALUE_LIMIT, CholeskySolver, unpack_symmetric
 from detnewton.numerics.metrics import compute_entropy
-from detnewton.numerics.summation import compute_dot
+from detnewton.numerics.summation import average_rows, compute_dot
 from detnewton.protocol.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.protocol.gate import sum_scores_by_site
 from detnewton.protocol.optimizer import anchors, convergence, planning, stragglers
@@ -63,7 +63,8 @@ class RoundUpdater:
             self._pool_hessians(request_digest)
         if index is None and not (self._checkpoint.plan.is_awaited and self._kind is RoundKind.POOLED):
             return self._backtrack(loss_changes)
-        step = compute_step(self._checkpoint, self._responses, index or 0, self._weights, self._solver)
+        step, blend = compute_step(self._checkpoint, self._responses, index or 0, self._weights, self._solver)
+        self._diagnostics = self._diagnostics and replace(self._diagnostics, blend=blend)
         if index == 0:
             self._record_curvature(step)
         self._record_gap_estimate(index or 0, step)
@@ -107,7 +108,7 @@ class RoundUpdater:
             tolerance = 1e-14 * base.loss
             index = int(np.argmin(loss_changes))
             # The Hessians belong to the first candidate, so it is preferred if it is nearly as good.
-            if loss_changes[0] <= 0.9 * loss_changes[index] + tolerance:
+            if loss_changes[0] <= (0.9 if task.kind is RoundKind.POOLED else 1) * loss_changes[index] + tolerance:
                 index = 0
             if self._kind is RoundKind.DETERMINANTAL and not self._uses_reference and len(history) > 1:
                 # A one-exchange step improves on the base, not on the candidate, so the loss may rise in between.
@@ -193,7 +194,12 @@ class RoundUpdater:
             if checkpoint.settings.standard_errors and not (point.is_pooling_point and self._reference):
                 if point is not checkpoint.history[-1] and self._kind is RoundKind.POOLED:
                     continue
-                plan = replace(plan, kind=RoundKind.POOLED, reason="standard errors need the Hessian at the optimum")
+                plan = replace(
+                    plan,
+                    kind=RoundKind.POOLED,
+                    reason="standard errors need the Hessian at the optimum",
+                    base_weights=[1.0],
+                )
                 history = checkpoint.history[: checkpoint.history.index(point)]
                 history.append(replace(point, local_bound=None, curvature_floor=0.0))
                 checkpoint = replace(checkpoint, plan=plan, history=history)
@@ -227,22 +233,21 @@ class RoundUpdater:
         steps = planning.build_ladder(checkpoint, step)
         if self._reference is None and self._kind is RoundKind.DETERMINANTAL:
             has_failed = disagreement is not None and checkpoint.settings.curvature is Curvature.AUTO
-            if has_failed or self._is_local_step_unhelpful(step):
+            if has_failed:
                 steps = [np.zeros_like(step)]
+            elif responses.task.base_gradient is None:
+                steps = self._build_local_ladder(steps)
         return self._plan_round(
             steps, disagreement or slow_progress or self._find_stale_reference(), bool(slow_progress)
         )
 
-    def _is_local_step_unhelpful(self, step: np.ndarray) -> bool:
-        """Steps on the shards' own gradients are biased. Holding the point gives the textbook two-exchange step."""
-        if self._responses.task.base_gradient is not None:
-            return False
+    def _build_local_ladder(self, steps: list[np.ndarray]) -> list[np.ndarray]:
+        """The workers solved against their own gradients, whose noise any unequal weighting carries into the step."""
         point, rate = self._checkpoint.history[-1], self._checkpoint.click_rate
-        is_at_optimum = compute_dot(point.gradient, point.gradient) < 1e-6 * rate * (1 - rate) * point.loss
-        local_decrements = self._responses.get_candidate_scalar(0, CandidateScalar.DECREMENT)
-        gain = compute_dot(point.gradient, step)
-        noise = compute_dot(self._responses.shares, local_decrements) - gain
-        return is_at_optimum or gain < 2 * noise**2
+        if compute_dot(point.gradient, point.gradient) < 1e-6 * rate * (1 - rate) * point.loss:
+            # Probably the optimum already: holding the point lets the next round verify it.
+            return [np.zeros_like(steps[0])]
+        return [*steps, average_rows(self._responses.shares, self._responses.stack_steps(0))]
 
     def _find_stale_reference(self) -> str | None:
         checkpoint = self._checkpoint
@@ -251,7 +256,7 @@ class RoundUpdater:
         gap_estimate, point = checkpoint.gap_estimates[-1], checkpoint.history[-1]
         if self._lacks_precision:
             return "nearly collinear columns need a float64 Hessian"
-        if gap_estimate > planning.LONG_STEP_GAP:
+        if gap_estimate > (planning.LONG_STEP_GAP if self._uses_reference else planning.REPOOLING_GAP):
             return f"the step is long (estimated gap {gap_estimate:.2g})"
         is_near_optimum = gap_estimate < 1e3 * convergence.GAP_TOLERANCE
         if self._uses_reference and is_near_optimum and point.is_anchor and point.curvature_floor < 0.05:
