@@ -8,8 +8,9 @@ from pathlib import Path
 import msgspec
 
 from detnewton.errors import InputError
+from detnewton.files import sync_path
 from detnewton.history.entry import EncodedEntry, build_republish_entry
-from detnewton.history.files import create_directory, sync_directory
+from detnewton.history.files import create_directory
 from detnewton.history.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.history.offline import iterate_chain, open_indexes, read_blob
 
@@ -75,7 +76,7 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
         target.open_for_writing()
         yield target
         target.path.rename(data_directory / HISTORY_DIRECTORY_NAME)
-    sync_directory(data_directory)
+    sync_path(data_directory)
 
 
 def _copy_history(sources: Sequence[VersionIndex], target: VersionIndex) -> None:

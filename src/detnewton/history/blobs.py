@@ -9,13 +9,13 @@ import threading
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
+from detnewton.files import sync_path
 from detnewton.history.errors import CorruptFileError
 from detnewton.history.files import (
     DIGEST_PATTERN,
     Buffer,
     check_digest,
     read_file,
-    sync_directory,
     write_temporary_file,
 )
 from detnewton.protocol.codec import compute_digest
@@ -61,7 +61,7 @@ class BlobDirectory:
     def check_writable(self, required_bytes: int) -> None:
         self.check_free_space(required_bytes)
         with write_temporary_file(self._temporary_directory, [b"\0"]):
-            sync_directory(self.path)
+            sync_path(self.path)
 
     def read_blob(self, digest: str) -> bytes:
         data = read_file(self.get_path(digest))
@@ -85,7 +85,7 @@ class BlobDirectory:
             with write_temporary_file(self._temporary_directory, chunks) as temporary_path, self._lock:
                 temporary_path.replace(self.get_path(digest))
                 self._recently_written.add(digest)
-        sync_directory(self.path)
+        sync_path(self.path)
 
     def begin_collection(self) -> set[str]:
         """Return the blobs that were not written since the previous call."""

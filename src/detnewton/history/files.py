@@ -9,6 +9,7 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
+from detnewton.files import sync_path
 from detnewton.history.errors import CorruptFileError, UnsupportedFormatError
 from detnewton.protocol.codec import compute_digest
 
@@ -41,20 +42,12 @@ def decode_document(data: bytes, document_type: type[DocumentT], source: object)
         raise CorruptFileError(f"{source} is malformed: {error}") from error
 
 
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def create_directory(directory: Path) -> None:
     """Create `directory` and its missing ancestors durably."""
     if not directory.is_dir():
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)
+        sync_path(directory.parent)
 
 
 @contextmanager

@@ -7,13 +7,14 @@ from functools import partial
 
 import msgspec
 
+from detnewton.consensus.coalescing import ReadCoalescer
+from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import Store
 from detnewton.errors import DetnewtonError
 from detnewton.history.archive import Archive
 from detnewton.history.entry import Channel, EncodedEntry, Entry
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.head import HEAD_KEY, Head, read_head, replace_head
-from detnewton.history.tasks import start_task
 
 logger = logging.getLogger(__name__)
 
@@ -37,10 +38,9 @@ class Follower:
         self._store = store
         self._archive = archive
         self._index = archive.index
-        self._changed = asyncio.Event()
-        self._confirmation_lock = asyncio.Lock()
+        self._notifier = ChangeNotifier()
+        self._confirmations = ReadCoalescer(self._run_confirmation, retry_interval=None)
         self._advance_lock = asyncio.Lock()
-        self._next_confirmation: asyncio.Task[None] | None = None
 
     def get_channel(self, channel: Channel) -> Entry | None:
         if channel is Channel.PUBLISHED:
@@ -49,15 +49,13 @@ class Follower:
 
     async def wait_for_change(self) -> None:
         """Return after the version has advanced or a confirmation has failed."""
-        await self._changed.wait()
+        await self._notifier.get_next_change().wait()
 
     async def confirm_head(self) -> None:
         """Advance to the result of a store read that starts after this call. Concurrent callers share one read."""
-        if self._next_confirmation is None:
-            self._next_confirmation = start_task(self._run_confirmation())
         try:
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT_SECONDS):
-                await asyncio.shield(self._next_confirmation)
+                await self._confirmations.read_shared(HEAD_KEY)
         except TimeoutError as error:
             raise HistoryUnavailableError(
                 f"this replica is at version {self.head.version} and has not caught up with the store"
@@ -72,7 +70,7 @@ class Follower:
                 _check_same_digest(head, latest.digest, "this replica")
                 self.published = await self._load_published_entry(latest.entry)
                 self.head, self.latest = head, latest
-                self._notify_waiters()
+                self._notifier.notify_waiters()
             elif head.is_newer_than(self.head):
                 self.head = head
 
@@ -90,16 +88,14 @@ class Follower:
                 await self.confirm_head()
             await asyncio.sleep(_CONFIRMATION_INTERVAL_SECONDS if self.is_confirmed else _RETRY_INTERVAL_SECONDS)
 
-    async def _run_confirmation(self) -> None:
-        async with self._confirmation_lock:
-            self._next_confirmation = None
-            try:
-                await self._confirm_once()
-            except DetnewtonError as error:
-                self.is_confirmed = False
-                self._notify_waiters()
-                raise HistoryUnavailableError(str(error)) from error
-            self.is_confirmed = True
+    async def _run_confirmation(self, _key: str) -> None:
+        try:
+            await self._confirm_once()
+        except DetnewtonError as error:
+            self.is_confirmed = False
+            self._notifier.notify_waiters()
+            raise HistoryUnavailableError(str(error)) from error
+        self.is_confirmed = True
 
     async def _confirm_once(self) -> None:
         if self._index.state.is_authoritative:
@@ -154,10 +150,6 @@ class Follower:
         if latest.published_version == (self.published.version if self.published else 0):
             return self.published
         return (await self._archive.read_entry(latest.published_version)).entry
-
-    def _notify_waiters(self) -> None:
-        self._changed.set()
-        self._changed = asyncio.Event()
 
 
 def _check_same_digest(head: Head, digest: str | None, holder: str) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import msgspec
 
+from detnewton.files import sync_path
 from detnewton.history.blobs import BlobDirectory
 from detnewton.history.entry import EncodedEntry, Entry
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
@@ -17,7 +18,6 @@ from detnewton.history.files import (
     create_directory,
     decode_document,
     read_checksummed_file,
-    sync_directory,
     write_checksummed_file,
 )
 from detnewton.protocol.codec import compute_digest
@@ -93,7 +93,7 @@ class VersionIndex:
             create_directory(directory)
         self.state = self._find_trailing_entries(state)
         try:
-            sync_directory(self.versions_path)
+            sync_path(self.versions_path)
             self._write_state(self.state)
         except OSError as error:
             logger.warning("cannot write %s: %s", self.state_path, error)
@@ -108,14 +108,14 @@ class VersionIndex:
             for encoded in new_entries:
                 state = self._extend_state(state, encoded)
                 self._write_entry(encoded)
-            sync_directory(self.versions_path)
+            sync_path(self.versions_path)
             self._write_state(state)
         for encoded in new_entries:
             self.blobs.get_path(encoded.digest).unlink(missing_ok=True)
 
     def repair_entry(self, encoded: EncodedEntry) -> None:
         self._write_entry(encoded)
-        sync_directory(self.versions_path)
+        sync_path(self.versions_path)
 
     def record_outcome(self, entry: Entry) -> None:
         """Make `read_final_version` cover `entry`."""
@@ -125,7 +125,7 @@ class VersionIndex:
             if self.read_final_version(entry.retrain_id) < entry.version:
                 path = self.get_outcome_path(entry.retrain_id)
                 write_checksummed_file(path, str(entry.version).encode(), self._temporary_directory)
-                sync_directory(self._outcomes_path)
+                sync_path(self._outcomes_path)
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -174,5 +174,5 @@ class VersionIndex:
 
     def _write_state(self, state: IndexState) -> None:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
-        sync_directory(self.path)
+        sync_path(self.path)
         self.state = state
