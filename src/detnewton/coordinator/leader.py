@@ -10,14 +10,15 @@ import msgspec
 from detnewton.api import WorkerStatus
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.consensus.election import Leadership
+from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.service import Consensus
 from detnewton.coordinator.operations import resolve_waiting_retrains
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.runner import RetrainRunner, create_machine
 from detnewton.coordinator.schedule import Scheduler
 from detnewton.coordinator.stored_state import read_input, read_queue
+from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
-from detnewton.coordinator.waiting import Notifier, run_until_first_exit, wait_for_future
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.history.log import VersionLog
 from detnewton.history.service import History
@@ -59,7 +60,7 @@ class Leader:
     ) -> None:
         self.hub = Hub(verifier, self)
         self.term: Term | None = None
-        self.term_starts = Notifier()
+        self.term_starts = ChangeNotifier()
         self._commit_problem = ""
         self._commit_problem_time = 0.0
         self._config = config
@@ -130,7 +131,7 @@ class Leader:
     async def _lead(self, leadership: Leadership, log: VersionLog) -> None:
         store = self._consensus.store
         term = self.term = Term(leadership, store, log, await read_queue(store), self._metrics)
-        self.term_starts.notify()
+        self.term_starts.notify_waiters()
         try:
             await run_until_first_exit(
                 leadership.wait_until_lost(),
@@ -152,7 +153,7 @@ class Leader:
 
     async def _run_queue(self, term: Term) -> None:
         while True:
-            changed = term.changes.get_future()
+            changed = term.changes.get_next_change()
             async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
                 record, snapshot = queue.get_active(), queue.control.schedule.preloaded_snapshot
             if record is not None:
@@ -160,7 +161,7 @@ class Leader:
                 continue
             self._clear_commit_problem()
             self.hub.set_preload(Preload(snapshot, self._config.training.get_data_settings()) if snapshot else None)
-            await wait_for_future(changed, None)
+            await changed.wait()
 
     async def _run_retrain(self, term: Term, record: RetrainRecord) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})

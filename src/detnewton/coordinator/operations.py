@@ -13,10 +13,10 @@ from detnewton.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.coordinator.snapshots import DEFAULT_MARKER, find_manifest
 from detnewton.coordinator.stored_state import read_input, read_record, rebuild_expired_record
 from detnewton.coordinator.term import Term
-from detnewton.coordinator.waiting import wait_for_future
 from detnewton.data.errors import DataUnavailableError
 from detnewton.history.entry import Entry
 from detnewton.protocol.reports import RetrainState
+from detnewton.transport.runtime import run_in_daemon_thread
 
 SNAPSHOT_POLL_SECONDS = 0.5
 
@@ -25,7 +25,7 @@ async def _attach_manifest(config: SnapshotSettings, retrain: RetrainInput) -> R
     """Return `retrain` with its snapshot's manifest; raise `DataUnavailableError` or `InputError` if there is none."""
     spec = retrain.spec
     settings = spec.settings.get_data_settings()
-    manifest = await asyncio.to_thread(find_manifest, config, spec.snapshot, settings, retrain.marker)
+    manifest = await run_in_daemon_thread(find_manifest, config, spec.snapshot, settings, retrain.marker)
     return replace(retrain, spec=replace(spec, manifest=manifest))
 
 
@@ -69,9 +69,9 @@ async def _enqueue(term: Term, retrain: RetrainInput, waiting_reason: str = "") 
 async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None:
     """Queue each waiting retrain as soon as its manifest can be built. Runs until the term ends."""
     while True:
-        changed = term.changes.get_future()
+        changed = term.changes.get_next_change()
         if not term.queue.control.waiting_ids:
-            await wait_for_future(changed, None)
+            await changed.wait()
             continue
         await asyncio.sleep(SNAPSHOT_POLL_SECONDS)
         for waiting_id in list(term.queue.control.waiting_ids):

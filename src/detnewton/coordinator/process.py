@@ -3,27 +3,25 @@
 import asyncio
 import logging
 import resource
-import signal
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from ssl import SSLContext
 
-import uvloop
 from aiohttp import web
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.consensus.service import PeerCertificates, open_consensus
+from detnewton.consensus.service import open_consensus
 from detnewton.coordinator.http.application import create_application
 from detnewton.coordinator.leader import Leader
 from detnewton.coordinator.replica import Replica
-from detnewton.coordinator.waiting import run_until_first_exit
 from detnewton.errors import InputError
 from detnewton.history.service import History
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.security.credentials import CredentialLayout, load_replica_credentials
+from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
+from detnewton.transport.runtime import run_until_signal
 
 logger = logging.getLogger(__name__)
 
@@ -40,18 +38,17 @@ def run_coordinator(config: DeploymentConfig, name: str, *, force_recovery: bool
     configure_logging(name, config.logging.level, LogFormat(config.logging.format))
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    uvloop.run(_run_until_signalled(config, name, force_recovery))
+    run_until_signal(_run_replica(config, name, force_recovery))
+    logger.info("stopped")
 
 
-async def _run_until_signalled(config: DeploymentConfig, name: str, force_recovery: bool) -> None:
-    is_signalled = asyncio.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        asyncio.get_running_loop().add_signal_handler(signal_number, is_signalled.set)
+async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool) -> None:
     async with open_replica(config, name) as replica:
         if force_recovery:
             replica.consensus.force_recovery()
-        await run_until_first_exit(is_signalled.wait(), replica.run())
-    logger.info("stopped")
+        if len(config.coordinators) == 1:  # With several replicas, consensus calls this before its member votes.
+            await replica.history.catch_up(force=force_recovery)
+        await replica.run()
 
 
 @asynccontextmanager
@@ -75,7 +72,7 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
                 name,
                 identity.data_directory,
                 session=session,
-                certificates=_get_peer_certificates(config, name),
+                certificates=credentials.etcd_tls,
                 before_voting=catch_up_history,
             )
         )
@@ -94,15 +91,6 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
         await stack.enter_async_context(_serve_http(create_application(replica, credentials), host, port, ssl_context))
         logger.info("listening", extra={"url": identity.url})
         yield replica
-
-
-def _get_peer_certificates(config: DeploymentConfig, name: str) -> PeerCertificates | None:
-    """The etcd members use TLS even where the HTTP API does not."""
-    if len(config.coordinators) == 1:
-        return None
-    layout = CredentialLayout(config.security.directory)
-    files = layout.get_tls_files(layout.get_replica_directory(name))
-    return PeerCertificates(files.certificate_path, files.key_path, files.ca_certificate_path)
 
 
 @asynccontextmanager

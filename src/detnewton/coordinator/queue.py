@@ -124,8 +124,8 @@ class RetrainQueue:
         retrain_id = self.control.runnable_ids.pop(0)
         self.control.runnable_ids.append(retrain_id)
         record = self.records[retrain_id]
-        record = replace(record, attempt=record.attempt + 1, after_version=head_version, round_count=0, rounds=[])
-        self._put_record(record)
+        record = replace(record, attempt=record.attempt + 1, after_version=head_version)
+        self._put_record(replace(record, round_count=0, rounds=[], version=None))
         self.set_reason(retrain_id, reason)
 
     def add_round(self, summary: RoundSummary, now: float) -> None:

@@ -10,12 +10,12 @@ import msgspec
 from detnewton.api import ErrorCode, Health
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.service import Consensus
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.leader import Leader, LiveState
 from detnewton.coordinator.records import KEY_PREFIX
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS
-from detnewton.coordinator.waiting import Notifier
 from detnewton.history.log import VersionLog
 from detnewton.history.service import History
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -36,7 +36,7 @@ class Replica:
     peer_session: aiohttp.ClientSession
     log: VersionLog | None = None
     """None while the replica recovers."""
-    state_changes: Notifier = field(default_factory=Notifier)
+    state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
     """Notified when a stored retrain or the schedule may have changed."""
 
     async def run(self) -> None:
@@ -49,7 +49,7 @@ class Replica:
 
     async def _watch_state(self) -> None:
         async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
-            self.state_changes.notify()
+            self.state_changes.notify_waiters()
 
     def require_log(self) -> VersionLog:
         if self.log is None:

@@ -6,9 +6,9 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
+from detnewton.consensus.tasks import wait_for_event
 from detnewton.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.coordinator.term import Term
-from detnewton.coordinator.waiting import wait_for_future
 from detnewton.protocol.instructions import Broadcast, CloseRound, Finish
 from detnewton.protocol.reports import Progress, RetrainState
 from detnewton.protocol.retrain import RetrainMachine
@@ -53,14 +53,13 @@ class RetrainRunner:
         self._machine = machine
         self._hub = hub
         self._on_commit = on_commit
-        self._wakeup: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._wakeup = asyncio.Event()
         self._error: Exception | None = None
         self._delayed_since: float | None = None
 
     def apply_event(self, event: Callable[[RetrainMachine, float], T]) -> T | None:
         """Call `event(machine, now)`. An exception goes to `run`, which fails the retrain, instead of to the caller."""
-        if not self._wakeup.done():
-            self._wakeup.set_result(None)
+        self._wakeup.set()
         try:
             return event(self._machine, time.monotonic())
         except Exception as error:
@@ -89,8 +88,8 @@ class RetrainRunner:
                             queue.finish(self.record.id, outcome, time.time())
                             await self._term.save_changes()
                 case None:
-                    self._wakeup = asyncio.get_running_loop().create_future()
-                    await wait_for_future(self._wakeup, TIMER_SECONDS)
+                    self._wakeup.clear()
+                    await wait_for_event(self._wakeup, TIMER_SECONDS)
                     await self._yield_if_delayed()
 
     async def _commit_round(self) -> None:

@@ -18,9 +18,9 @@ from detnewton.coordinator.records import RetrainInput, ScheduleState
 from detnewton.coordinator.snapshot_order import is_older
 from detnewton.coordinator.snapshots import find_newest_snapshot, is_complete
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
-from detnewton.coordinator.waiting import wait_for_future
 from detnewton.history.entry import Channel
 from detnewton.protocol.settings import RetrainSpec
+from detnewton.transport.runtime import run_in_daemon_thread
 
 logger = logging.getLogger(__name__)
 
@@ -67,10 +67,10 @@ class Scheduler:
     async def run(self) -> None:
         """Runs until the term ends."""
         while True:
-            changed = self._term.changes.get_future()
+            changed = self._term.changes.get_next_change()
             settings = self._state.override or self._config.schedule
             if not settings.enabled:
-                await wait_for_future(changed, None)
+                await changed.wait()
                 continue
             now = time.time()
             await self._try_step(settings, now)
@@ -95,7 +95,7 @@ class Scheduler:
         root = self._config.snapshots.root
         if (snapshot := format_snapshot(settings, due_at)) or root is None:
             return snapshot
-        return await asyncio.to_thread(find_newest_snapshot, root, settings.marker, self._state.last_snapshot)
+        return await run_in_daemon_thread(find_newest_snapshot, root, settings.marker, self._state.last_snapshot)
 
     async def _fire(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
@@ -125,5 +125,5 @@ class Scheduler:
         snapshot, root = await self._find_snapshot(settings, due_at), self._config.snapshots.root
         if snapshot is None or snapshot in (self._state.preloaded_snapshot, self._state.last_snapshot):
             return
-        if root is None or await asyncio.to_thread(is_complete, root, snapshot, settings.marker):
+        if root is None or await run_in_daemon_thread(is_complete, root, snapshot, settings.marker):
             await operations.preload_snapshot(self._term, snapshot)

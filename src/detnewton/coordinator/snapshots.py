@@ -5,7 +5,7 @@ The `data` modules are imported on first use, because they load pyarrow, which i
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.coordinator.snapshot_order import get_sort_key
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.protocol.settings import DataSettings, ManifestEntry
 
 DEFAULT_MARKER = "_SUCCESS"
@@ -55,9 +55,13 @@ def _create_upper_bounds(config: SnapshotSettings, shards: list[str], settings: 
 
 def is_complete(root: str, snapshot: str, marker: str) -> bool:
     """Return whether `snapshot` contains the file `marker`; an empty `marker` requires none."""
-    from detnewton.data.snapshots import get_snapshot_uri, has_file
+    from detnewton.data.snapshots import get_snapshot_uri, resolve_uri
 
-    return not marker or has_file(get_snapshot_uri(root, snapshot), marker)
+    if not marker:
+        return True
+    filesystem, path = resolve_uri(get_snapshot_uri(root, snapshot))
+    with translate_read_errors(f"marker {path}/{marker}"):
+        return bool(filesystem.get_file_info(f"{path}/{marker}").is_file)
 
 
 def find_newest_snapshot(root: str, marker: str, after: str | None) -> str | None:

@@ -7,11 +7,11 @@ from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
 from detnewton.consensus.election import Leadership
+from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import Delete, Put, Store, StoreError
 from detnewton.coordinator.queue import RetrainQueue
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.stored_state import read_queue
-from detnewton.coordinator.waiting import Notifier
 from detnewton.errors import DetnewtonError
 from detnewton.history.entry import Entry
 from detnewton.history.errors import CommitRejectedError, HistoryUnavailableError
@@ -45,7 +45,7 @@ class Term:
         self.store = store
         self.log = log
         self.queue = queue
-        self.changes = Notifier()
+        self.changes = ChangeNotifier()
         """Notified after each saved change."""
         self._fence = leadership.fence
         self._metrics = metrics
@@ -125,7 +125,7 @@ class Term:
             raise
         for record in self.queue.take_finished():
             self._report_finished(record)
-        self.changes.notify()
+        self.changes.notify_waiters()
 
     def _report_finished(self, record: RetrainRecord) -> None:
         duration_seconds = max(0.0, time.time() - record.submitted_at)

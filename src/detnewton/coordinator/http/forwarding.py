@@ -9,10 +9,11 @@ from aiohttp import hdrs, web
 
 from detnewton.api import ErrorCode
 from detnewton.consensus.election import Leader
+from detnewton.consensus.tasks import wait_for_event
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.http.call import Call, create_json_response
+from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
-from detnewton.coordinator.waiting import run_until_first_exit, wait_for_future
 
 WriteHandler = Callable[[Call, Term], Awaitable[web.Response]]
 
@@ -32,13 +33,13 @@ async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
         return await handler(call, replica.leader.term)
     deadline = loop.time() + LEADER_WAIT_SECONDS
     while True:
-        term_started = replica.leader.term_starts.get_future()
+        term_started = replica.leader.term_starts.get_next_change()
         try:
             return await _try_write(call, handler)
         except (*UNAVAILABLE_ERRORS, _LeaderUnavailableError) as error:
             if loop.time() >= deadline:
                 raise ApiError(ErrorCode.UNAVAILABLE, f"no leader accepted the request: {error}") from error
-        await wait_for_future(term_started, RETRY_SECONDS)
+        await wait_for_event(term_started, RETRY_SECONDS)
 
 
 class _LeaderUnavailableError(Exception):

@@ -6,6 +6,7 @@ import time
 from aiohttp import web
 
 from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainQuery, RetrainRequest
+from detnewton.consensus.tasks import wait_for_event
 from detnewton.coordinator import operations
 from detnewton.coordinator.http.call import Call, create_json_response
 from detnewton.coordinator.http.models import create_model_response
@@ -14,8 +15,7 @@ from detnewton.coordinator.schedule import describe_schedule
 from detnewton.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
 from detnewton.coordinator.stored_state import read_control
 from detnewton.coordinator.term import Term
-from detnewton.coordinator.waiting import wait_for_future
-from detnewton.data.names import validate_name
+from detnewton.data.snapshots import validate_name
 from detnewton.errors import InputError
 from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
 
@@ -50,12 +50,12 @@ async def get_retrain(call: Call) -> web.Response:
     query: RetrainQuery = call.query
     deadline = time.monotonic() + min(query.wait, MAX_WAIT_SECONDS)
     while True:
-        changed = call.replica.state_changes.get_future()
+        changed = call.replica.state_changes.get_next_change()
         status = await read_retrain_status(call.replica, call.get_retrain_id())
         is_awaited = status.state in FINISHED_STATES or query.after not in (None, status.cursor)
         if is_awaited or time.monotonic() >= deadline or call.request.transport is None:
             return create_json_response(status)
-        await wait_for_future(changed, min(PROGRESS_POLL_SECONDS, deadline - time.monotonic()))
+        await wait_for_event(changed, min(PROGRESS_POLL_SECONDS, deadline - time.monotonic()))
 
 
 async def list_retrains(call: Call) -> web.Response:

@@ -1,0 +1,81 @@
+import re
+import stat
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from detnewton.config.deployment import DeploymentConfig, load_config, write_config
+from detnewton.errors import InputError
+
+REFERENCE = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text()
+MINIMAL = """
+[[coordinators]]
+name = "one"
+url = "https://127.0.0.1:7400"
+data_directory = "state"
+
+[security]
+directory = "credentials"
+"""
+
+
+def load_text(directory, text):
+    path = directory / "detnewton.toml"
+    path.write_text(text)
+    return load_config(path)
+
+
+def test_relative_paths_start_at_the_file(tmp_path):
+    config = load_text(tmp_path, MINIMAL + '[snapshots]\nroot = "data"')
+    assert config.get_coordinator("one").data_directory == tmp_path / "state"
+    assert config.security.directory == str(tmp_path / "credentials")
+    assert config.snapshots.root == str(tmp_path / "data")
+
+
+def test_documented_example_survives_writing(tmp_path):
+    config = load_text(tmp_path, re.search(r"```toml\n(.*?)```", REFERENCE, re.DOTALL)[1])
+    assert config.snapshots.root.startswith("s3://")
+    write_config(config, tmp_path / "copy.toml")
+    assert load_config(tmp_path / "copy.toml") == config
+    assert stat.S_IMODE((tmp_path / "copy.toml").stat().st_mode) == 0o600
+
+
+def test_every_key_is_documented():
+    for section in msgspec.inspect.type_info(DeploymentConfig).fields:
+        section_type = getattr(section.type, "item_type", section.type)
+        for field in getattr(section_type, "fields", [section]):
+            assert f"`{field.name}`" in REFERENCE, f"{section.name}.{field.name}"
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (MINIMAL + "[trainning]", "unknown field `trainning`"),
+        (MINIMAL + "[training]\nl3 = 1", r"unknown field `l3` - at `\$.training`"),
+        (MINIMAL + "[training]\nminimum_coverage = 0.5", r">= 0.9 - at `\$.training.minimum_coverage`"),
+        (MINIMAL + "[training]\nl2 = inf", "l2 must be finite"),
+        (MINIMAL + "[schedule]\ninterval_seconds = inf", "interval_seconds must be at most"),
+        (MINIMAL + "[schedule]\nenabled = true", "needs snapshots.root"),
+        (MINIMAL + '[schedule]\nsnapshot_pattern = "%Y/%m"', "without '/'"),
+        (MINIMAL + '[snapshots]\nshards = ["a", "a"]', "'a' is repeated"),
+        (MINIMAL + "tls = false", "must use http://"),
+        (MINIMAL + "= 1", "line 9"),
+        ("format_version = 2" + MINIMAL, "format_version is 2"),
+        (MINIMAL.replace(":7400", ""), "must have the form"),
+        (MINIMAL.replace(":7400", ":port"), r"coordinators\[0\]"),
+        (MINIMAL.replace('"state"', "3"), "Expected a path"),
+        (MINIMAL + MINIMAL.partition("[security]")[0], "must be odd"),
+        ("", "missing required field `coordinators`"),
+    ],
+)
+def test_invalid_file_names_the_cause(tmp_path, text, message):
+    with pytest.raises(InputError, match=message):
+        load_text(tmp_path, text)
+
+
+def test_missing_file_and_unknown_name_are_input_errors(tmp_path):
+    with pytest.raises(InputError, match="No such file"):
+        load_config(tmp_path / "absent.toml")
+    with pytest.raises(InputError, match=r"no coordinator is named 'two'; the configuration has \['one'\]"):
+        load_text(tmp_path, MINIMAL).get_coordinator("two")

@@ -1,0 +1,108 @@
+"""A simulated day on three replicas, driven only by the built-in schedule."""
+
+import json
+import re
+import threading
+from pathlib import Path
+
+import numpy as np
+from scipy.special import expit
+
+from tests.support.commands import run_command
+from tests.support.reference import compute_model_gap
+from tests.support.shards import write_columns
+from tests.support.waiting import wait_until
+
+SHARDS = [f"shard-{index}" for index in range(12)]
+ROW_COUNT = 2000
+NEW_FEATURE_HOUR, LATE_SHARD_HOUR, CORRUPT_HOUR, LEADER_FAILURE_HOUR, RESTART_HOUR = 5, 9, 13, 17, 20
+
+
+def write_shard(data_directory, hour, shard):
+    """The coefficients drift with the hour. The new feature is the first column, so the others move."""
+    generator = np.random.default_rng((hour, SHARDS.index(shard)))
+    names = ["new"] * (hour >= NEW_FEATURE_HOUR) + [f"x{index}" for index in range(6)]
+    features = generator.standard_normal((len(names), ROW_COUNT), dtype=np.float32)
+    coefficients = 0.6 * np.cos(np.arange(len(names))[::-1] + 0.03 * hour)
+    labels = generator.random(ROW_COUNT) < expit(coefficients @ features - 2)
+    if hour == CORRUPT_HOUR:
+        labels &= generator.random(ROW_COUNT) < 0.1
+    columns = dict(zip(names, features, strict=True)) | {"label": labels}
+    return write_columns(data_directory / f"hour-{hour}" / f"{shard}.parquet", columns)
+
+
+def load_documented_reader():
+    page = (Path(__file__).parents[2] / "docs" / "http-api.md").read_text()
+    namespace = {}
+    exec(re.search(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace)
+    return namespace["follow_models"]
+
+
+def start_reader(cluster, last_snapshot):
+    """Return the list to which a thread appends each model that the documented reader yields."""
+    models = []
+
+    def read_models():
+        for model in load_documented_reader()(cluster.urls, cluster.reader_token):
+            models.append(model)
+            if model["snapshot"] == last_snapshot:
+                return
+
+    threading.Thread(target=read_models, daemon=True).start()
+    return models
+
+
+def run_hour(cluster, hour, paths):
+    """Mark the hour's snapshot as complete, and return its retrain once that has finished."""
+    client, snapshot = cluster.client, f"hour-{hour}"
+    if hour == LEADER_FAILURE_HOUR:
+        for shard in SHARDS[:2]:  # The retrain cannot finish before the leader dies.
+            cluster.pause_node(shard)
+    (paths[0].parent / "_SUCCESS").touch()
+    retrain = wait_until(lambda: next((r for r in client.list_retrains(limit=1) if r.snapshot == snapshot), None))
+    if hour == LEADER_FAILURE_HOUR:
+        cluster.kill_node(cluster.get_leader())
+        for shard in SHARDS[:2]:
+            cluster.resume_node(shard)
+    return client.wait_for_retrain(retrain.id, timeout_seconds=60)
+
+
+def test_24_hours_publish_every_good_hour_exactly_once(start_cluster, tmp_path):
+    data_directory = tmp_path / "data"
+    shards = {hour: SHARDS[:-1] if hour == LATE_SHARD_HOUR else SHARDS for hour in range(24)}
+    paths = {hour: [write_shard(data_directory, hour, shard) for shard in shards[hour]] for hour in range(24)}
+    options = {
+        "schedule.enabled": True,
+        "schedule.interval_seconds": 0.1,
+        "snapshots.shards": SHARDS,
+        "snapshots.max_shard_rows": ROW_COUNT,
+    }
+    cluster = start_cluster(data_directory, *(f"--set={key}={json.dumps(value)}" for key, value in options.items()))
+    client, seen_models = cluster.client, start_reader(cluster, "hour-23")
+
+    for hour in range(24):
+        retrain = run_hour(cluster, hour, paths[hour])
+        model = client.get_model()
+        if hour == CORRUPT_HOUR:
+            assert retrain.state == "rejected" and "clicks are missing" in retrain.reason
+            assert model.snapshot == f"hour-{hour - 1}"
+            continue
+        assert (retrain.state, retrain.attempt, retrain.version) == ("published", 1, model.version), retrain.reason
+        assert ("new" in model.feature_names) == (hour >= NEW_FEATURE_HOUR)
+        assert model.missing_shards == (SHARDS[-1:] if hour == LATE_SHARD_HOUR else [])
+        assert model.coverage == len(shards[hour]) / len(SHARDS)
+        assert compute_model_gap(model, paths[hour]) <= 1e-8
+        wait_until(lambda model=model: seen_models and seen_models[-1]["version"] == model.version)
+        if hour == LATE_SHARD_HOUR:
+            write_shard(data_directory, hour, SHARDS[-1])
+        if hour == RESTART_HOUR:
+            cluster.restart_node(next(r.name for r in client.get_status().replicas if not r.is_reachable))
+
+    good_snapshots = [f"hour-{hour}" for hour in range(24) if hour != CORRUPT_HOUR]
+    published = client.list_versions(limit=100, published_only=True)[::-1]
+    assert [version.snapshot for version in published] == good_snapshots
+    assert [model["version"] for model in seen_models] == [version.version for version in published]
+    assert len(client.list_retrains(limit=100)) == 24
+    cluster.stop()
+    audit = run_command("audit", "--state-directory", cluster.state_directory)
+    assert audit.returncode == 0, audit.stderr

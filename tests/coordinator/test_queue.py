@@ -1,0 +1,186 @@
+import os
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from detnewton.api import ErrorCode
+from detnewton.consensus.store import MAX_OPERATION_COUNT
+from detnewton.coordinator import queue as limits
+from detnewton.coordinator.errors import ApiError
+from detnewton.coordinator.queue import RetrainQueue
+from detnewton.coordinator.records import (
+    CONTROL_KEY,
+    INPUT_PREFIX,
+    RECORD_PREFIX,
+    ControlState,
+    RetrainInput,
+    RetrainRecord,
+    decode_stored,
+    encode_stored,
+)
+from detnewton.coordinator.snapshot_order import is_older
+from detnewton.errors import DetnewtonError
+from detnewton.protocol.reports import Outcome, RetrainState
+from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
+
+PUBLISHED = Outcome(state=RetrainState.PUBLISHED, reason="converged")
+
+
+def build_input(snapshot, l2=1e-6, shard_count=2):
+    manifest = [
+        ManifestEntry(shard=f"shard-{index}", row_count=10, weight_sum=10.0, fingerprint=f"{snapshot}/{index}")
+        for index in range(shard_count)
+    ]
+    return RetrainInput(spec=RetrainSpec(snapshot=snapshot, manifest=manifest, settings=TrainingSettings(l2=l2)))
+
+
+@pytest.fixture
+def queue():
+    return RetrainQueue(ControlState(), {})
+
+
+def submit_retrain(queue, snapshot, **options):
+    return queue.submit(build_input(snapshot, **options), now=0.0, head_version=0)
+
+
+def apply_writes(store, queue):
+    writes = queue.take_writes()
+    assert len(writes) < MAX_OPERATION_COUNT - 2, "the version log needs operations in the same transaction"
+    for key, value in writes.items():
+        store.pop(key, None)
+        if value is not None:
+            store[key] = value
+
+
+@pytest.mark.parametrize(
+    ("snapshot", "other_snapshot", "expected"),
+    [
+        ("hour-9", "hour-10", True),
+        ("hour-10", "hour-9", False),
+        ("2027-01-07T23", "2027-01-08T00", True),
+        ("hour-1", "hour-1", False),
+        ("backfill", "hour-1", False),
+        ("hour-1", "backfill", False),
+        ("a", "b", False),
+    ],
+)
+def test_snapshots_are_ordered_only_by_their_numbers(snapshot, other_snapshot, expected):
+    assert is_older(snapshot, other_snapshot) == expected
+
+
+@pytest.mark.parametrize("state", [None, RetrainState.PUBLISHED, RetrainState.REJECTED])
+def test_repeated_submission_changes_nothing(queue, state):
+    retrain_id = submit_retrain(queue, "hour-1")
+    if state:
+        queue.finish(retrain_id, Outcome(state=state, reason=""), 1.0)
+    queue.take_writes()
+    assert submit_retrain(queue, "hour-1") == retrain_id
+    assert queue.take_writes() == {}
+
+
+def test_failed_retrain_starts_a_new_attempt_above_the_head(queue):
+    retrain_id = submit_retrain(queue, "hour-1")
+    queue.fail(retrain_id, "cancelled", 1.0)
+    assert queue.submit(build_input("hour-1"), now=2.0, head_version=7) == retrain_id
+    record = queue.get_active()
+    assert (record.state, record.attempt, record.after_version) == (RetrainState.PENDING, 2, 7)
+    assert queue.control.finished_ids == []
+
+
+def test_newer_snapshot_supersedes_every_unfinished_older_one(queue):
+    older_ids = [submit_retrain(queue, "hour-9", l2=l2) for l2 in (1.0, 2.0)]
+    older_ids.append(submit_retrain(queue, "hour-8", shard_count=0))
+    newer_id = submit_retrain(queue, "hour-10")
+    assert queue.list_unfinished() == [queue.records[newer_id]]
+    for older_id in older_ids:
+        assert queue.records[older_id].state == RetrainState.FAILED
+        assert queue.records[older_id].reason == f"superseded by retrain {newer_id} of snapshot 'hour-10'"
+
+
+def test_older_snapshot_and_other_settings_queue_behind(queue):
+    ids = [submit_retrain(queue, "hour-2"), submit_retrain(queue, "hour-2", l2=1.0), submit_retrain(queue, "hour-1")]
+    assert queue.control.runnable_ids == ids
+
+
+def test_changed_files_supersede_the_same_snapshot(queue):
+    submit_retrain(queue, "hour-1")
+    complete_id = submit_retrain(queue, "hour-1", shard_count=3)
+    assert queue.control.runnable_ids == [complete_id]
+
+
+def test_snapshot_without_a_manifest_supersedes_nothing(queue):
+    active_id = submit_retrain(queue, "hour-1")
+    waiting_id = submit_retrain(queue, "hour-2", shard_count=0)
+    assert (queue.control.runnable_ids, queue.control.waiting_ids) == ([active_id], [waiting_id])
+
+
+def test_oldest_waiting_retrain_fails_beyond_the_limit(queue):
+    ids = [submit_retrain(queue, f"hour-{hour}", shard_count=0) for hour in range(limits.MAX_WAITING_COUNT + 1)]
+    assert queue.control.waiting_ids == ids[1:]
+    assert queue.records[ids[0]].state == RetrainState.FAILED
+
+
+def test_full_queue_refuses_more_but_accepts_a_newer_snapshot(queue):
+    store = {}
+    for hour in range(limits.RETAINED_RECORD_COUNT):
+        queue.finish(submit_retrain(queue, f"old-{hour}"), PUBLISHED, 1.0)
+        apply_writes(store, queue)
+    for index in range(limits.MAX_RUNNABLE_COUNT + limits.MAX_WAITING_COUNT):
+        submit_retrain(queue, "hour-1", l2=float(index), shard_count=2 if index < limits.MAX_RUNNABLE_COUNT else 0)
+        apply_writes(store, queue)
+    with pytest.raises(ApiError, match="32 retrains are queued") as refusal:
+        submit_retrain(queue, "hour-1", l2=0.5)
+    assert refusal.value.code == ErrorCode.CONFLICT
+    assert queue.take_writes() == {}
+    newer_id = submit_retrain(queue, "hour-2")
+    apply_writes(store, queue)
+    assert [record.id for record in queue.list_unfinished()] == [newer_id]
+
+
+def test_oversized_input_is_refused_and_supersedes_nothing(queue):
+    active_id = submit_retrain(queue, "hour-1")
+    retrain = build_input("hour-2")
+    retrain.spec.manifest.append(ManifestEntry(shard=os.urandom(2_000_000).hex(), row_count=1, weight_sum=1.0))
+    with pytest.raises(ApiError, match="the limit is 1000000"):
+        queue.submit(retrain, 0.0, 0)
+    assert queue.control.runnable_ids == [active_id]
+
+
+def test_stored_size_is_flat_over_a_month(queue):
+    store, sizes = {}, []
+    for hour in range(720):
+        queue.finish(submit_retrain(queue, f"hour-{hour}", shard_count=100), PUBLISHED, 1.0)
+        apply_writes(store, queue)
+        sizes.append(sum(map(len, store.values())))
+    assert len(store) == limits.RETAINED_RECORD_COUNT + 1
+    assert sizes[-1] == pytest.approx(sizes[150], rel=0.02)
+
+
+@settings(derandomize=True, deadline=None, database=None)
+@given(st.lists(st.tuples(st.sampled_from("sswpfr"), st.integers(0, 4), st.integers(0, 1)), max_size=60))
+def test_store_matches_the_queue_after_any_sequence(operations):
+    queue, store = RetrainQueue(ControlState(), {}), {CONTROL_KEY: encode_stored(ControlState())}
+    for kind, hour, l2 in operations:
+        if kind in "sw":
+            submit_retrain(queue, f"hour-{hour}", l2=float(l2), shard_count=2 if kind == "s" else 0)
+        elif (active := queue.get_active()) is None:
+            continue
+        elif kind == "p":
+            queue.finish(active.id, PUBLISHED, 1.0)
+        elif kind == "f":
+            queue.fail(active.id, "cancelled", 1.0)
+        else:
+            queue.requeue_active("delayed", 3)
+        apply_writes(store, queue)
+        control = decode_stored(store[CONTROL_KEY], ControlState)
+        assert control == queue.control
+        assert sorted(control.runnable_ids + control.waiting_ids + control.finished_ids) == sorted(queue.records)
+        for record in queue.records.values():
+            assert decode_stored(store[RECORD_PREFIX + record.id], RetrainRecord) == record
+            assert (INPUT_PREFIX + record.id in store) == (not record.is_finished)
+
+
+def test_unknown_format_version_is_refused():
+    with pytest.raises(DetnewtonError, match="ControlState has format version 2"):
+        decode_stored(b"\x02" + encode_stored(ControlState())[1:], ControlState)

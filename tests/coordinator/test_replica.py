@@ -1,0 +1,103 @@
+"""One replica in the test's own process, where its clock and its state machine can be replaced."""
+
+import asyncio
+import contextlib
+import time
+import types
+
+import pytest
+
+from detnewton.cluster.ports import PortReservations
+from detnewton.config.coordinator import CoordinatorConfig, ScheduleSettings, SnapshotSettings
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.security import SecurityConfig
+from detnewton.coordinator import operations, schedule
+from detnewton.coordinator.process import open_replica
+from detnewton.coordinator.records import RetrainInput
+from detnewton.coordinator.status import read_recent_retrains, read_retrain_status
+from detnewton.protocol.retrain import RetrainMachine
+from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.security.authority import create_credentials
+
+HOUR = 3600
+
+
+@pytest.fixture
+def start_replica(tmp_path):
+    create_credentials(tmp_path / "credentials", replicas={"one": ["127.0.0.1"]})
+
+    @contextlib.asynccontextmanager
+    async def start_replica(**sections):
+        with PortReservations() as ports:
+            url = f"http://127.0.0.1:{ports.reserve_free_port()}"
+            config = DeploymentConfig(
+                coordinators=(CoordinatorConfig(name="one", url=url, data_directory=tmp_path / "one"),),
+                security=SecurityConfig(directory=str(tmp_path / "credentials"), tls=False),
+                **sections,
+            )
+            async with open_replica(config, "one") as replica, asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(replica.run())
+                await wait_until(lambda: replica.leader.term)
+                yield replica
+                task.cancel()
+
+    return start_replica
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("method", ["__init__", "poll", "get_progress"])
+async def test_exception_in_a_retrain_fails_only_that_retrain(start_replica, monkeypatch, method):
+    def raise_error(*arguments, **keywords):
+        raise ZeroDivisionError("injected")
+
+    monkeypatch.setattr(RetrainMachine, method, raise_error)
+    manifest = [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
+    retrain = RetrainInput(spec=RetrainSpec(snapshot="hour-1", manifest=manifest, settings=TrainingSettings()))
+    async with start_replica() as replica:
+        term = replica.leader.term
+        retrain_id = await operations.submit_retrain(term, replica.config.snapshots, retrain)
+        while (status := await read_retrain_status(replica, retrain_id)).state != "failed":
+            await asyncio.sleep(0.01)
+        assert status.reason == "internal error: ZeroDivisionError('injected')"
+        monkeypatch.undo()
+        await operations.submit_retrain(term, replica.config.snapshots, retrain)
+        await wait_until(lambda: replica.leader.get_live_state(False).progress)
+        assert replica.leader.term is term
+
+
+async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_replica, monkeypatch):
+    """Each leader has its own clock: hour 5, the same hour, 3 hours ahead, then correct again."""
+    settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
+    for hour in (5.1, 5.9, 8.5, 5.95, 6.0, 7.2, 8.0, 9.5):
+        readings = []
+
+        def read_clock(readings=readings, hour=hour):
+            readings.append(hour)
+            return hour * HOUR
+
+        clock = types.SimpleNamespace(time=read_clock, strftime=time.strftime, gmtime=time.gmtime)
+        monkeypatch.setattr(schedule, "time", clock)
+        async with start_replica(schedule=settings) as replica:
+            await wait_until(lambda readings=readings: len(readings) >= 2)  # The second reading follows a step.
+            retrains = await read_recent_retrains(replica, 20)
+            due_times = replica.leader.term.queue.control.schedule.fired_due_times
+    assert due_times == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
+    assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"hour-0{h}", 1) for h in range(5, 10)]
+
+
+async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp_path):
+    (tmp_path / "data" / "next").mkdir(parents=True)
+    settings = ScheduleSettings(enabled=True, interval_seconds=1e9, preload_seconds=1e9)
+    async with start_replica(schedule=settings, snapshots=SnapshotSettings(root=str(tmp_path / "data"))) as replica:
+        state = replica.leader.term.queue.control.schedule
+        (tmp_path / "data" / "next" / "_SUCCESS").touch()
+        await wait_until(lambda: state.last_snapshot == "next")
+        (tmp_path / "data" / "upcoming").mkdir()
+        (tmp_path / "data" / "upcoming" / "_SUCCESS").touch()
+        await wait_until(lambda: state.preloaded_snapshot == "upcoming")
+        assert state.last_snapshot == "next"

@@ -1,0 +1,121 @@
+"""The queue and the leader loop, on real processes."""
+
+import pytest
+
+from tests.coordinator.plain_http import send_request
+from tests.support.commands import run_command
+from tests.support.reference import compute_model_gap
+from tests.support.shards import write_shards
+from tests.support.waiting import wait_until
+
+
+def wait_for_state(client, retrain_id, state, reason=""):
+    statuses = client.follow_retrain(retrain_id, timeout_seconds=60)
+    return next(status for status in statuses if status.state == state and reason in status.reason)
+
+
+def test_retrain_waits_for_a_snapshot_that_does_not_exist_yet(start_cluster, tmp_path):
+    write_shards(tmp_path / "data" / "hour-1")
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    waiting_id = client.submit_retrain("hour-2")
+    assert client.submit_retrain("hour-2") == waiting_id
+    write_shards(tmp_path / "data" / "hour-2", shard_count=1)
+    wait_for_state(client, waiting_id, "pending", "has no _SUCCESS file")
+    paths = write_shards(tmp_path / "data" / "hour-2")
+    (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
+    status = wait_for_state(client, waiting_id, "published")
+    assert client.submit_retrain("hour-2") == status.id != waiting_id
+    assert [retrain.id for retrain in client.list_retrains()] == [status.id]
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
+def test_delayed_retrain_is_superseded_cancelled_and_retried(start_cluster, tmp_path):
+    for hour in (1, 2):
+        write_shards(tmp_path / "data" / f"hour-{hour}", seed=hour)
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    client = cluster.client
+    cluster.kill_node("shard-0")
+    older_id = client.submit_retrain("hour-1")
+    assert wait_for_state(client, older_id, "delayed", "75.0%").progress.awaited_shards == ["shard-0"]
+    newer_id = client.submit_retrain("hour-2")
+    wait_for_state(client, older_id, "failed", f"superseded by retrain {newer_id}")
+    assert client.cancel_retrain(newer_id).state == "failed"
+    assert client.get_status().latest_version is None
+    cluster.restart_node("shard-0")
+    assert client.submit_retrain("hour-2") == newer_id
+    assert wait_for_state(client, newer_id, "published").attempt == 2
+
+
+def test_delayed_retrain_lets_a_queued_one_run(start_cluster, tmp_path):
+    write_shards(tmp_path / "data" / "hour-1")
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    delayed_id = client.submit_retrain("hour-2", manifest=[{"shard": "absent", "row_count": 1, "weight_sum": 1}])
+    queued_id = client.submit_retrain("hour-1")
+    assert client.get_status().queued_retrain_ids == [queued_id]
+    wait_for_state(client, queued_id, "published")
+    assert wait_for_state(client, delayed_id, "delayed").attempt == 2
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_retrain_resumes_from_its_last_round_after_the_leader_dies(start_cluster, tmp_path, replica_count):
+    paths = write_shards(tmp_path / "data" / "hour-1", feature_count=20)
+    cluster = start_cluster(tmp_path / "data", replica_count=replica_count)
+    client, leader = cluster.client, cluster.get_leader()
+    for attempt in range(20):
+        # The pause may come after the last round; it must come before, for the retrain to need resuming.
+        head_version = client.get_status().latest_version or 0
+        retrain_id = client.submit_retrain("hour-1", l2=1e-4 * (1 + attempt), warm_start=False)
+        client.wait_for_model(head_version, channel="latest")
+        cluster.pause_node("shard-0")
+        interrupted = client.wait_for_retrain(retrain_id, timeout_seconds=1)
+        if interrupted.state != "published":
+            break
+        cluster.resume_node("shard-0")
+    assert interrupted.state != "published"
+    cluster.kill_node(leader)
+    cluster.resume_node("shard-0")
+    if replica_count == 1:
+        cluster.restart_node(leader)
+    status = wait_for_state(client, retrain_id, "published")
+    assert status.rounds[: interrupted.round_count] == interrupted.rounds
+    assert [item.round_number for item in status.rounds] == list(range(1, status.version - head_version + 1))
+    assert client.get_round(status.version).epoch > client.get_round(head_version + 1).epoch
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8
+    cluster.stop()
+    assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
+
+
+def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster, tmp_path):
+    """The followers' processes are paused while their etcd members run, so only the archive lacks a majority."""
+    write_shards(tmp_path / "data" / "hour-1")
+    cluster = start_cluster(tmp_path / "data", "--set", "history.transfer_timeout_seconds=1")
+    leader = cluster.get_leader()
+    url, token = cluster.get_node(leader)["url"], cluster.operator_token
+    followers = [replica.name for replica in cluster.client.get_status().replicas if replica.name != leader]
+    for name in followers:
+        cluster.pause_node(name)
+    retrain_id = send_request(f"{url}/v1/retrains", token, "POST", {"snapshot": "hour-1"})[1]["id"]
+
+    def is_delayed_by_the_write():
+        status = send_request(f"{url}/v1/retrains/{retrain_id}", token)[1]
+        return status.get("state") == "delayed" and "retrying after a failed write" in status["reason"]
+
+    wait_until(is_delayed_by_the_write)
+    assert send_request(f"{url}/v1/models/latest", token)[0] == 404
+    for name in followers:
+        cluster.resume_node(name)
+    assert wait_for_state(cluster.client, retrain_id, "published").attempt == 1
+
+
+def test_expired_record_is_still_published_only_once(start_cluster, tmp_path):
+    write_shards(tmp_path / "data" / "hour-0", shard_count=1)
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    published = client.wait_for_retrain(client.submit_retrain("hour-0"))
+    for hour in range(1, 102):
+        last_id = client.submit_retrain(f"hour-{hour}", manifest=[{"shard": "absent", "row_count": 1, "weight_sum": 1}])
+    assert published.id not in [retrain.id for retrain in client.list_retrains(limit=200)]
+    assert client.submit_retrain("hour-0") == published.id
+    expired = client.get_retrain(published.id)
+    assert (expired.state, expired.version, expired.gate) == ("published", published.version, published.gate)
+    status = client.get_status()
+    assert (status.retrain.id, status.queued_retrain_ids, status.latest_version) == (last_id, [], published.version)
