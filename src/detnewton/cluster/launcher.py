@@ -22,7 +22,7 @@ from typing import NoReturn
 
 import msgspec
 
-from detnewton.cluster.launcher_messages import LauncherSettings, NodeEvent
+from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
 from detnewton.cluster.nodes import Node, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import DetnewtonError
@@ -124,9 +124,17 @@ def _run_forked_node(node: Node, config: DeploymentConfig, launcher_pid: int) ->
             node.run(config)
             exit_code = 0
     except Exception as error:
-        logger.critical(str(error), exc_info=not isinstance(error, DetnewtonError))
+        _log_fatal_error(error)
     finally:
         os._exit(exit_code)
+
+
+def _log_fatal_error(error: Exception) -> None:
+    """The parent quotes this record when it reports the exit."""
+    if isinstance(error, DetnewtonError):
+        logger.critical(str(error))
+    else:
+        logger.critical(repr(error), exc_info=True)
 
 
 def _remove_path(path: Path) -> None:
@@ -142,14 +150,18 @@ def main() -> NoReturn:
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     launcher = Launcher(settings)
+    configure_logging(LAUNCHER_NAME)
+    exit_code = 0
     try:
         preload_libraries(for_workers=settings.runs_workers)
         launcher.serve_requests()
-    finally:
-        launcher.stop_nodes()
-        if settings.cleanup_path:
-            _remove_path(Path(settings.cleanup_path))
-    os._exit(0)  # Finalising the imported libraries would only delay the parent.
+    except Exception as error:
+        _log_fatal_error(error)
+        exit_code = 1
+    launcher.stop_nodes()
+    if settings.cleanup_path:
+        _remove_path(Path(settings.cleanup_path))
+    os._exit(exit_code)  # Finalising the imported libraries would only delay the parent.
 
 
 if __name__ == "__main__":

@@ -2,6 +2,9 @@
 
 import msgspec
 
+LAUNCHER_NAME = "(launcher)"
+"""Its name in the log, which no node can have."""
+
 
 class LauncherSettings(msgspec.Struct, frozen=True, kw_only=True):
     config_path: str

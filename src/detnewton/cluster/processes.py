@@ -11,14 +11,14 @@ from typing import IO
 
 import msgspec
 
-from detnewton.cluster.launcher_messages import LauncherSettings, NodeEvent
+from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
 from detnewton.cluster.nodes import Node
 from detnewton.cluster.state import StateDirectory
 from detnewton.errors import DetnewtonError
 
 REPLICA_GRACE_SECONDS = 3.0
 EXIT_TIMEOUT_SECONDS = 30.0
-LOG_TAIL_BYTES = 65_536
+LOG_TAIL_BYTES = 2**20
 
 
 class _LogRecord(msgspec.Struct):
@@ -62,8 +62,8 @@ class LauncherProcess:
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited. Raise `DetnewtonError` if the launcher itself has."""
         if (exit_code := self._process.poll()) is not None:
-            last_line = b"".join(self._read_log_tail()[-1:]).decode(errors="replace")
-            raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}: {last_line}")
+            cause = self._read_fatal_errors().get(LAUNCHER_NAME, "")
+            raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}{cause}")
         exits = [(name, event.exit_code) for name, event in self._events.copy().items() if event.exit_code is not None]
         causes = self._read_fatal_errors() if exits else {}
         return [f"{name} {_describe_exit_code(exit_code)}{causes.get(name, '')}" for name, exit_code in exits]
@@ -87,13 +87,10 @@ class LauncherProcess:
                 event = msgspec.json.decode(line, type=NodeEvent)
                 self._events[event.name] = event
 
-    def _read_log_tail(self) -> list[bytes]:
-        offset = max(self._log_offset, os.fstat(self._log_file.fileno()).st_size - LOG_TAIL_BYTES)
-        return os.pread(self._log_file.fileno(), LOG_TAIL_BYTES, offset).splitlines()
-
     def _read_fatal_errors(self) -> dict[str, str]:
         causes = {}
-        for line in self._read_log_tail():
+        offset = max(self._log_offset, os.fstat(self._log_file.fileno()).st_size - LOG_TAIL_BYTES)
+        for line in os.pread(self._log_file.fileno(), LOG_TAIL_BYTES, offset).splitlines():
             with contextlib.suppress(msgspec.DecodeError):
                 record = msgspec.json.decode(line, type=_LogRecord)
                 if record.level == "critical":
