@@ -128,6 +128,7 @@ class EtcdMember:
     @asynccontextmanager
     async def run_process(self, initial_cluster: InitialCluster | None) -> AsyncIterator[MemberProcess]:
         """Run the member during the block. Without `initial_cluster`, it resumes from its data directory."""
+        (self._directory / SOCKET_NAME).unlink(missing_ok=True)
         flags = self._build_flags() | self._build_cluster_flags(initial_cluster)
         arguments = [f"--{name}={value}" for name, value in flags.items()]
         # etcd refuses to start if a variable and a flag set the same option.
