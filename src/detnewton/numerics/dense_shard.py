@@ -114,7 +114,7 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     stored_points[:, :feature_count] = points[:, :-1] * multipliers
     stored_points[:, -1] = points[:, -1] + (points[:, :-1] * addends).sum(axis=1)
     lanes = allocate_aligned((len(points), column_count + 2, LANE_COUNT), np.float64)
-    scratch = allocate_aligned((tile_row_count,), np.float64)
+    scratch = allocate_aligned((2, tile_row_count), np.float64)
     kernels.accumulate_gradients(block.tiles, block.labels, block.weights, block.offsets, stored_points, scratch, lanes)
     sums = lanes.sum(axis=2)
     return np.hstack([sums[:, :feature_count] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
@@ -126,11 +126,13 @@ def _gather_panels(
     """Yield (rows, panel): a panel's columns are those rows in the basis, with a final 1. The memory is reused."""
     multipliers, addends = block.compute_basis_map(centers, scales)
     dimension = len(multipliers) + 1
+    tile_indexes, rows_in_tile = np.divmod(rows, block.tiles.shape[2])
+    row_starts = tile_indexes * block.tiles[0].size + rows_in_tile
     memory: np.ndarray = np.empty(dimension * min(len(rows), _PANEL_ROW_COUNT), dtype)
     for start in range(0, len(rows), _PANEL_ROW_COUNT):
         panel_rows = rows[start : start + _PANEL_ROW_COUNT]
         panel = memory[: dimension * len(panel_rows)].reshape(dimension, -1)
-        kernels.gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
+        kernels.gather_rows(block.tiles, row_starts[start : start + _PANEL_ROW_COUNT], multipliers, addends, panel)
         panel[-1] = 1
         yield panel_rows, panel
 
@@ -162,7 +164,7 @@ def build_dense_shard(
 
 
 def warm_up_kernels() -> None:
-    """Compile every kernel, or load it from the cache. Processes forked afterwards inherit the machine code."""
+    """Compile every kernel. Processes forked afterwards inherit the machine code."""
     centers, scales, points = np.zeros(1), np.ones(1), np.zeros((1, 2))
     for dtype in (np.float32, np.float64):
         shard = build_dense_shard(np.eye(2, 1, dtype=dtype), np.array([0, 1]))

@@ -1,243 +1,218 @@
-"""Compiled loops over float32 tiles.
+"""Compiled loops over float32 tiles, written in the language of `simd.py`.
 
 `tiles[t, j, i]` is column `j` of row `t * tile_row_count + i`. The column count is a multiple of `COLUMN_GROUP_SIZE`,
 the tile row count is a multiple of `LANE_COUNT`, tiles are aligned to a cache line, and padding is zero. All
-arithmetic is float64, in a fixed order. The kernels release the GIL and do not check their arguments.
+arithmetic is float64, in a fixed order. Sums are left in `LANE_COUNT` parts, which the caller adds.
 """
 
 import math
-from collections.abc import Callable
-from typing import Any
 
-import numba
-import numpy as np
-
+from detnewton.numerics.compiler import Kernel
 from detnewton.numerics.simd import (
     LANE_COUNT,
-    broadcast_value,
-    compute_absolute,
-    extract_lane,
-    fence_stores,
-    insert_lane,
-    load_vector,
-    prefetch_line,
-    select_less,
+    Array,
+    Value,
+    Variable,
+    emit_fence,
+    emit_if,
+    emit_loop,
+    replace_lane,
+    select_minimum,
+    select_value,
     shift_into_exponent,
-    store_vector,
-    stream_vector,
 )
 
 COLUMN_GROUP_SIZE = 4
+STATISTIC_COUNT = 6
 
-_LINE_ELEMENT_COUNT = 16
-_EXP_COEFFICIENTS = tuple(1 / math.factorial(power) for power in range(13, -1, -1))
-_ATANH_COEFFICIENTS = tuple(2 / power for power in range(33, 0, -2))
+_GATHER_ROW_COUNT = 256
+_GATHER_PREFETCH_COLUMN_COUNT = 4
+_EXP_COEFFICIENTS = [1 / math.factorial(power) for power in range(14)]
+_ATANH_COEFFICIENTS = [1 / power for power in range(1, 35, 2)]
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
 _MAX_EXP_ARGUMENT = 600.0
 
-_Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
-_OPTIONS = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
-_compile_kernel: _Decorator = numba.njit(cache=True, **_OPTIONS)
-_compile_helper: _Decorator = numba.njit(no_cpython_wrapper=True, forceinline=True, **_OPTIONS)
 
-
-@_compile_kernel
+@Kernel
 def accumulate_gradients(
-    tiles: np.ndarray,
-    labels: np.ndarray,
-    weights: np.ndarray,
-    offsets: np.ndarray,
-    points: np.ndarray,
-    scratch: np.ndarray,
-    sums: np.ndarray,
+    tiles: Array, labels: Array, weights: Array, offsets: Array, points: Array, scratch: Array, sums: Array
 ) -> None:
     """Add the weighted gradient and loss of each point to `sums`, (point_count, column_count + 2, LANE_COUNT).
 
     `points[p]` holds one coefficient for each tile column, then the intercept. `sums[p]` has the same entries, then
-    the loss. `scratch` has `tile_row_count` elements. A tile is read from the cache twice for each point, and the next
-    tile is prefetched at an even pace meanwhile, so memory is read once and is never idle.
+    the loss. `scratch` is (2, tile_row_count). Points are taken in pairs, which share the conversion to float64.
     """
     tile_count, column_count, row_count = tiles.shape
-    point_count, tile_size = points.shape[0], column_count * row_count
-    prefetch_step = -(-_LINE_ELEMENT_COUNT // point_count)
-    for t in range(tile_count):
-        start, first_row = t * tile_size, t * row_count
-        for p in range(point_count):
-            ahead = start + tile_size + p * tile_size // point_count
-            first_sum = p * (column_count + 2) * LANE_COUNT
-            for i in range(0, row_count, LANE_COUNT):
-                store_vector(scratch, i, load_vector(offsets, first_row + i) + points[p, column_count])
-            ahead = _add_margins(tiles, start, points, p, scratch, ahead, prefetch_step)
-            loss, residual = _replace_margins_by_residuals(scratch, labels, weights, first_row)
-            _add_vector(sums, first_sum + column_count * LANE_COUNT, residual)
-            _add_vector(sums, first_sum + (column_count + 1) * LANE_COUNT, loss)
-            _add_column_products(tiles, start, scratch, sums, first_sum, ahead, prefetch_step)
+    point_count = points.shape[0]
+
+    def emit_points(t: Value, indexes: list[Value]) -> None:
+        tile = _Tile(tiles.advance_start(t * column_count * row_count), column_count, row_count)
+        tile_labels, tile_weights, tile_offsets = (a.advance_start(t * row_count) for a in (labels, weights, offsets))
+        buffers = [scratch.advance_start(k * row_count) for k in range(len(indexes))]
+        totals = [sums.advance_start(p * (column_count + 2) * LANE_COUNT) for p in indexes]
+        tile.emit_margins([points.advance_start(p * (column_count + 1)) for p in indexes], tile_offsets, buffers)
+        for k in emit_loop(0, len(indexes)):
+            margins = scratch.advance_start(k * row_count)
+            scalar_totals = totals[0].advance_start((k * (column_count + 2) + column_count) * LANE_COUNT)
+            _emit_residuals(margins, tile_labels, tile_weights, row_count, scalar_totals)
+        tile.emit_column_products(buffers, totals)
+
+    for t in emit_loop(0, tile_count):
+        for p in emit_loop(0, point_count - 1, 2):
+            emit_points(t, [p, p + 1])
+        with emit_if(point_count // 2 * 2 < point_count):
+            emit_points(t, [point_count - 1])
 
 
-@_compile_helper
-def _add_margins(
-    tiles: np.ndarray, start: int, points: np.ndarray, p: int, margins: np.ndarray, ahead: int, prefetch_step: int
-) -> int:
-    _, column_count, row_count = tiles.shape
-    for j in range(0, column_count, COLUMN_GROUP_SIZE):
-        a, b, c, d = points[p, j], points[p, j + 1], points[p, j + 2], points[p, j + 3]
-        for i in range(0, row_count, LANE_COUNT):
-            prefetch_line(tiles, ahead)
-            ahead += prefetch_step
-            index = start + j * row_count + i
-            total = load_vector(margins, i) + a * load_vector(tiles, index)
-            total += b * load_vector(tiles, index + row_count)
-            total += c * load_vector(tiles, index + 2 * row_count)
-            total += d * load_vector(tiles, index + 3 * row_count)
-            store_vector(margins, i, total)
-    return ahead
+class _Tile:
+    """The two passes over a tile. Each prefetches half of the next tile, so memory is never idle and is read once."""
+
+    def __init__(self, cells: Array, column_count: Value, row_count: Value) -> None:
+        self._cells, self._column_count, self._row_count = cells, column_count, row_count
+
+    def emit_margins(self, points: list[Array], offsets: Array, margins: list[Array]) -> None:
+        for i in emit_loop(0, self._row_count, LANE_COUNT):
+            for point, output in zip(points, margins, strict=True):
+                output.store_vector(i, offsets.load_vector(i) + point[self._column_count])
+        for j in emit_loop(0, self._column_count, COLUMN_GROUP_SIZE):
+            coefficients = [[point[j + k] for k in range(COLUMN_GROUP_SIZE)] for point in points]
+            for i in emit_loop(0, self._row_count, LANE_COUNT):
+                columns = self._load_group(j, i, pass_index=0)
+                for group, output in zip(coefficients, margins, strict=True):
+                    total = output.load_vector(i)
+                    for coefficient, column in zip(group, columns, strict=True):
+                        total += coefficient * column
+                    output.store_vector(i, total)
+
+    def emit_column_products(self, residuals: list[Array], sums: list[Array]) -> None:
+        for j in emit_loop(0, self._column_count, COLUMN_GROUP_SIZE):
+            products = [[Variable(0.0) for _ in range(COLUMN_GROUP_SIZE)] for _ in residuals]
+            for i in emit_loop(0, self._row_count, LANE_COUNT):
+                columns = self._load_group(j, i, pass_index=1)
+                for group, residual in zip(products, [array.load_vector(i) for array in residuals], strict=True):
+                    for product, column in zip(group, columns, strict=True):
+                        product.value += residual * column
+            for group, output in zip(products, sums, strict=True):
+                for k, product in enumerate(group):
+                    output.add_vector((j + k) * LANE_COUNT, product.value)
+
+    def _load_group(self, j: Value, i: Value, pass_index: int) -> list[Value]:
+        half_row_count = self._row_count // 2
+        half_start = (2 + pass_index) * self._column_count * half_row_count
+        self._cells.prefetch_line(half_start + j * half_row_count + i * (COLUMN_GROUP_SIZE // 2))
+        return [self._cells.load_vector((j + k) * self._row_count + i) for k in range(COLUMN_GROUP_SIZE)]
 
 
-@_compile_helper
-def _replace_margins_by_residuals(
-    scratch: np.ndarray, labels: np.ndarray, weights: np.ndarray, first_row: int
-) -> tuple[Any, Any]:
-    """Return the weighted sums of the loss and of the residuals. No step overflows or cancels."""
-    loss_sum = residual_sum = broadcast_value(0.0)
-    for i in range(0, scratch.shape[0], LANE_COUNT):
-        sign = 1.0 - 2.0 * load_vector(labels, first_row + i)
-        weight = load_vector(weights, first_row + i)
-        margin = sign * load_vector(scratch, i)
-        exponential = _compute_negative_exp(compute_absolute(margin))
-        loss_sum += weight * (select_less(margin, 0.0, 0.0, margin) + _compute_log1p(exponential))
-        residual = sign * weight * select_less(0.0, margin, 1.0, exponential) / (1.0 + exponential)
-        residual_sum += residual
-        store_vector(scratch, i, residual)
-    return loss_sum, residual_sum
+def _emit_residuals(margins: Array, labels: Array, weights: Array, row_count: Value, sums: Array) -> None:
+    """Replace margins by weighted residuals, and add their sum and the loss to `sums`. Nothing overflows or cancels."""
+    residual_sum, loss_sum = Variable(0.0), Variable(0.0)
+    for i in emit_loop(0, row_count, LANE_COUNT):
+        sign, weight = 1.0 - 2.0 * labels.load_vector(i), weights.load_vector(i)
+        margin = sign * margins.load_vector(i)
+        exponential = _compute_negative_exp(abs(margin))
+        residual = sign * weight * select_value(margin > 0.0, 1.0, exponential) / (1.0 + exponential)
+        margins.store_vector(i, residual)
+        residual_sum.value += residual
+        loss_sum.value += weight * (select_value(margin < 0.0, 0.0, margin) + _compute_log1p(exponential))
+    sums.add_vector(0, residual_sum.value)
+    sums.add_vector(LANE_COUNT, loss_sum.value)
 
 
-@_compile_helper
-def _add_column_products(
-    tiles: np.ndarray,
-    start: int,
-    residuals: np.ndarray,
-    sums: np.ndarray,
-    first_sum: int,
-    ahead: int,
-    prefetch_step: int,
-) -> None:
-    _, column_count, row_count = tiles.shape
-    for j in range(0, column_count, COLUMN_GROUP_SIZE):
-        a = b = c = d = broadcast_value(0.0)
-        for i in range(0, row_count, LANE_COUNT):
-            prefetch_line(tiles, ahead)
-            ahead += prefetch_step
-            index = start + j * row_count + i
-            residual = load_vector(residuals, i)
-            a += residual * load_vector(tiles, index)
-            b += residual * load_vector(tiles, index + row_count)
-            c += residual * load_vector(tiles, index + 2 * row_count)
-            d += residual * load_vector(tiles, index + 3 * row_count)
-        _add_vector(sums, first_sum + j * LANE_COUNT, a)
-        _add_vector(sums, first_sum + (j + 1) * LANE_COUNT, b)
-        _add_vector(sums, first_sum + (j + 2) * LANE_COUNT, c)
-        _add_vector(sums, first_sum + (j + 3) * LANE_COUNT, d)
-
-
-@_compile_helper
-def _add_vector(array: np.ndarray, index: int, vector: Any) -> None:
-    store_vector(array, index, load_vector(array, index) + vector)
-
-
-@_compile_helper
-def _compute_negative_exp(x: Any) -> Any:
+def _compute_negative_exp(x: Value) -> Value:
     """Return `exp(-x)` for x >= 0, as `2 ** k * exp(r)` with |r| <= ln(2) / 2; 0 beyond `_MAX_EXP_ARGUMENT`."""
     rounded = _ROUNDING_ADDEND - x * (1 / math.log(2))
-    k = rounded - _ROUNDING_ADDEND
-    r = (0.0 - x) - k * _LN2_HIGH - k * _LN2_LOW
-    series = broadcast_value(0.0)
-    for coefficient in _EXP_COEFFICIENTS:
-        series = series * r + coefficient
-    return select_less(_MAX_EXP_ARGUMENT, x, 0.0, series * shift_into_exponent(rounded))
+    negative_k = _ROUNDING_ADDEND - rounded
+    r = negative_k * _LN2_HIGH - x + negative_k * _LN2_LOW
+    power = _evaluate_polynomial(_EXP_COEFFICIENTS, r) * shift_into_exponent(rounded)
+    return select_value(x > _MAX_EXP_ARGUMENT, 0.0, power)
 
 
-@_compile_helper
-def _compute_log1p(x: Any) -> Any:
+def _compute_log1p(x: Value) -> Value:
     """Return `log(1 + x)` for 0 <= x <= 1, as `2 * atanh(x / (2 + x))`."""
     z = x / (2.0 + x)
-    series = broadcast_value(0.0)
-    for coefficient in _ATANH_COEFFICIENTS:
-        series = series * (z * z) + coefficient
-    return series * z
+    return 2.0 * z * _evaluate_polynomial(_ATANH_COEFFICIENTS, z * z)
 
 
-@_compile_kernel
-def gather_rows(
-    tiles: np.ndarray, rows: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, output: np.ndarray
-) -> None:
-    """Set `output[j, k] = multipliers[j] * (column j of row rows[k]) + addends[j]`. `rows` is strictly increasing."""
-    _, column_count, row_count = tiles.shape
-    start = 0
-    while start < rows.shape[0]:
-        t = rows[start] // row_count
-        first_row = t * row_count
-        stop = start
-        while stop < rows.shape[0] and rows[stop] < first_row + row_count:
-            stop += 1
-        is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
-        vector_stop = stop - (stop - start) % LANE_COUNT if is_contiguous else start
-        for j in range(multipliers.shape[0]):
+def _evaluate_polynomial(coefficients: list[float], x: Value) -> Value:
+    result: Value = x * coefficients[-1] + coefficients[-2]
+    for coefficient in reversed(coefficients[:-2]):
+        result = result * x + coefficient
+    return result
+
+
+@Kernel
+def gather_rows(tiles: Array, row_starts: Array, multipliers: Array, addends: Array, output: Array) -> None:
+    """Set `output[j, k] = multipliers[j] * (column j of row k) + addends[j]`.
+
+    `row_starts[k]` is the flat index of row k's first column in `tiles`, and is strictly increasing.
+    """
+    tile_row_count, (row_count,) = tiles.shape[2], row_starts.shape
+    for start in emit_loop(0, row_count, _GATHER_ROW_COUNT):
+        stop = select_minimum(start + _GATHER_ROW_COUNT, row_count)
+        for j in emit_loop(0, multipliers.shape[0]):
             multiplier, addend = multipliers[j], addends[j]
-            origin = (t * column_count + j) * row_count - first_row
-            for k in range(start, vector_stop, LANE_COUNT):
-                prefetch_line(tiles, origin + rows[start] - start + k + 8 * row_count)
-                value = load_vector(tiles, origin + rows[start] - start + k) * multiplier + addend
-                store_vector(output, j * output.shape[1] + k, value)
-            for k in range(vector_stop, stop):
-                row = rows[np.uint64(k)]
-                prefetch_line(tiles, origin + row + 8 * row_count)
-                output[j, np.uint64(k)] = tiles[t, j, np.uint64(row - first_row)] * multiplier + addend
-        start = stop
+            source, target = tiles.advance_start(j * tile_row_count), output.advance_start(j * row_count)
+            ahead = source.advance_start(_GATHER_PREFETCH_COLUMN_COUNT * tile_row_count)
+            for k in emit_loop(start, stop, LANE_COUNT):
+                is_whole = k + (LANE_COUNT - 1) < stop
+                extent = row_starts[select_minimum(k + LANE_COUNT, stop) - 1] - row_starts[k]
+                extent = select_value(is_whole, extent, LANE_COUNT)
+                with emit_if(extent < LANE_COUNT):
+                    ahead.prefetch_line(row_starts[k])
+                    target.store_vector(k, source.load_vector(row_starts[k]) * multiplier + addend)
+                with emit_if(extent > LANE_COUNT - 1):
+                    for row in emit_loop(k, select_minimum(k + LANE_COUNT, stop)):
+                        ahead.prefetch_line(row_starts[row])
+                        target[row] = source[row_starts[row]] * multiplier + addend
 
 
-@_compile_kernel
+@Kernel
 def store_column(
-    values: np.ndarray,
-    shift: float,
-    multiplier: float,
-    weights: np.ndarray,
-    labels: np.ndarray,
-    tiles: np.ndarray,
-    column: int,
-    statistics: np.ndarray,
-) -> float:
-    """Store `(values - shift) * multiplier` as a column of `tiles`, and return the sum of `abs(values - shift)`.
+    values: Array,
+    shift: Value,
+    multiplier: Value,
+    weights: Array,
+    labels: Array,
+    tiles: Array,
+    column: Value,
+    statistics: Array,
+) -> None:
+    """Store `(values - shift) * multiplier` as a column of `tiles`.
 
-    `statistics[column]`, (5, LANE_COUNT), receives the weighted sums of `values - shift`, of its square and of its
-    value on clicked rows, then the minimum and maximum of `values` over the rows of positive weight.
+    `statistics`, (STATISTIC_COUNT, LANE_COUNT), receives the weighted sums of `values - shift`, of its square and of
+    its value on clicked rows; the unweighted sum of its magnitude; and the minimum and maximum of `values` over the
+    rows of positive weight.
     """
     tile_count, column_count, row_count = tiles.shape
-    total = square_total = click_total = magnitude = broadcast_value(0.0)
-    minimum, maximum = broadcast_value(np.inf), broadcast_value(-np.inf)
-    for t in range(tile_count):
-        for i in range(0, row_count, LANE_COUNT):
+    results = [Variable(initial) for initial in (0.0, 0.0, 0.0, 0.0, math.inf, -math.inf)]
+    total, square_total, click_total, magnitude, minimum, maximum = results
+    for t in emit_loop(0, tile_count):
+        for i in emit_loop(0, row_count, LANE_COUNT):
             row = t * row_count + i
-            if row + LANE_COUNT <= values.shape[0]:
-                value = load_vector(values, row)
-            else:
-                value = broadcast_value(shift)
-                for lane in range(values.shape[0] - row):
-                    value = insert_lane(value, lane, values[row + lane])
-            deviation, weight = value - shift, load_vector(weights, row)
-            stream_vector(tiles, (t * column_count + column) * row_count + i, deviation * multiplier)
-            total += weight * deviation
-            square_total += weight * deviation * deviation
-            click_total += weight * deviation * load_vector(labels, row)
-            magnitude += compute_absolute(deviation)
-            low, high = select_less(0.0, weight, value, np.inf), select_less(0.0, weight, value, -np.inf)
-            minimum, maximum = select_less(low, minimum, low, minimum), select_less(maximum, high, high, maximum)
-    fence_stores()
-    results = (total, square_total, click_total, minimum, maximum)
-    for index in range(5):
-        store_vector(statistics, (column * 5 + index) * LANE_COUNT, results[index])
-    magnitude_sum = 0.0
-    for lane in range(LANE_COUNT):
-        magnitude_sum += extract_lane(magnitude, lane)
-    return magnitude_sum
+            value, weight = _load_padded_vector(values, row, shift), weights.load_vector(row)
+            deviation = value - shift
+            tiles.stream_vector((t * column_count + column) * row_count + i, deviation * multiplier)
+            weighted = weight * deviation
+            total.value += weighted
+            square_total.value += weighted * deviation
+            click_total.value += weighted * labels.load_vector(row)
+            magnitude.value += abs(deviation)
+            low, high = select_value(weight > 0.0, value, math.inf), select_value(weight > 0.0, value, -math.inf)
+            minimum.value = select_minimum(low, minimum.value)
+            maximum.value = select_value(high > maximum.value, high, maximum.value)
+    emit_fence()
+    for index, result in enumerate(results):
+        statistics.store_vector(index * LANE_COUNT, result.value)
+
+
+def _load_padded_vector(values: Array, index: Value, padding: Value) -> Value:
+    remaining_count, vector = values.shape[0] - index, Variable(0.0)
+    with emit_if(remaining_count > LANE_COUNT - 1):
+        vector.value = values.load_vector(index)
+    with emit_if(remaining_count < LANE_COUNT):
+        vector.value += padding
+        for lane in emit_loop(0, remaining_count):
+            vector.value = replace_lane(vector.value, lane, values[index + lane])
+    return vector.value

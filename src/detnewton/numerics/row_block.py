@@ -93,18 +93,17 @@ class RowBlockBuilder:
         self.block.weights[held_out_rows] = 0
         training_rows = np.flatnonzero(self.block.weights)
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
-        self._statistics = np.zeros((feature_count, 5, LANE_COUNT))
+        self._statistics = np.zeros((feature_count, kernels.STATISTIC_COUNT, LANE_COUNT))
 
     def store_column(self, column: int, values: np.ndarray) -> None:
         """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
         block = self.block
         if len(values) != block.row_count:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
-        values = values.view()
-        values.flags.writeable = False  # Numba would compile a second kernel for writable arrays.
         block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
-        arguments = block.weights, block.labels, block.tiles, column, self._statistics
-        magnitude = kernels.store_column(values, shift, 1.0, *arguments)
+        arguments = block.weights, block.labels, block.tiles, column, self._statistics[column]
+        kernels.store_column(values, shift, 1.0, *arguments)
+        magnitude = sum(self._statistics[column, 3].tolist())
         if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
             raise InvalidValueError(f"column {column} has a value that is not finite or exceeds {MAX_MAGNITUDE}")
         if magnitude > 1e20 or 1e-290 < magnitude < 1e-10:
@@ -126,8 +125,8 @@ class RowBlockBuilder:
             means=block.shifts + totals / divisor,
             variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
             click_means=block.shifts + click_totals / (click_weight_sum or 1.0),
-            minima=self._statistics[:, 3].min(axis=1),
-            maxima=self._statistics[:, 4].max(axis=1),
+            minima=self._statistics[:, 4].min(axis=1),
+            maxima=self._statistics[:, 5].max(axis=1),
         )
 
 
