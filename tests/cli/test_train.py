@@ -40,7 +40,7 @@ def test_train_reaches_the_optimum_and_reports_each_round(tmp_path, output_path)
     assert (model.coverage, model.missing_shards) == (1.0, [])
     assert compute_model_gap(model, paths) <= 1e-8
     assert Model.decode_json(result.stdout) == model
-    header, *rows = result.stderr.splitlines()
+    header, *rows = [line for line in result.stderr.splitlines() if not line.startswith(("pending", "delayed"))]
     assert header.split()[:3] == ["round", "kind", "loss"]
     assert [int(row.split()[0]) for row in rows] == list(range(1, model.round_count + 1))
 

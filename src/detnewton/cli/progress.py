@@ -1,20 +1,24 @@
 """Live progress of a retrain, one line for each round."""
 
+import time
+
 from detnewton.api import RetrainStatus, RoundOverview
 from detnewton.cli.output import print_progress
 from detnewton.model import Model
 from detnewton.protocol.reports import RetrainState
 
+QUIET_SECONDS = 2.0
 ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>16}  {:>8}  {:>7}"
 HEADER = ROW_FORMAT.format("round", "kind", "loss", "gap", "coverage", "effective shards", "exponent", "seconds")
 
 
 class ProgressPrinter:
-    """Prints each round, and each reason for a delay, once."""
+    """Prints each round once, and the reason for a delay if nothing has been printed for `QUIET_SECONDS`."""
 
     def __init__(self) -> None:
         self._printed_version = 0
         self._printed_reason = ""
+        self._printed_at = time.monotonic()
 
     def print_changes(self, status: RetrainStatus) -> None:
         for overview in status.rounds:
@@ -22,10 +26,11 @@ class ProgressPrinter:
                 if not self._printed_version:
                     print_progress(HEADER)
                 print_progress(_format_round(overview, status.submitted_at))
-                self._printed_version = overview.version
-        if status.state == RetrainState.DELAYED and status.reason != self._printed_reason:
-            print_progress(f"delayed: {status.reason}")
-            self._printed_reason = status.reason
+                self._printed_version, self._printed_at = overview.version, time.monotonic()
+        is_waiting = status.state in (RetrainState.PENDING, RetrainState.DELAYED)
+        if is_waiting and status.reason != self._printed_reason and time.monotonic() - self._printed_at > QUIET_SECONDS:
+            print_progress(f"{status.state}: {status.reason}")
+            self._printed_reason, self._printed_at = status.reason, time.monotonic()
 
 
 def _format_round(overview: RoundOverview, submitted_at: float) -> str:

@@ -3,6 +3,7 @@
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Literal
 from urllib.parse import quote
@@ -103,24 +104,24 @@ class Client:
     def get_retrain(self, retrain_id: str) -> api.RetrainStatus:
         return self._pool.read(_build_retrain_path(retrain_id)).decode(api.RetrainStatus)
 
-    def follow_retrain(self, retrain_id: str, *, timeout_seconds: float = math.inf) -> Iterator[api.RetrainStatus]:
-        """Yield the status now and after each change, until the retrain finishes or `timeout_seconds` have passed."""
+    def follow_retrain(
+        self, retrain_id: str, *, timeout_seconds: float = math.inf, interval_seconds: float = LONG_POLL_SECONDS
+    ) -> Iterator[api.RetrainStatus]:
+        """Yield the status after each change and at least every `interval_seconds`, until the end or the timeout."""
         cursor = None
-        for wait_seconds in _divide_wait(timeout_seconds):
+        for wait_seconds in _divide_wait(timeout_seconds, interval_seconds):
             response = self._pool.read(
                 _build_retrain_path(retrain_id), {"after": cursor}, wait_seconds=wait_seconds if cursor else 0.0
             )
             status = response.decode(api.RetrainStatus)
-            if status.cursor != cursor:
-                cursor = status.cursor
-                yield status
+            cursor = status.cursor
+            yield status
             if status.state in api.FINISHED_STATES:
                 return
 
     def wait_for_retrain(self, retrain_id: str, *, timeout_seconds: float = math.inf) -> api.RetrainStatus:
         """Return the final status, or the unfinished one after `timeout_seconds`. Check its `state`."""
-        *_, status = self.follow_retrain(retrain_id, timeout_seconds=timeout_seconds)
-        return status
+        return deque(self.follow_retrain(retrain_id, timeout_seconds=timeout_seconds), maxlen=1).pop()
 
     def list_retrains(self, *, limit: int = 20) -> list[api.RetrainStatus]:
         """Return recent retrains, newest first."""
@@ -146,10 +147,10 @@ def _build_retrain_path(retrain_id: str) -> str:
     return f"/v1/retrains/{quote(retrain_id, safe='')}"
 
 
-def _divide_wait(timeout_seconds: float) -> Iterator[float]:
+def _divide_wait(timeout_seconds: float, interval_seconds: float = LONG_POLL_SECONDS) -> Iterator[float]:
     """Yield the duration of each long poll until `timeout_seconds` have passed; at least one."""
     deadline = time.monotonic() + timeout_seconds
     while True:
-        yield max(0.0, min(LONG_POLL_SECONDS, deadline - time.monotonic()))
+        yield max(0.0, min(interval_seconds, deadline - time.monotonic()))
         if time.monotonic() >= deadline:
             return

@@ -14,7 +14,7 @@ from detnewton.cli.options import (
     parse_seconds,
 )
 from detnewton.cli.output import print_result
-from detnewton.cli.progress import ProgressPrinter
+from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.model import Model
@@ -51,7 +51,7 @@ def run_retrain(arguments: argparse.Namespace) -> None:
         _print_retrain(client.get_retrain(retrain_id), arguments)
         return
     printer = ProgressPrinter()
-    for status in client.follow_retrain(retrain_id, timeout_seconds=arguments.timeout):
+    for status in client.follow_retrain(retrain_id, timeout_seconds=arguments.timeout, interval_seconds=QUIET_SECONDS):
         printer.print_changes(status)
     _print_retrain(status, arguments)
     if status.state not in FINISHED_STATES:
