@@ -78,7 +78,8 @@ class RetrainQueue:
         )
         superseded = [other for other in self.list_unfinished() if spec.manifest and self._supersedes(record, other)]
         encoded_input = encode_stored(retrain)
-        self._check_limits(len(encoded_input), len(set(self.control.runnable_ids) - {r.id for r in superseded}))
+        ahead_ids = set(self.control.runnable_ids) - {other.id for other in superseded} if spec.manifest else set()
+        self._check_limits(len(encoded_input), len(ahead_ids))
         if previous:
             self.control.finished_ids.remove(retrain_id)
         (self.control.runnable_ids if spec.manifest else self.control.waiting_ids).append(retrain_id)
