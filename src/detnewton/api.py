@@ -83,6 +83,7 @@ class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
     rejections: dict[str, int]
     contribution_bytes: int
     timings: dict[str, float]
+    """Seconds: the summary's `quorum` and `gather`, and `combine` for computing the step."""
     committed_at: float
     """Unix time."""
 

@@ -1,7 +1,6 @@
 """Drives one retrain's state machine with the hub's events, and carries out its instructions."""
 
 import asyncio
-import logging
 import time
 from collections.abc import Callable
 from typing import TypeVar
@@ -14,8 +13,6 @@ from detnewton.protocol.reports import Progress, RetrainState
 from detnewton.protocol.retrain import RetrainMachine
 from detnewton.protocol.settings import TimingSettings
 from detnewton.transport.hub import Hub
-
-logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -96,13 +93,11 @@ class RetrainRunner:
         async with self._term.lock_queue():
             if not self._term.is_active(self.record):
                 return
+            started_at = time.monotonic()
             commit = await asyncio.to_thread(self._machine.build_commit, await self._term.log.get_next_version())
-            await self._term.save_commit(commit)
+            await self._term.save_commit(commit, combine_seconds=time.monotonic() - started_at)
         self._machine.confirm_commit(time.monotonic())
         self._on_commit()
-        summary = commit.summary
-        fields = {"retrain": self.record.id, "round": summary.round_number, "version": summary.version}
-        logger.info("round saved", extra=fields | {"kind": summary.kind, "coverage": summary.coverage})
 
     async def _yield_if_delayed(self) -> None:
         now = time.monotonic()

@@ -6,6 +6,8 @@ import time
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
+from msgspec.structs import replace
+
 from detnewton.consensus.election import Leadership
 from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import Delete, Put, Store, StoreError
@@ -18,7 +20,7 @@ from detnewton.history.errors import CommitRejectedError, HistoryUnavailableErro
 from detnewton.history.log import VersionLog
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.protocol.instructions import Commit
-from detnewton.protocol.reports import Outcome
+from detnewton.protocol.reports import Outcome, RoundSummary
 
 logger = logging.getLogger(__name__)
 
@@ -85,12 +87,13 @@ class Term:
             if await self.store.transact([self._fence], operations) is None:
                 raise TermEndedError("another replica has become the leader")
 
-    async def save_commit(self, commit: Commit) -> None:
+    async def save_commit(self, commit: Commit, combine_seconds: float) -> None:
         """Save a version, its round and its retrain's outcome in one transaction."""
         started_at, now = time.monotonic(), time.time()
-        self.queue.add_round(commit.summary, now)
+        summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
+        self.queue.add_round(summary, now)
         if commit.outcome is not None:
-            self.queue.finish(commit.summary.retrain_id, commit.outcome, now)
+            self.queue.finish(summary.retrain_id, commit.outcome, now)
         with self._guard_write(UNAVAILABLE_ERRORS):
             try:
                 await self.log.append_commit(commit, self._fence, writes=self.queue.take_writes())
@@ -100,7 +103,7 @@ class Term:
                 # The commit itself is invalid and would be in the next term too. Keep the term, to fail the retrain.
                 self.queue = await read_queue(self.store)
                 raise
-        self._metrics.record_round(commit.summary, time.monotonic() - started_at)
+            self._report_round(summary, time.monotonic() - started_at)
 
     async def save_republication(self, source_version: int, overridden: RetrainRecord | None = None) -> Entry:
         """Publish the model of `source_version` as the next version; `overridden` is its rejected retrain."""
@@ -126,6 +129,14 @@ class Term:
         for record in self.queue.take_finished():
             self._report_finished(record)
         self.changes.notify_waiters()
+
+    def _report_round(self, summary: RoundSummary, commit_seconds: float) -> None:
+        self._metrics.record_round(summary, commit_seconds)
+        fields = {"retrain": summary.retrain_id, "round": summary.round_number, "version": summary.version}
+        seconds = {stage: round(value, 4) for stage, value in (summary.timings | {"commit": commit_seconds}).items()}
+        logger.info(
+            "round saved", extra=fields | {"kind": summary.kind, "coverage": summary.coverage, "seconds": seconds}
+        )
 
     def _report_finished(self, record: RetrainRecord) -> None:
         duration_seconds = max(0.0, time.time() - record.submitted_at)
