@@ -1,19 +1,18 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
 import math
-import os
 import uuid
 from dataclasses import dataclass
 
 import msgspec
-from pyarrow import fs
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri, validate_name
-from detnewton.data.tables import open_table
+from detnewton.data.names import validate_name
+from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
+from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.protocol.settings import DataSettings, ManifestEntry
@@ -22,6 +21,7 @@ MANIFEST_FILE_NAME = "_manifest.json"
 _FORMAT_VERSION = 1
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
+_SMALL_FILE_BYTES = 2 * 2**20
 
 
 class _VersionHeader(msgspec.Struct):
@@ -53,11 +53,10 @@ def load_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEnt
 def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry]:
     """Measure every shard. An unreadable one raises no error: it gets estimated upper bounds."""
     shards = list_shard_files(snapshot_uri)
-    filesystem, path = resolve_uri(snapshot_uri)
     if not shards:
+        _, path = resolve_uri(snapshot_uri)
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
-    is_local = isinstance(filesystem, fs.LocalFileSystem)
-    thread_count = min(_LOCAL_THREAD_COUNT, os.cpu_count() or 1) if is_local else _REMOTE_THREAD_COUNT
+    thread_count = _choose_thread_count([file for files in shards.values() for file in files])
     measurements = list(
         map_in_threads(lambda shard: _measure_shard(shard, shards[shard], settings.weight), shards, thread_count)
     )
@@ -107,23 +106,23 @@ def _decode_manifest(content: bytes, settings: DataSettings) -> list[ManifestEnt
     return manifest.shards
 
 
+def _choose_thread_count(files: list[DataFile]) -> int:
+    """Small local files are read by one thread: more would only contend for the GIL."""
+    if not files[0].is_local:
+        return _REMOTE_THREAD_COUNT
+    return 1 if sum(file.size for file in files) < _SMALL_FILE_BYTES * len(files) else _LOCAL_THREAD_COUNT
+
+
 def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> _Measurement:
     fingerprint, row_count, weight_sum = "", None, None
     try:
         fingerprint = compute_fingerprint(files)
         with translate_read_errors(f"shard {shard!r}"):
-            row_count = sum(map(_count_rows, files))
+            row_count = sum(map(count_rows, files))
             weight_sum = row_count if weight is None else math.fsum(_sum_weights(file, weight) for file in files)
     except DetnewtonError:
         pass  # The shard's worker meets the same error and reports it.
     return _Measurement(shard, sum(file.size for file in files), fingerprint, row_count, weight_sum)
-
-
-def _count_rows(file: DataFile) -> int:
-    table = open_table(file)
-    if table.row_count is not None:
-        return table.row_count
-    return sum(span.row_count for span in table.read_spans(table.schema.names[:1]))
 
 
 def _sum_weights(file: DataFile, weight: str) -> float:

@@ -1,6 +1,5 @@
 """The layout of a data root: `<root>/<snapshot>/<shard>`, where a shard is one file or a directory of files."""
 
-import enum
 import os
 import re
 from dataclasses import dataclass
@@ -10,21 +9,11 @@ import pyarrow as pa
 from pyarrow import fs
 
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.names import FileFormat, is_hidden, parse_file_name
+from detnewton.data.names import validate_name as validate_name
 from detnewton.errors import InputError
 
-
-class FileFormat(enum.Enum):
-    """Each value matches a file name, and captures the shard name."""
-
-    PARQUET = re.compile(r"(.+?)\.(?:parquet|parq|pq)(?:\.(?:gzip|snappy|zstd))?", re.IGNORECASE)
-    ARROW = re.compile(r"(.+?)\.(?:arrow|arrows|feather|ipc)", re.IGNORECASE)
-    CSV = re.compile(r"(.+?)\.(?:csv|tsv)(?:\.(?:gz|bz2|zst|lz4))?", re.IGNORECASE)
-
-
-# Hive and Trino write Parquet files with no suffix, such as 000000_0.
-_SUFFIXLESS_PARQUET_NAME = re.compile(r"[^.]*\d[^.]*")
 _URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
-_MAX_NAME_BYTES = 240
 
 
 @dataclass(frozen=True)
@@ -34,19 +23,12 @@ class DataFile:
     size: int
     format: FileFormat
 
+    @property
+    def is_local(self) -> bool:
+        return isinstance(self.filesystem, fs.LocalFileSystem)
+
     def open_input(self) -> pa.NativeFile:
         return self.filesystem.open_input_file(self.path)
-
-
-def validate_name(kind: str, name: str) -> None:
-    """Raise `InputError` unless `name` is one visible path component. `kind` is "snapshot" or "shard"."""
-    if not name or _is_hidden(name) or re.search(r"[/\\\x00-\x1f\ud800-\udfff]", name):
-        raise InputError(
-            f"invalid {kind} name {name!r}: it must be non-empty, must not start with '.' or '_', "
-            "and must not contain a path separator or a control character"
-        )
-    if len(name.encode()) > _MAX_NAME_BYTES:
-        raise InputError(f"invalid {kind} name {name[:40]!r}...: it is longer than {_MAX_NAME_BYTES} bytes")
 
 
 def resolve_uri(uri: str) -> tuple[fs.FileSystem, str]:
@@ -124,21 +106,12 @@ def find_files(uri: str) -> list[DataFile]:
 def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
     if entry.type == fs.FileType.Directory:
         return [file for child in _list_directory(filesystem, entry.path) for file in _collect_files(filesystem, child)]
-    # An entry that is not a regular file, such as a dangling link, is kept: reading it reports the cause.
-    _, file_format = _parse_file_name(entry.base_name)
+    _, file_format = parse_file_name(entry.base_name)
     return [DataFile(filesystem, entry.path, entry.size or 0, file_format)] if file_format else []
 
 
 def _get_shard_name(entry: fs.FileInfo) -> str:
-    name: str = entry.base_name
-    return _parse_file_name(name)[0]
-
-
-def _parse_file_name(name: str) -> tuple[str, FileFormat | None]:
-    for file_format in FileFormat:
-        if match := file_format.value.fullmatch(name):
-            return match[1], file_format
-    return name, FileFormat.PARQUET if _SUFFIXLESS_PARQUET_NAME.fullmatch(name) else None
+    return parse_file_name(entry.base_name)[0]
 
 
 def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
@@ -151,8 +124,4 @@ def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
         entries = filesystem.get_file_info(fs.FileSelector(path))
     except OSError as error:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
-    return sorted((entry for entry in entries if not _is_hidden(entry.base_name)), key=lambda entry: entry.base_name)
-
-
-def _is_hidden(name: str) -> bool:
-    return name.startswith((".", "_"))
+    return sorted((entry for entry in entries if not is_hidden(entry.base_name)), key=lambda entry: entry.base_name)

@@ -10,9 +10,9 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
-from pyarrow import fs
 
-from detnewton.data.snapshots import DataFile, FileFormat
+from detnewton.data.names import FileFormat, parse_file_name
+from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
 
 SOURCE_PATH_KEY = b"detnewton.source_path"
@@ -44,32 +44,49 @@ class TableFile:
     path: str
     schema: pa.Schema
     read_spans: Callable[[list[str]], Iterator[RowSpan]]
-    row_count: int | None = None
-    """Set if the file's metadata states it."""
     is_text: bool = False
     """String columns hold numbers that are still to be parsed."""
 
 
 def open_table(file: DataFile) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`."""
-    return {FileFormat.PARQUET: _open_parquet, FileFormat.ARROW: _open_arrow, FileFormat.CSV: _open_csv}[file.format](
-        file
-    )
+    openers = {FileFormat.PARQUET: _open_parquet, FileFormat.ARROW: _open_arrow, FileFormat.CSV: _open_csv}
+    return openers[file.format](file)
+
+
+def count_rows(file: DataFile) -> int:
+    """Return the file's row count, from the footer if the format has one."""
+    if file.format is FileFormat.PARQUET:
+        with file.open_input() as source:
+            row_count: int = _open_parquet_reader(source).metadata.num_rows
+        return row_count
+    table = open_table(file)
+    return sum(span.row_count for span in table.read_spans([name for name in table.schema.names if name][:1]))
+
+
+def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
+    """`pq.ParquetFile` is avoided because it builds an index of all column names each time it is opened."""
+    reader = pq.ParquetReader()
+    reader.open(source, page_checksum_verification=True, **options)
+    return reader
 
 
 def _open_parquet(file: DataFile) -> TableFile:
     with file.open_input() as source:
-        parquet_file = pq.ParquetFile(source)
-        metadata, schema = parquet_file.metadata, parquet_file.schema_arrow
-    is_local = isinstance(file.filesystem, fs.LocalFileSystem)
+        footer = _open_parquet_reader(source)
+    metadata = footer.metadata
+    leaf_indexes: dict[str, list[int]] = {}
+    for index, column_path in enumerate(footer.column_paths):
+        leaf_indexes.setdefault(column_path[0], []).append(index)
 
     def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
-        step = max(1, (_LOCAL_READ_CELL_COUNT if is_local else _REMOTE_READ_CELL_COUNT) // row_count)
+        step = max(1, (_LOCAL_READ_CELL_COUNT if file.is_local else _REMOTE_READ_CELL_COUNT) // row_count)
         with file.open_input() as source:
-            reader = pq.ParquetFile(source, metadata=metadata, pre_buffer=not is_local, page_checksum_verification=True)
+            reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.is_local)
             for start in range(0, len(names), step):
                 selected = names[start : start + step]
-                table = reader.read_row_groups(row_groups, columns=selected, use_threads=False)
+                indexes = [index for name in selected for index in leaf_indexes[name]]
+                table = reader.read_row_groups(row_groups, indexes, use_threads=False)
                 if table.num_rows != row_count:
                     raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
                 yield from map(table.column, selected)
@@ -84,7 +101,7 @@ def _open_parquet(file: DataFile) -> TableFile:
                 yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count))
                 first_row, row_count, row_groups = first_row + row_count, 0, []
 
-    return TableFile(file.path, schema, read_spans, metadata.num_rows)
+    return TableFile(file.path, footer.schema_arrow, read_spans)
 
 
 def _open_arrow(file: DataFile) -> TableFile:
@@ -97,7 +114,7 @@ def _open_arrow(file: DataFile) -> TableFile:
         return reader.schema, map(reader.get_batch, range(reader.num_record_batches))
 
     def open_source() -> pa.NativeFile:
-        return pa.memory_map(file.path) if isinstance(file.filesystem, fs.LocalFileSystem) else file.open_input()
+        return pa.memory_map(file.path) if file.is_local else file.open_input()
 
     with open_source() as source:
         schema, _ = open_batches(source)
@@ -109,7 +126,7 @@ def _open_arrow(file: DataFile) -> TableFile:
             yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
-    return TableFile(path, schema, read_spans, is_text=path.lower().count(".csv") + path.lower().count(".tsv") > 0)
+    return TableFile(path, schema, read_spans, is_text=parse_file_name(path)[1] is FileFormat.CSV)
 
 
 def _open_csv(file: DataFile) -> TableFile:

@@ -1,4 +1,4 @@
 """Limits on input values."""
 
-MAX_MAGNITUDE = 1e100
+MAX_MAGNITUDE = 1e90
 """Largest accepted cell. Squares of larger values can overflow float64 once they are weighted and summed."""
