@@ -17,6 +17,7 @@ from detnewton.consensus.etcd.store import open_etcd_store
 from detnewton.consensus.recovery.admissions import Admissions
 from detnewton.consensus.recovery.peers import Peers
 from detnewton.consensus.recovery.routes import build_routes
+from detnewton.consensus.recovery.state import MemberState
 from detnewton.consensus.recovery.supervisor import BeforeVoting, Supervisor
 from detnewton.consensus.sqlite_store import open_sqlite_store
 from detnewton.consensus.store import Store
@@ -33,21 +34,21 @@ class Consensus:
     """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
     peer_urls: Mapping[str, str] = field(default_factory=dict)
     """The other replicas' URLs by name. The mapping changes when a replica moves."""
-    _supervisor: Supervisor | None = None
+    _member_state: MemberState | None = None
 
     @property
     def problem(self) -> str | None:
         """Why this replica cannot use the store, or None if it can."""
-        return self._supervisor.problem if self._supervisor else None
+        return self._member_state.problem if self._member_state else None
 
     async def wait_until_ready(self) -> None:
-        if self._supervisor:
-            await self._supervisor.is_ready.wait()
+        if self._member_state:
+            await self._member_state.is_ready.wait()
 
     def force_recovery(self) -> None:
         """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
-        if self._supervisor:
-            self._supervisor.force_recovery()
+        if self._member_state:
+            self._member_state.update_report(is_forced=True)
 
 
 @asynccontextmanager
@@ -98,11 +99,11 @@ async def _open_replicated(
     with lock_directory(directory):
         async with open_store() as store:
             supervisor = Supervisor(config, member, store, peers, before_voting)
-            routes = build_routes(supervisor.get_report, Admissions(store, peers), peers, config.timeouts.write)
+            routes = build_routes(supervisor.state.get_report, Admissions(store, peers), peers, config.timeouts.write)
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
             async with run_in_background(supervisor.supervise_member()):
                 try:
-                    yield Consensus(store, election, routes, peers.urls, supervisor)
+                    yield Consensus(store, election, routes, peers.urls, supervisor.state)
                 finally:
-                    await supervisor.transfer_leadership()
+                    await supervisor.runner.transfer_leadership()

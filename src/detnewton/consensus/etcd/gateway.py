@@ -31,7 +31,6 @@ class NotConnectedError(GatewayError):
 class Header(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
-    raft_term: int = 0
 
 
 class KeyValue(msgspec.Struct):
@@ -60,7 +59,6 @@ class MemberStatus(msgspec.Struct, rename="camel"):
     header: Header
     leader: int = 0
     raft_index: int = 0
-    db_size: int = 0
     is_learner: bool = False
 
 

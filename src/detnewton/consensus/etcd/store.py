@@ -48,7 +48,6 @@ class EtcdStore(Store):
         self._timeouts = timeouts
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
-        self._raft_term = 0
         self._reads = ReadCoalescer(self._read_through_log, retry_interval=timeouts.raft_election / 2)
 
     def set_problem(self, problem: str | None) -> None:
@@ -117,7 +116,7 @@ class EtcdStore(Store):
         try:
             async with (
                 asyncio.timeout(self._timeouts.write) as deadline,
-                run_in_background(self._expire_after_election(deadline, self._raft_term)),
+                run_in_background(self._expire_when_overtaken(deadline)),
             ):
                 response = await self._send_transaction(body)
         except NotConnectedError as error:
@@ -128,14 +127,15 @@ class EtcdStore(Store):
             raise UnknownOutcomeError("the outcome of a write is unknown: etcd did not answer") from error
         return response.header.revision if response.succeeded else None
 
-    async def _expire_after_election(self, deadline: asyncio.Timeout, raft_term: int) -> None:
-        """etcd does not report a proposal that was lost with its leader, so do not wait for the write timeout."""
-        while self._raft_term <= raft_term:
+    async def _expire_when_overtaken(self, deadline: asyncio.Timeout) -> None:
+        """etcd does not report a lost proposal. One that a later read overtakes need not wait for the write timeout."""
+        while True:
             await asyncio.sleep(self._timeouts.raft_election / 2)
             with suppress(StoreUnavailableError):
                 await self.confirm_quorum()
+                break
         if not deadline.expired():
-            deadline.reschedule(asyncio.get_running_loop().time() + _RECONNECT_INTERVAL)
+            deadline.reschedule(asyncio.get_running_loop().time() + self._timeouts.raft_election / 4)
 
     async def _read_through_log(self, keys: tuple[str, ...]) -> TransactionResponse:
         while True:
@@ -147,9 +147,7 @@ class EtcdStore(Store):
                 await asyncio.sleep(self._timeouts.raft_election / 4)
 
     async def _send_transaction(self, body: dict[str, Any]) -> TransactionResponse:
-        response = await self.gateway.call_method("kv/txn", body, TransactionResponse)
-        self._raft_term = response.header.raft_term
-        return response
+        return await self.gateway.call_method("kv/txn", body, TransactionResponse)
 
     async def _read_pages(self, start: bytes, end: bytes, limit: int | None, reverse: bool) -> list[Entry]:
         entries: list[Entry] = []

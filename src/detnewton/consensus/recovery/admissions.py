@@ -34,13 +34,14 @@ class Admissions:
             for member in members:
                 if member.is_learner or member.name == name or request.peer_url in member.peer_urls:
                     await self._call_cluster("remove", {"ID": str(member.member_id)})
+            # etcd derives the identifier from the URL and the current second, so it refuses a quick repetition.
             members = await self._call_cluster("add", {"peerURLs": [request.peer_url], "isLearner": True})
             self._admission_times = {name: time.monotonic()}
         [learner] = [member for member in members if member.is_learner]
         # A founder that has never started has no name. etcd matches the other members by URL.
         peer_urls = {member.name or f"{member.member_id:x}": member.peer_urls[0] for member in members}
         peer_urls[name] = peer_urls.pop(f"{learner.member_id:x}")
-        return Admission(learner.member_id, peer_urls)
+        return Admission(self._peers.caller.name, learner.member_id, peer_urls)
 
     async def promote_learner(self, member_id: int) -> None:
         async with self._lock:

@@ -57,6 +57,7 @@ class AdmissionRequest(msgspec.Struct, frozen=True):
 
 
 class Admission(msgspec.Struct, frozen=True):
+    sponsor: str
     member_id: int
     peer_urls: dict[str, str]
     """Of all members, the new learner included, by name."""

@@ -30,9 +30,9 @@ class Resume:
 
 @dataclass(frozen=True, slots=True)
 class Rejoin:
-    """Replace the member by a learner, through the replica `sponsor`."""
+    """Replace the member by a learner, through one of the replicas `sponsors`."""
 
-    sponsor: str
+    sponsors: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -52,8 +52,10 @@ def plan_start(name: str, names: Sequence[str], reports: Mapping[str, Report], h
     disks = {other: report.disk for other, report in reports.items() if report.disk is not None}
     if founding_plan := _get_founding_plan(name, names, reports):
         return founding_plan
-    if sponsor := next((other for other in names if other in reports and reports[other].has_quorum), None):
-        return Rejoin(sponsor)
+    if sponsors := [other for other in names if other in reports and reports[other].has_quorum]:
+        # This disk may still be needed, until the starting members have verified theirs.
+        starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
+        return Wait(f"waiting for {_join(starting)} to finish starting") if starting else Rejoin(sponsors)
     if all(disk.is_blank for disk in disks.values()):
         absent = [other for other in names if other not in disks]
         if absent:
@@ -136,11 +138,13 @@ def _join(names: Sequence[str]) -> str:
     return ", ".join(sorted(names))
 
 
-def must_stop_for_restart(names: Sequence[str], reports: Mapping[str, Report]) -> bool:
-    """Whether a voter without a quorum must stop, so that its log can be ranked with those of the waiting replicas."""
-    running_count = sum(report.phase in (Phase.VOTING, Phase.STARTING) for report in reports.values())
+def must_stop_for_restart(own_report: Report, peer_reports: Sequence[Report], majority: int) -> bool:
+    """Whether a member without a quorum must stop, so that its log can be ranked with those of waiting replicas."""
+    reports = [own_report, *peer_reports]
+    running_count = sum(report.phase in (Phase.VOTING, Phase.STARTING) for report in reports)
     return (
-        running_count <= len(names) // 2 < len(reports)
-        and any(report.phase is Phase.WAITING for report in reports.values())
-        and not any(report.has_quorum for report in reports.values())
+        own_report.phase is not Phase.STARTING
+        and running_count < majority <= len(reports)
+        and any(report.phase is Phase.WAITING for report in reports)
+        and not any(report.has_quorum for report in reports)
     )

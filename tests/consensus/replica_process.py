@@ -1,0 +1,97 @@
+"""A process that runs only consensus, with an HTTP interface for tests.
+
+Usage: replica_process.py CONFIG_JSON NAME DATA_DIRECTORY CREDENTIAL_DIRECTORY
+"""
+
+import asyncio
+import logging
+import signal
+import sys
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import aiohttp
+import msgspec
+import uvloop
+from aiohttp import web
+
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.consensus.service import open_consensus
+from detnewton.consensus.store import Put, StoreError, ValueEquals
+from detnewton.consensus.tasks import run_in_background
+from detnewton.security.credentials import CredentialLayout
+
+
+class Replica:
+    def __init__(self, consensus):
+        self.consensus = consensus
+        self.leadership = None
+        self.resignation = asyncio.Event()
+
+    async def campaign_forever(self):
+        while True:
+            async with self.consensus.election.acquire_leadership() as self.leadership:
+                self.resignation = asyncio.Event()
+                waiters = [asyncio.ensure_future(event.wait()) for event in (self.leadership.lost, self.resignation)]
+                await asyncio.wait(waiters, return_when=asyncio.FIRST_COMPLETED)
+                self.leadership = None
+
+    async def get_state(self):
+        epoch, fence = (self.leadership.epoch, self.leadership.fence.value.decode()) if self.leadership else (0, "")
+        return {"problem": self.consensus.problem, "epoch": epoch, "fence": fence, "urls": self.consensus.peer_urls}
+
+    async def read_value(self, key):
+        entry = await self.consensus.store.get(key)
+        return entry and entry.value.decode()
+
+    async def write_value(self, key, value, fence=None):
+        conditions = [ValueEquals("consensus/leader", fence.encode())] if fence else []
+        return await self.consensus.store.transact(conditions, [Put(key, value.encode())]) is not None
+
+    async def resign_leadership(self):
+        self.resignation.set()
+
+    async def force_recovery(self):
+        self.consensus.force_recovery()
+
+    async def block_event_loop(self, seconds):
+        time.sleep(seconds)
+
+    async def handle_request(self, request):
+        try:
+            return web.json_response(await getattr(self, request.match_info["method"])(**await request.json()))
+        except StoreError as error:
+            return web.Response(status=503, text=f"{type(error).__name__}: {error}")
+
+
+async def run_replica(config, name, data_directory, layout):
+    async def repair_archive(is_forced):
+        """A test delays the repair by creating a file."""
+        while data_directory.with_suffix(".repairing").exists() and not is_forced:
+            await asyncio.sleep(0.02)
+
+    stopped = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopped.set)
+    certificates = layout.get_tls_files(layout.get_replica_directory(name))
+    async with (
+        aiohttp.ClientSession() as session,
+        open_consensus(
+            config, name, data_directory, session=session, certificates=certificates, before_voting=repair_archive
+        ) as consensus,
+    ):
+        replica = Replica(consensus)
+        application = web.Application()
+        application.add_routes([*consensus.routes, web.post("/test/{method}", replica.handle_request)])
+        runner = web.AppRunner(application, access_log=None)
+        await runner.setup()
+        await web.TCPSite(runner, "127.0.0.1", urlsplit(config.get_replica(name).url).port).start()
+        async with run_in_background(replica.campaign_forever()):
+            await stopped.wait()
+
+
+if __name__ == "__main__":
+    config_json, name, data_directory, credential_directory = sys.argv[1:]
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s {name} %(message)s")
+    config = msgspec.json.decode(config_json, type=ConsensusConfig)
+    uvloop.run(run_replica(config, name, Path(data_directory), CredentialLayout(credential_directory)))

@@ -1,0 +1,132 @@
+"""Replica processes with real etcd members, and the faults that tests inject into them."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from detnewton.cluster.ports import PortReservations
+from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
+from detnewton.security.authority import create_credentials
+from tests.support.commands import is_running
+from tests.support.waiting import wait_until
+
+PROCESS_SCRIPT = Path(__file__).with_name("replica_process.py")
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class RequestError(Exception):
+    pass
+
+
+class ReplicaSet(contextlib.ExitStack):
+    """The replicas are named a, b, c and so on. A method that takes `names` accepts a string such as "ab"."""
+
+    def __init__(self, directory, replica_count=3, timeouts=LOCAL_TIMEOUTS):
+        super().__init__()
+        self.directory = directory
+        self.names = "abcde"[:replica_count]
+        self.timeouts = timeouts
+        self.ports = self.enter_context(PortReservations())
+        self.replicas = {name: self.create_address(name) for name in self.names}
+        self.processes = {}
+        create_credentials(directory / "credentials", replicas={name: ["127.0.0.1"] for name in self.names})
+        self.callback(lambda: self.kill_replicas(list(self.processes)))
+
+    def create_address(self, name):
+        http_port, etcd_port = self.ports.reserve_free_port(), self.ports.reserve_free_port()
+        return ReplicaConfig(name, f"http://127.0.0.1:{http_port}", f"https://127.0.0.1:{etcd_port}")
+
+    def get_config(self):
+        return ConsensusConfig(tuple(self.replicas.values()), self.timeouts)
+
+    def start_replicas(self, names):
+        for name in names:
+            arguments = [msgspec.json.encode(self.get_config()), name, self.directory / name]
+            command = [sys.executable, PROCESS_SCRIPT, *arguments, self.directory / "credentials"]
+            self.processes[name] = subprocess.Popen(command)
+
+    def kill_replicas(self, names):
+        """SIGKILL only the replica processes. Their members must follow."""
+        members = [child for name in names for child in self.get_members(name)]
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+        wait_until(lambda: not any(map(is_running, members)))
+
+    def get_process(self, name):
+        return psutil.Process(self.processes[name].pid)
+
+    def get_members(self, name):
+        """Return the replica's etcd process in a list, which is empty if none runs."""
+        return self.get_process(name).children() if self.processes[name].poll() is None else []
+
+    def call_replica(self, name, method, timeout_seconds=30, **arguments):
+        url = f"{self.replicas[name].url}/test/{method}"
+        try:
+            with OPENER.open(url, json.dumps(arguments).encode(), timeout_seconds) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            raise RequestError(error.read().decode()) from None
+        except OSError as error:
+            raise RequestError(repr(error)) from None
+
+    def retry_call(self, name, method, **arguments):
+        def try_call():
+            with contextlib.suppress(RequestError):
+                return [self.call_replica(name, method, **arguments)]
+
+        return wait_until(try_call)[0]
+
+    def get_problem(self, name):
+        return self.retry_call(name, "get_state")["problem"]
+
+    def wait_until_ready(self, names):
+        wait_until(lambda: all(self.get_problem(name) is None for name in names))
+
+    def wait_for_problem(self, name, text):
+        return wait_until(lambda: text in (problem := self.get_problem(name) or "") and problem)
+
+    def wait_for_leader(self, names):
+        """Return the name and the state of the one replica among `names` that leads."""
+
+        def find_leader():
+            states = {name: self.retry_call(name, "get_state") for name in names}
+            leaders = [(name, state) for name, state in states.items() if state["epoch"]]
+            return leaders[0] if len(leaders) == 1 else None
+
+        return wait_until(find_leader)
+
+    def write_version(self, name, version):
+        assert self.retry_call(name, "write_value", key="version", value=str(version))
+
+    def read_version(self, name):
+        return int(self.retry_call(name, "read_value", key="version"))
+
+    def get_member_directory(self, name):
+        return self.directory / name / "consensus" / "etcd"
+
+    def copy_disk(self, name):
+        """Return a copy of the member's data at one instant. The member is paused meanwhile."""
+        copy = self.directory / f"{name}.copy"
+        members = self.get_members(name) if name in self.processes else []
+        for member in members:
+            member.suspend()
+        subprocess.run(["cp", "--archive", "--sparse=always", self.get_member_directory(name), copy], check=True)
+        for member in members:
+            member.resume()
+        return copy
+
+    def replace_disk(self, name, copy=None):
+        """Replace the data of a stopped replica by `copy`, or by nothing."""
+        shutil.rmtree(self.get_member_directory(name))
+        if copy:
+            copy.rename(self.get_member_directory(name))
