@@ -21,6 +21,7 @@ class DataFile:
     filesystem: fs.FileSystem
     path: str
     size: int
+    modification_time_ns: int | None
     format: FileFormat
 
     @property
@@ -107,7 +108,7 @@ def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFi
     if entry.type == fs.FileType.Directory:
         return [file for child in _list_directory(filesystem, entry.path) for file in _collect_files(filesystem, child)]
     _, file_format = parse_file_name(entry.base_name)
-    return [DataFile(filesystem, entry.path, entry.size or 0, file_format)] if file_format else []
+    return [DataFile(filesystem, entry.path, entry.size or 0, entry.mtime_ns, file_format)] if file_format else []
 
 
 def _get_shard_name(entry: fs.FileInfo) -> str:

@@ -1,7 +1,6 @@
 """One interface to Parquet, Arrow IPC and CSV files: a schema, and spans of rows that are read column by column."""
 
 import csv
-import io
 import itertools
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -26,6 +25,7 @@ _LOCAL_READ_CELL_COUNT = 2**18
 _REMOTE_READ_CELL_COUNT = 2**23
 _CSV_BLOCK_BYTES = 8 * 2**20
 _CSV_HEADER_BYTES = 2**20
+_CSV_DELIMITERS = ",;\t|"
 
 
 @dataclass(frozen=True)
@@ -132,16 +132,12 @@ def _open_arrow(file: DataFile) -> TableFile:
 def _open_csv(file: DataFile) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
     with file.filesystem.open_input_stream(file.path) as source:
-        head = source.read(_CSV_HEADER_BYTES)
-    header = next(iter(head.splitlines()), b"").decode("utf-8-sig")
-    if not header:
-        raise InputError("the first line is empty, expected a header with the column names")
-    delimiter = max(",;\t|", key=header.count)
-    all_names = [name.strip() for name in next(csv.reader(io.StringIO(header), delimiter=delimiter))]
+        header, *later_lines = source.read(_CSV_HEADER_BYTES).splitlines() or [b""]
+    delimiter, all_names = _parse_header(header)
     schema = pa.schema([(name, pa.string()) for name in all_names])
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
-        if len(head.strip().splitlines()) == 1:
+        if not later_lines:
             return
         with file.filesystem.open_input_stream(file.path) as source:
             batches = pyarrow.csv.open_csv(
@@ -155,6 +151,20 @@ def _open_csv(file: DataFile) -> TableFile:
             yield from _merge_batches(batches, 0)
 
     return TableFile(file.path, schema, read_spans, is_text=True)
+
+
+def _parse_header(line: bytes) -> tuple[str, list[str]]:
+    """Return the delimiter and the column names."""
+    if not line:
+        raise InputError("the first line is empty, expected a header with the column names")
+    try:
+        header = line.decode("utf-8-sig")
+        delimiter = max(_CSV_DELIMITERS, key=header.count)
+        return delimiter, [name.strip() for name in next(csv.reader([header], delimiter=delimiter))]
+    except (UnicodeDecodeError, csv.Error) as error:
+        raise InputError(
+            f"the header is not UTF-8 CSV text, uncompressed or in a .gz, .bz2, .zst or .lz4 file: {error}"
+        ) from error
 
 
 def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:

@@ -1,0 +1,89 @@
+"""Manifests built from files, and stored ones."""
+
+import json
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.data.loading import load_shard
+from detnewton.data.manifest import build_manifest, load_manifest, read_manifest, write_manifest
+from detnewton.errors import InputError
+from detnewton.protocol.settings import DataSettings, ManifestEntry
+
+WEIGHTED = DataSettings(weight="w", holdout_fraction=0.5)
+
+
+def write_shard(path, weights):
+    zeros = pa.array([0] * len(weights), pa.int8())
+    pq.write_table(pa.table({"x": zeros, "w": pa.array(weights, pa.float32()), "label": zeros}), path)
+
+
+@pytest.mark.parametrize(("settings", "weight_sums"), [(DataSettings(), [30, 2, 0]), (WEIGHTED, [45, 7, 0])])
+def test_manifest_agrees_with_the_loaded_shards(tmp_path, settings, weight_sums):
+    write_shard(tmp_path / "a.parquet", [1.5] * 30)
+    (tmp_path / "b.csv").write_text("x,w,label\n1,3,0\n\n2,4,1")
+    write_shard(tmp_path / "c.parquet", [])
+    entries = build_manifest(str(tmp_path), settings)
+
+    assert [(entry.shard, entry.row_count) for entry in entries] == [("a", 30), ("b", 2), ("c", 0)]
+    assert [entry.weight_sum for entry in entries] == weight_sums
+    for entry in entries:
+        _, loaded = load_shard(str(tmp_path), entry.shard, settings)
+        assert entry == ManifestEntry(
+            shard=entry.shard, row_count=loaded.row_count, weight_sum=loaded.weight_sum, fingerprint=loaded.fingerprint
+        )
+
+
+def test_unreadable_shard_counts_as_the_largest_and_heaviest(tmp_path):
+    write_shard(tmp_path / "large.parquet", [1] * 1000)
+    write_shard(tmp_path / "heavy.parquet", [5] * 10)
+    write_shard(tmp_path / "negative.parquet", [-1] * 20)
+    (tmp_path / "truncated.parquet").write_bytes(b"PAR1")
+    entries = {entry.shard: entry for entry in build_manifest(str(tmp_path), WEIGHTED)}
+
+    assert entries["negative"] == ManifestEntry(shard="negative", row_count=20, weight_sum=100, is_upper_bound=True)
+    assert entries["truncated"] == ManifestEntry(
+        shard="truncated", row_count=1000, weight_sum=5000, is_upper_bound=True
+    )
+
+
+def test_bound_of_an_unreadable_shard_grows_with_its_size(tmp_path):
+    write_shard(tmp_path / "a.parquet", [1] * 100)
+    (tmp_path / "b.parquet").write_bytes(bytes(3 * (tmp_path / "a.parquet").stat().st_size))
+    assert [entry.row_count for entry in build_manifest(str(tmp_path), DataSettings())] == [100, 300]
+
+
+def test_snapshot_without_shards_is_refused(tmp_path):
+    with pytest.raises(InputError, match="has no shards"):
+        build_manifest(str(tmp_path), DataSettings())
+
+
+def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
+    write_shard(tmp_path / "a.parquet", [1])
+    assert read_manifest(str(tmp_path), WEIGHTED) is None
+    entries = [*load_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
+    write_manifest(str(tmp_path), WEIGHTED, entries)
+
+    assert load_manifest(str(tmp_path), WEIGHTED) == entries
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
+
+
+ENTRY = {"shard": "a", "row_count": 1, "weight_sum": 1}
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"format_version": 2, "shards": "different"}, "format_version is 2"),
+        ({"weight": "w"}, "written for weight='w'"),
+        ({"shards": []}, "at least one shard"),
+        ({"shards": [ENTRY, ENTRY]}, "each shard only once"),
+        ({"shards": [ENTRY | {"shard": "../a"}]}, "invalid shard name"),
+        ({"shards": [ENTRY | {"row_count": -1}]}, "row_count"),
+    ],
+)
+def test_invalid_stored_manifest_is_refused(tmp_path, fields, expected):
+    (tmp_path / "_manifest.json").write_text(json.dumps({"format_version": 1, "shards": [ENTRY]} | fields))
+    with pytest.raises(InputError, match=expected):
+        read_manifest(str(tmp_path), DataSettings())

@@ -1,0 +1,84 @@
+"""Listing of snapshots and shards, and their fingerprints."""
+
+import os
+import shutil
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_shard_fingerprint
+from detnewton.data.snapshots import find_shard_files, get_snapshot_uri, list_shards, list_snapshots
+from detnewton.errors import InputError
+
+
+def create_files(directory, *names):
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).touch()
+
+
+def test_snapshots_are_the_visible_directories(tmp_path):
+    create_files(tmp_path, "h02/a.parquet", "h01/a.parquet", "_staging/a.parquet", ".h03/a.parquet", "b.parquet")
+    assert list_snapshots(str(tmp_path)) == ["h01", "h02"]
+
+
+def test_shards_are_the_data_files_and_the_directories_that_hold_some(tmp_path):
+    create_files(tmp_path, "b.v2.parquet", "a.csv.gz", "site=eu/hour=1/000000_0", "spark.parquet/part-0.parquet")
+    create_files(tmp_path, "_SUCCESS", ".a.crc", "README", "model.json", "c.parquet.tmp", "state/blobs/0a1b2c")
+    assert list_shards(str(tmp_path)) == ["a", "b.v2", "site=eu", "spark"]
+    assert [file.path for file in find_shard_files(str(tmp_path), "spark")] == [
+        f"{tmp_path}/spark.parquet/part-0.parquet"
+    ]
+
+
+def test_two_entries_cannot_have_one_shard_name(tmp_path):
+    create_files(tmp_path, "a.parquet", "a.csv")
+    with pytest.raises(InputError, match=r"a\.csv and .*a\.parquet both belong to a shard named 'a'"):
+        list_shards(str(tmp_path))
+
+
+@pytest.mark.parametrize("name", ["", ".", "..", "../other", "/other", "a/b", "a\\b", "a\0", "_hidden", "x" * 300])
+def test_name_must_be_one_visible_path_component(tmp_path, name):
+    with pytest.raises(InputError, match="invalid snapshot name"):
+        get_snapshot_uri(str(tmp_path), name)
+    with pytest.raises(InputError, match="invalid shard name"):
+        find_shard_files(str(tmp_path), name)
+
+
+@pytest.mark.parametrize("name", ["2027-01-07T03:00", "a b?region=x#y", "%2e%2e%2fother", "été"])
+def test_snapshot_name_stays_text_in_a_uri(tmp_path, name):
+    create_files(tmp_path, f"root/{name}/inside.parquet", "other/outside.parquet")
+    assert list_shards(get_snapshot_uri((tmp_path / "root").as_uri(), name)) == ["inside"]
+
+
+def test_unsupported_uri_is_refused_without_repeating_its_credentials():
+    with pytest.raises(InputError, match="unsupported unknown URI") as raised:
+        list_snapshots("unknown://user:secret@bucket/data")
+    assert "secret" not in str(raised.value)
+
+
+def test_copy_has_the_same_fingerprint(tmp_path):
+    (tmp_path / "original").mkdir()
+    pq.write_table(pa.table({"x": [1, 2]}), tmp_path / "original" / "a.parquet")
+    shutil.copytree(tmp_path / "original", tmp_path / "copy")
+    os.utime(tmp_path / "copy" / "a.parquet", (0, 0))
+    assert len({compute_shard_fingerprint(str(tmp_path / name), "a") for name in ("original", "copy")}) == 1
+
+
+def test_fingerprint_tells_apart_files_with_equal_footers(tmp_path):
+    for name, labels in ("a", [0, 1, 0, 1]), ("b", [0, 0, 1, 1]):
+        pq.write_table(pa.table({"label": labels}), tmp_path / f"{name}.parquet", compression="none")
+    assert pq.read_metadata(tmp_path / "a.parquet").equals(pq.read_metadata(tmp_path / "b.parquet"))
+    assert compute_shard_fingerprint(str(tmp_path), "a") != compute_shard_fingerprint(str(tmp_path), "b")
+
+
+def test_fingerprint_of_a_large_file_covers_its_size_its_tail_and_any_long_range(tmp_path):
+    size = 2 * FULL_HASH_BYTES
+    with open(tmp_path / "a.parquet", "wb", buffering=0) as file:
+        file.truncate(size)
+        fingerprints = {compute_shard_fingerprint(str(tmp_path), "a")}
+        for position, byte_count in (0, 1), (size - 10**6, 1), (size // 3, size // 32), (size, 1):
+            os.pwrite(file.fileno(), b"x" * byte_count, position)
+            fingerprints.add(compute_shard_fingerprint(str(tmp_path), "a"))
+    assert len(fingerprints) == 5
