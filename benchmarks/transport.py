@@ -21,7 +21,6 @@ import time
 
 import numpy as np
 import psutil
-import uvloop
 from aiohttp import web
 
 from detnewton.cluster.ports import HOST, PortReservations
@@ -49,7 +48,7 @@ from detnewton.transport.runtime import run_until_signal
 from detnewton.transport.uplink import Uplink
 
 TASK_BYTES = 16_000
-IDLE_SECONDS = 10
+IDLE_SECONDS = 5
 
 
 class SimulatedWorker:
@@ -217,7 +216,7 @@ def main():
         urls_by_name = [(name, urls[index % len(urls)]) for index, name in enumerate(names)]
         for index in range(options.worker_processes):
             start_process(run_workers, security, urls_by_name[index :: options.worker_processes], options)
-        uvloop.run(measure_hub(security, port, options))
+        run_until_signal(measure_hub(security, port, options))
 
 
 if __name__ == "__main__":

@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import gc
 import signal
 import threading
 from collections.abc import Callable, Coroutine
@@ -11,6 +12,9 @@ from typing import Any, TypeVar
 import uvloop
 
 T = TypeVar("T")
+
+_GC_THRESHOLD = 20_000
+"""Above the number of objects that a round keeps alive on a hub. The default of 700 traverses them many times."""
 
 
 def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
@@ -23,6 +27,8 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    gc.freeze()
+    gc.set_threshold(_GC_THRESHOLD)
     uvloop.run(run_cancellable())
 
 

@@ -1,5 +1,6 @@
 """The one shard that a worker holds in memory."""
 
+import gc
 import logging
 import time
 from typing import NamedTuple
@@ -44,6 +45,7 @@ class ShardHost:
         if summary := self._get_current_summary(snapshot, snapshot_uri, settings):
             return summary
         self._loaded = None  # Two shards may not fit in memory together.
+        gc.collect()  # The traceback of a failed attempt holds its arrays in a reference cycle.
         start_time = time.monotonic()
         data, summary = load_shard(snapshot_uri, self.shard, settings, self._thread_count)
         evaluator = Evaluator(
