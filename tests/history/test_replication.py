@@ -1,11 +1,12 @@
 import asyncio
-import gc
 import itertools
 import shutil
+import socket
 import weakref
 
 import aiohttp
 import msgspec
+import psutil
 import pytest
 
 from detnewton.config.history import HistoryConfig
@@ -89,20 +90,31 @@ async def test_problem_clears_when_the_disk_is_writable_again(start_replicas):
     await replica.append_commit()
 
 
-async def test_backlog_to_an_unresponsive_peer_is_bounded(start_replicas):
+async def test_memory_and_connections_held_for_a_paused_peer_are_bounded(start_replicas):
+    """The peer is a socket that listens and never reads. Each blob is larger than the kernel's socket buffers."""
+
     class TrackedBlob(bytearray):
         pass
 
-    leader, _, unresponsive = await start_replicas(transfer_timeout_seconds=600)
-    unresponsive.on_request = never_respond
+    def count_connections():
+        connections = psutil.Process().net_connections()
+        return sum(bool(connection.raddr) and connection.raddr.port == paused.port for connection in connections)
+
+    def count_blobs():
+        return sum(reference() is not None for reference in references)
+
+    leader, _, paused = await start_replicas(transfer_timeout_seconds=600)
+    await paused.stop()
     references = []
-    for version in range(1, 11):
-        commit = build_commit(version, record_bytes=100_000)
-        commit.blobs[commit.record_digest] = TrackedBlob(commit.blobs[commit.record_digest])
-        references.append(weakref.ref(commit.blobs[commit.record_digest]))
-        await leader.log.append_commit(commit, FENCE)
-    await wait_until(lambda: gc.collect() >= 0 and sum(reference() is not None for reference in references) <= 2)
-    await unresponsive.wait_until_complete(10)
+    with socket.create_server(("127.0.0.1", paused.port)):
+        for version in range(1, 9):
+            commit = build_commit(version, record_bytes=8 * 2**20)
+            commit.blobs[commit.record_digest] = TrackedBlob(commit.blobs[commit.record_digest])
+            references.append(weakref.ref(commit.blobs[commit.record_digest]))
+            await leader.log.append_commit(commit, FENCE)
+        await wait_until(lambda: count_blobs() <= 2)
+        # Two uploads, and one state request from each running replica.
+        await wait_until(lambda: count_connections() <= 4)
 
 
 async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers_before_the_commit(start_replicas):

@@ -51,8 +51,8 @@ async def test_size_limit_expires_the_oldest_records_and_a_rebuilt_replica_agree
     assert replicas[2].index.blobs.list_digests() == expected_digests
 
 
-async def test_blobs_of_a_rejected_commit_are_collected(start_replicas):
-    replicas = await start_replicas(**FREQUENT_MAINTENANCE)
+async def test_blobs_of_a_rejected_commit_are_collected_after_the_timeout(start_replicas):
+    replicas = await start_replicas(orphan_timeout_seconds=2, **FREQUENT_MAINTENANCE)
     saved = await replicas[0].append_commit()
     with pytest.raises(CommitRejectedError):
         await replicas[0].log.append_commit(build_commit(2), ValueEquals(FENCE.key, b"superseded"))
@@ -60,7 +60,7 @@ async def test_blobs_of_a_rejected_commit_are_collected(start_replicas):
 
 
 async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(start_replicas):
-    replicas = await start_replicas(**FREQUENT_MAINTENANCE)
+    replicas = await start_replicas(orphan_timeout_seconds=2, **FREQUENT_MAINTENANCE)
     commit = build_commit(1)
     is_paused, may_resume = asyncio.Event(), asyncio.Event()
 
@@ -77,3 +77,27 @@ async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(star
     may_resume.set()
     await append
     assert sum(replica.has_blobs(commit) for replica in replicas) >= 2
+
+
+async def test_commit_that_outlasts_many_passes_is_not_collected(start_replicas):
+    replicas = await start_replicas(**FREQUENT_MAINTENANCE)
+    results = []
+
+    async def delay_transaction(send_request):
+        replicas[0].store.on_transaction = None
+        await asyncio.sleep(10 * FREQUENT_MAINTENANCE["maintenance_interval_seconds"])
+        results.append(await send_request())
+        return results[0]
+
+    replicas[0].store.on_transaction = delay_transaction
+    await replicas[0].append_commit()
+    assert results[0] is not None
+
+
+async def test_blobs_of_a_rejected_commit_are_collected_once_a_later_version_is_saved(start_replicas):
+    (replica,) = await start_replicas(1, **FREQUENT_MAINTENANCE)
+    rejected = build_commit(1, seed=1)
+    with pytest.raises(CommitRejectedError):
+        await replica.log.append_commit(rejected, ValueEquals(FENCE.key, b"superseded"))
+    while replica.index.blobs.has_blob(rejected.record_digest):
+        await replica.append_commit()

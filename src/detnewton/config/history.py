@@ -16,6 +16,8 @@ class HistoryConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """A replica refuses blobs that would leave less free space, so that the store and retention can still write."""
     maintenance_interval_seconds: Annotated[float, Meta(gt=0)] = 30.0
     """Time between retention passes. Each pass also looks for missing blobs."""
+    orphan_timeout_seconds: Annotated[float, Meta(ge=0)] = 900.0
+    """Time after which the blobs of an unfinished commit are deleted, unless a later version is saved sooner."""
     scrub_interval_hours: Annotated[float, Meta(gt=0)] = 24.0
     """Time between checksum passes over every file. The first pass runs at start."""
     transfer_timeout_seconds: Annotated[float, Meta(gt=0)] = 10.0

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
+from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -15,6 +16,7 @@ from detnewton.history.entry import EncodedEntry
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.files import Digest
 from detnewton.history.tasks import start_task
+from detnewton.history.upload_body import UploadBody
 from detnewton.protocol.codec import compute_digest
 
 T = TypeVar("T")
@@ -79,8 +81,9 @@ class PeerArchive:
         """
         if len(self._uploads) >= _MAX_UPLOAD_COUNT:
             self._uploads.pop(0).cancel()
-        task = start_task(self._upload_with_retries(blobs))
-        task.add_done_callback(self._forget_upload)
+        body = UploadBody(blobs)
+        task = start_task(self._upload_with_retries(body))
+        task.add_done_callback(partial(self._finish_upload, body))
         self._uploads.append(task)
         return task
 
@@ -89,8 +92,8 @@ class PeerArchive:
             task.cancel()
         await asyncio.gather(*self._uploads, return_exceptions=True)
 
-    def _forget_upload(self, task: asyncio.Task[wire.ReplicaState]) -> None:
-        """Release a finished upload, because the traceback of a failed one references its blobs."""
+    def _finish_upload(self, body: UploadBody, task: asyncio.Task[wire.ReplicaState]) -> None:
+        body.release_blobs()
         if task in self._uploads:
             self._uploads.remove(task)
 
@@ -98,32 +101,22 @@ class PeerArchive:
         self.state, self.inventory_token = state, state.inventory_token
         return state
 
-    async def _upload_with_retries(self, blobs: Mapping[str, bytes]) -> wire.ReplicaState:
+    async def _upload_with_retries(self, body: UploadBody) -> wire.ReplicaState:
         for delay_seconds in _UPLOAD_RETRY_DELAYS_SECONDS:
             try:
-                return await self._upload_blobs(blobs)
+                return await self._send_upload(body)
             except _ConnectionFailedError:
                 await asyncio.sleep(delay_seconds)
-        return await self._upload_blobs(blobs)
+        return await self._send_upload(body)
 
-    async def _upload_blobs(self, blobs: Mapping[str, bytes]) -> wire.ReplicaState:
-        sizes = {digest: len(data) for digest, data in blobs.items()}
+    async def _send_upload(self, body: UploadBody) -> wire.ReplicaState:
+        try:
+            return self._record_state(await self._fetch_value("POST", "/blobs", wire.ReplicaState, body))
+        finally:
+            body.discard_unsent_data()
 
-        async def iterate_body() -> AsyncIterator[bytes | memoryview]:
-            manifest = msgspec.msgpack.encode(sizes)
-            yield len(manifest).to_bytes(wire.MANIFEST_LENGTH_BYTES) + manifest
-            for data in blobs.values():
-                for start in range(0, len(data), wire.CHUNK_BYTES):
-                    yield memoryview(data)[start : start + wire.CHUNK_BYTES]
-
-        return self._record_state(
-            await self._fetch_value("POST", "/blobs", wire.ReplicaState, iterate_body(), sum(sizes.values()))
-        )
-
-    async def _fetch_value(
-        self, method: str, path: str, value_type: type[T], body: object = None, body_bytes: int = 0
-    ) -> T:
-        async with self._open_response(method, path, body, body_bytes) as response:
+    async def _fetch_value(self, method: str, path: str, value_type: type[T], body: UploadBody | None = None) -> T:
+        async with self._open_response(method, path, body) as response:
             response.raise_for_status()
             return msgspec.msgpack.decode(await self._read_body(response, wire.MAX_RESPONSE_BYTES), type=value_type)
 
@@ -146,14 +139,15 @@ class PeerArchive:
 
     @asynccontextmanager
     async def _open_response(
-        self, method: str, path: str, body: object = None, body_bytes: int = 0
+        self, method: str, path: str, body: UploadBody | None = None
     ) -> AsyncIterator[aiohttp.ClientResponse]:
         """Yield a response whose status is 200 or 404."""
         url = self._urls[self.name].rstrip("/") + wire.ROUTE_PREFIX + path
-        timeout = aiohttp.ClientTimeout(sock_read=self._compute_timeout(body_bytes))
+        timeout_seconds = self._compute_timeout(body.byte_count if body else 0)
+        timeout = aiohttp.ClientTimeout(sock_read=timeout_seconds)
         try:
             async with (
-                asyncio.timeout(self._compute_timeout(body_bytes)) as header_timeout,
+                asyncio.timeout(timeout_seconds) as header_timeout,
                 self._session.request(method, url, data=body, timeout=timeout, allow_redirects=False) as response,
             ):
                 if response.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):
