@@ -62,10 +62,12 @@ class CholeskySolver:
             return 0.0
         return float(lapack.dpocon(self._factor / self._diagonal_roots[:, None], 1.0, uplo="L")[0])
 
-    def get_smallest_diagonal(self) -> float:
-        """Return the smallest diagonal entry, ignoring all-zero columns that have no penalty."""
-        diagonal = np.diag(self.matrix)
-        return float(diagonal.min(where=diagonal > 10 * _ABSOLUTE_DAMPING, initial=1.0))
+    def bound_smallest_eigenvalue(self, is_exact: bool) -> float:
+        """Return a lower bound for the unscaled matrix, ignoring all-zero columns that have no penalty."""
+        is_used = np.diag(self.matrix) > 10 * _ABSOLUTE_DAMPING
+        if is_exact and is_used.any():
+            return max(0.0, float(np.linalg.eigvalsh(self.matrix[np.ix_(is_used, is_used)])[0]))
+        return self.estimate_smallest_eigenvalue() * float(np.diag(self.matrix).min(where=is_used, initial=1.0))
 
     def invert_factor(self) -> np.ndarray:
         """Return the lower triangular T with `T @ matrix @ T.T` equal to the identity."""

@@ -10,7 +10,14 @@ from detnewton.numerics.shard import ShardData
 from detnewton.protocol.codec import decode_value
 from detnewton.protocol.messages import Contribution, RoundRequest, Submission
 from detnewton.protocol.reports import RoundKind
-from detnewton.protocol.task import RETAINED_SHARE, Reference, RoundTask, Scalar, compute_expected_layout
+from detnewton.protocol.task import (
+    RETAINED_SHARE,
+    CandidateScalar,
+    Reference,
+    RoundTask,
+    Scalar,
+    compute_expected_layout,
+)
 from detnewton.protocol.worker_reference import LocalReference, OwnParts, WorkerState
 
 __all__ = ["Evaluator", "WorkerState"]
@@ -18,7 +25,7 @@ __all__ = ["Evaluator", "WorkerState"]
 _MINIMUM_SAMPLING_RATE = 0.25
 _MINIMUM_RELATIVE_EIGENVALUE = 0.2
 _CACHED_POINT_COUNT = 16
-_MAX_STEP_ENTRY = 1e30
+_MAX_FLOAT32_ENTRY = 1e30
 
 
 class _SortedShard:
@@ -113,50 +120,59 @@ class Evaluator:
 
     def _fill_contribution(self, contribution: Contribution, task: RoundTask, reference: LocalReference | None) -> None:
         shard, count = self._get_sorted_shard(task), len(task.candidates)
-        points = [
-            *task.candidates,
-            *(task.pending[index].coordinates for index in task.get_pending_indices(self._shard)),
-        ]
+        owed = [task.pending[index] for index in task.get_pending_indices(self._shard)]
+        points = [*task.candidates, *(point.coordinates for point in owed)]
         losses, gradients = shard.compute_gradients([*points, *task.base_points])
         contribution.gradients[:] = self._weight_sum * gradients[: len(points)].ravel()
 
-        candidates, penalty = np.array(task.candidates), task.basis.compute_penalty(task.l2)
-        remainders = np.zeros(count)
-        if task.base_gradient is None:
-            targets = gradients[:count] + penalty * candidates
-        elif not task.base_points:
-            targets = np.tile(task.base_gradient, (count, 1))
-        else:
-            remainders = losses[:count] - losses[-1] - (candidates - task.base_points[-1]) @ gradients[-1]
-            displacements = candidates - task.base_weights @ task.base_points
-            changes = gradients[:count] - task.base_weights @ gradients[len(points) :]
-            if reference is None or reference.own_part is None:
-                changes += penalty * displacements
-            else:
-                changes += displacements @ reference.matrix
-                changes -= displacements @ reference.own_part * (task.reference_scale / self._weight_sum)
-            targets = task.base_gradient + changes
+        targets = self._predict_gradients(task, gradients[:count], gradients[len(points) :], reference)
+        steps = np.zeros((0, task.basis.dimension))
+        if reference is not None:
+            steps = self._solve_with_reference(task, targets, contribution.scalars, reference)
+        elif task.kind is RoundKind.DETERMINANTAL:
+            deviations = [
+                gradient + task.basis.compute_penalty(task.l2) * point.coordinates - point.mean_gradient
+                for point, gradient in zip(owed, gradients[count:], strict=False)
+                if point.mean_gradient is not None
+            ]
+            steps = self._solve_locally(task, np.vstack([targets, *deviations]), contribution.scalars)
+        contribution.steps[:] = np.clip(np.vstack([targets, steps]), -_MAX_FLOAT32_ENTRY, _MAX_FLOAT32_ENTRY).ravel()
 
-        vectors, decrements = [targets], np.zeros(count)
-        if task.kind is RoundKind.DETERMINANTAL:
-            if reference is None:
-                steps = self._solve_locally(task, targets, contribution.scalars)
-            else:
-                steps = self._solve_with_reference(task, targets, contribution.scalars, reference)
-            vectors.append(steps)
-            decrements = np.abs((targets * steps).sum(axis=1))
-        contribution.steps[:] = np.clip(vectors, -_MAX_STEP_ENTRY, _MAX_STEP_ENTRY).ravel()
-        loss_sums = self._weight_sum * losses[: len(points)]
-        by_candidate = np.column_stack([loss_sums[:count], self._weight_sum * remainders, decrements])
-        contribution.scalars[len(Scalar) :] = np.concatenate([by_candidate.ravel(), loss_sums[count:]])
+        by_candidate = np.zeros((count, len(CandidateScalar)))
+        by_candidate[:, CandidateScalar.LOSS_SUM] = self._weight_sum * losses[:count]
+        if task.base_points:
+            linear_losses = losses[-1] + (np.array(task.candidates) - task.base_points[-1]) @ gradients[-1]
+            by_candidate[:, CandidateScalar.REMAINDER_SUM] = self._weight_sum * (losses[:count] - linear_losses)
+        if len(steps):
+            by_candidate[:, CandidateScalar.DECREMENT] = np.abs((targets * steps[:count]).sum(axis=1))
+        contribution.scalars[len(Scalar) :] = [*by_candidate.ravel(), *self._weight_sum * losses[count : len(points)]]
         if task.scored_points:
-            contribution.scores[:] = np.minimum(shard.compute_scores(task, self._weight_sum), _MAX_STEP_ENTRY)
+            contribution.scores[:] = np.minimum(shard.compute_scores(task, self._weight_sum), _MAX_FLOAT32_ENTRY)
+
+    def _predict_gradients(
+        self, task: RoundTask, gradients: np.ndarray, base_gradients: np.ndarray, reference: LocalReference | None
+    ) -> np.ndarray:
+        """Return the target for each candidate, given the shard's own gradients there and at the base points."""
+        candidates, penalty = np.array(task.candidates), task.basis.compute_penalty(task.l2)
+        if task.base_gradient is None:
+            return np.asarray(gradients + penalty * candidates)
+        if not task.base_points:
+            return np.tile(task.base_gradient, (len(candidates), 1))
+        displacements = candidates - task.base_weights @ task.base_points
+        targets: np.ndarray = task.base_gradient + (gradients - task.base_weights @ base_gradients)
+        if reference is None or reference.own_part is None:
+            targets += penalty * displacements
+        else:
+            targets += displacements @ reference.matrix
+            targets -= displacements @ reference.own_part * (task.reference_scale / self._weight_sum)
+        return targets
 
     def _solve_locally(self, task: RoundTask, targets: np.ndarray, scalars: np.ndarray) -> np.ndarray:
         solver = CholeskySolver(self._compute_hessian(task), task.basis.compute_penalty(task.l2))
         scalars[Scalar.LOG_DETERMINANT] = solver.compute_log_determinant()
         scalars[Scalar.SMALLEST_EIGENVALUE] = solver.estimate_smallest_eigenvalue()
-        scalars[Scalar.SMALLEST_DIAGONAL] = solver.get_smallest_diagonal()
+        # Absent shards make this bound matter, and then it is worth the cost of computing it exactly.
+        scalars[Scalar.EIGENVALUE_BOUND] = solver.bound_smallest_eigenvalue(is_exact=bool(task.pending))
         return solver.solve(targets)
 
     def _solve_with_reference(

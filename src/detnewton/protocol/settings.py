@@ -1,13 +1,12 @@
 """What a retrain trains on, and with which settings."""
 
 import enum
+import hashlib
 import math
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
-
-from detnewton.protocol.codec import compute_digest, encode_value
 
 MAX_FEATURE_COUNT = 4096
 MINIMUM_COVERAGE = 0.9
@@ -96,4 +95,4 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True):
     def compute_id(self) -> str:
         """Return the retrain id: a function of the snapshot's name and content and of all settings."""
         manifest = sorted(self.manifest, key=lambda entry: entry.shard)
-        return compute_digest(encode_value((self.snapshot, manifest, self.settings)))[:24]
+        return hashlib.sha256(msgspec.msgpack.encode((self.snapshot, manifest, self.settings))).hexdigest()[:24]

@@ -43,6 +43,9 @@ class PendingPoint(msgspec.Struct, frozen=True, eq=False):
 
     coordinates: np.ndarray
     missing_shards: list[str]
+    mean_gradient: np.ndarray | None
+    """Set if the point's gradient is only the mean over the shards so far, and there is no reference to solve with.
+    A late shard then also solves for its own deviation from that mean."""
 
 
 class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -83,8 +86,8 @@ class Scalar(enum.IntEnum):
     """1 if the worker holds its part of the reference; 0 if it used the reference alone."""
     LEVERAGE = 5
     """The largest share of the reference's curvature, over all directions, that its own part holds."""
-    SMALLEST_DIAGONAL = 6
-    """Of the estimate, over the columns that have curvature. Sent only without a reference."""
+    EIGENVALUE_BOUND = 6
+    """Without a reference: a lower bound on the smallest eigenvalue of the penalized Hessian, unscaled."""
 
 
 class CandidateScalar(enum.IntEnum):
@@ -101,14 +104,15 @@ def compute_expected_layout(task: RoundTask, shard: str) -> tuple[tuple[int, int
     """Return (length, bytes per value) for each array of a contribution, in the order of `get_arrays`.
 
     `gradients` holds the weighted gradient sum at each candidate, then at each pending point that the shard owes.
-    `steps` holds each candidate's target, and then, in a determinantal round, each candidate's step.
+    `steps` holds each candidate's target, and then, in a determinantal round, each candidate's step, and
+    the solution for the shard's deviation if it owes a pending point that has a `mean_gradient`.
     """
-    candidate_count, pending_count = len(task.candidates), len(task.get_pending_indices(shard))
-    vectors_per_candidate = 2 if task.kind is RoundKind.DETERMINANTAL else 1
+    candidate_count, owed = len(task.candidates), [task.pending[index] for index in task.get_pending_indices(shard)]
+    step_count = candidate_count + sum(point.mean_gradient is not None for point in owed)
     return (
-        (len(Scalar) + len(CandidateScalar) * candidate_count + pending_count, 8),
-        ((candidate_count + pending_count) * task.basis.dimension, 8),
-        (vectors_per_candidate * candidate_count * task.basis.dimension, 4),
+        (len(Scalar) + len(CandidateScalar) * candidate_count + len(owed), 8),
+        ((candidate_count + len(owed)) * task.basis.dimension, 8),
+        ((candidate_count + step_count * (task.kind is RoundKind.DETERMINANTAL)) * task.basis.dimension, 4),
         (len(task.scored_points) * STATISTIC_COUNT, 4),
     )
 

@@ -110,7 +110,7 @@ def build_point(
     )
     _, base_gradient = combine_bases(checkpoint)
     if point.is_anchor or not task.base_points or base_gradient is None:
-        return _normalize_sums(point, penalty)
+        return _normalize_sums(replace(point, is_mean=not point.is_anchor), penalty)
     change = responses.average_targets(index) - task.base_gradient
     if reference_solver is not None:
         # The reporters' targets hold the reference minus their own parts, which leaves the absent shards' curvature.
@@ -135,7 +135,7 @@ def _correct_estimates(history: list[Point], penalty: np.ndarray) -> list[Point]
     corrected = []
     loss_error, gradient_error = 0.0, np.zeros_like(penalty)
     for point in history:
-        if point.is_anchor:
+        if point.is_anchor or point.is_mean:
             exact = _normalize_sums(point, penalty)
             loss_error, gradient_error = exact.loss - point.loss, exact.gradient - point.gradient
             corrected.append(exact)

@@ -32,6 +32,8 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     gradient_sum: np.ndarray
     weight_sum: float
     missing_shards: list[str]
+    is_mean: bool = False
+    """The estimate is the mean over the shards so far, because there was no earlier point to predict from."""
     local_bound: LocalBound | None = None
     curvature_floor: float = 0.0
     """The Hessian here is at least this multiple of the checkpoint's reference."""

@@ -35,7 +35,7 @@ def compute_local_bound(checkpoint: Checkpoint, responses: Responses, step: np.n
         return None
     reported_share = responses.weight_sum / checkpoint.compute_declared_weight()
     rates = responses.get_scalar(Scalar.SAMPLING_RATE) * reported_share
-    eigenvalues = responses.get_scalar(Scalar.SMALLEST_EIGENVALUE) * responses.get_scalar(Scalar.SMALLEST_DIAGONAL)
+    eigenvalues = responses.get_scalar(Scalar.EIGENVALUE_BOUND)
     return LocalBound(
         covered_gradient=responses.average_targets(0),
         decrement=compute_dot(responses.shares, responses.get_candidate_scalar(0, CandidateScalar.DECREMENT) / rates),

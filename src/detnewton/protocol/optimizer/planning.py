@@ -19,9 +19,9 @@ REPOOLING_GAP = 2e-4
 """A reference serves later hours too, so pooling continues until it is taken this near the optimum."""
 _MAX_LOG_DETERMINANT_DEVIATION = 10.0
 _MIN_RELATIVE_EIGENVALUE = 0.2
-_MAX_TWO_ROUND_CONTRACTION = 0.1
-_LONG_STEP_LADDER = (1.0, 0.5, 1.6)
-_COLD_STEP_LADDER = (0.7, 1.0, 0.4, 0.15)
+_MAX_CONTRACTION = 0.1
+_LONG_STEP_LADDER = (1.15, 0.85, 1.5, 0.5)
+_COLD_STEP_LADDER = (0.8, 1.0, 0.6, 0.3)
 _BACKTRACKING_LADDER = (1.0, 0.3, 0.05)
 _OUTLIER_LADDER = (1.0, 4.0, 16.0)
 
@@ -64,12 +64,32 @@ def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | Non
     return None
 
 
-def find_slow_progress(gap_estimates: list[float]) -> str | None:
-    if len(gap_estimates) < 3 or gap_estimates[-1] < GAP_TOLERANCE:
+def find_slow_progress(checkpoint: Checkpoint) -> str | None:
+    # With absent shards, an estimate also jumps when a sum is completed, so progress is judged over more rounds.
+    estimates, window = checkpoint.gap_estimates, 2 if checkpoint.history[-1].is_anchor else 3
+    if len(estimates) <= window or estimates[-1] < GAP_TOLERANCE:
         return None
-    contraction = gap_estimates[-1] / max(gap_estimates[-3], 1e-300)
-    limit = 1.0 if gap_estimates[-3] > LONG_STEP_GAP else _MAX_TWO_ROUND_CONTRACTION
-    return f"the gap estimate changed by a factor of {contraction:.2g} in two rounds" if contraction > limit else None
+    earlier = estimates[-1 - window]
+    if estimates[-1] <= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION):
+        return None
+    return f"the gap estimate went from {earlier:.2g} to {estimates[-1]:.2g} in {window} rounds"
+
+
+def select_candidate(checkpoint: Checkpoint, loss_changes: list[float]) -> int:
+    """Return the best candidate's index. The Hessians belong to the first, so it wins if it is nearly as good."""
+    best_index = int(np.argmin(loss_changes))
+    required_change = loss_changes[best_index] * (0.9 if checkpoint.plan.kind is RoundKind.POOLED else 1.0)
+    return 0 if loss_changes[0] <= required_change + 1e-14 * checkpoint.history[-1].loss else best_index
+
+
+def compute_loss_tolerance(checkpoint: Checkpoint) -> float:
+    """Return the rise of the loss above which a candidate is rejected."""
+    history = checkpoint.history
+    tolerance = GAP_TOLERANCE / 2 * history[-1].loss
+    if checkpoint.plan.kind is RoundKind.DETERMINANTAL and checkpoint.reference_digest is None and len(history) > 1:
+        # A one-exchange step improves on the point before the last, so the loss may rise in between.
+        tolerance += max(0.0, history[-2].loss - history[-1].loss) / 2
+    return tolerance
 
 
 def build_ladder(checkpoint: Checkpoint, step: np.ndarray) -> list[np.ndarray]:

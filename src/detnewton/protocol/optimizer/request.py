@@ -32,6 +32,7 @@ def build_task(checkpoint: Checkpoint, reference: Reference | None) -> RoundTask
     # Determinant weights stay usable with a few times dimension squared rows per estimate.
     hessian_row_count = max(_MINIMUM_HESSIAN_ROW_COUNT, 4 * checkpoint.basis.dimension**2)
     scored_points = [point for point in (plan.candidates[0], checkpoint.current_point) if point is not None]
+    solves_locally = plan.kind is RoundKind.DETERMINANTAL and reference is None
     return RoundTask(
         kind=plan.kind,
         basis=checkpoint.basis,
@@ -40,7 +41,10 @@ def build_task(checkpoint: Checkpoint, reference: Reference | None) -> RoundTask
         base_points=bases,
         base_weights=np.array(plan.base_weights, float),
         base_gradient=base_gradient,
-        pending=[PendingPoint(p.coordinates, p.missing_shards) for p in get_pending_points(checkpoint.history)],
+        pending=[
+            PendingPoint(p.coordinates, p.missing_shards, p.gradient if p.is_mean and solves_locally else None)
+            for p in get_pending_points(checkpoint.history)
+        ],
         reference_scale=reference_scale,
         use_float64=checkpoint.use_float64,
         hessian_row_count=None if settings.standard_errors and plan.kind is RoundKind.POOLED else hessian_row_count,

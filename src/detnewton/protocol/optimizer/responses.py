@@ -57,6 +57,13 @@ class Responses:
                 terms.append((item.scalars[Scalar.WEIGHT_SUM], item.scalars[self._scalar_count + offset], gradient))
         return terms
 
+    def sum_late_steps(self) -> np.ndarray | None:
+        """Return the weighted sum of the late shards' solutions for their deviation, if there are any."""
+        part = self._get_slice(2 * len(self.task.candidates))
+        late = [item for item in self._contributions if len(item.steps) > part.start]
+        weight_sums = np.array([item.scalars[Scalar.WEIGHT_SUM] for item in late])
+        return average_rows(weight_sums, np.array([item.steps[part] for item in late])) if late else None
+
     def sum_hessians(self) -> np.ndarray:
         """Add the packed Hessian sums in float64, in the order of each submission's first shard."""
         dimension = self.task.basis.dimension

@@ -103,7 +103,11 @@ def _average_steps(checkpoint: Checkpoint, responses: Responses, index: int, wei
         row_counts = {info.shard: info.training_row_count for info in checkpoint.shards}
         factors = np.maximum(0.1, [1 - task.basis.dimension / row_counts[shard] for shard in responses.shards])[:, None]
         steps = factors * steps + (1 - factors) * (task.candidates[index] - task.base_weights @ task.base_points)
-    return average_rows(weights, steps)
+    step = average_rows(weights, steps)
+    if (late_step_sum := responses.sum_late_steps()) is not None:
+        # The late shards moved the base's gradient after the targets were formed.
+        step += late_step_sum / checkpoint.compute_declared_weight()
+    return step
 
 
 def _get_secant_pairs(history: list[Point]) -> list[SecantPair]:

@@ -95,25 +95,17 @@ class RoundUpdater:
 
     def _accept_candidate(self) -> tuple[int | None, list[float]]:
         """Append the best candidate to the history. Return its index, or None if all raise the loss too much."""
-        checkpoint, task = self._checkpoint, self._responses.task
+        checkpoint, candidates = self._checkpoint, self._responses.task.candidates
         history, index, loss_changes = checkpoint.history, 0, []
         if history:
-            base = history[-1]
-            if np.array_equal(task.candidates[0], base.coordinates):
+            if np.array_equal(candidates[0], history[-1].coordinates):
                 return 0, []
             loss_changes = [
-                anchors.estimate_loss_change(base, self._responses, index, self._penalty)
-                for index in range(len(task.candidates))
+                anchors.estimate_loss_change(history[-1], self._responses, index, self._penalty)
+                for index in range(len(candidates))
             ]
-            tolerance = 1e-14 * base.loss
-            index = int(np.argmin(loss_changes))
-            # The Hessians belong to the first candidate, so it is preferred if it is nearly as good.
-            if loss_changes[0] <= (0.9 if task.kind is RoundKind.POOLED else 1) * loss_changes[index] + tolerance:
-                index = 0
-            if self._kind is RoundKind.DETERMINANTAL and not self._uses_reference and len(history) > 1:
-                # A one-exchange step improves on the base, not on the candidate, so the loss may rise in between.
-                tolerance += max(0.0, history[-2].loss - base.loss) / 2
-            if loss_changes[index] > tolerance:
+            index = planning.select_candidate(checkpoint, loss_changes)
+            if loss_changes[index] > planning.compute_loss_tolerance(checkpoint):
                 return None, loss_changes
         point = anchors.build_point(checkpoint, self._responses, index, self._solver if self._uses_reference else None)
         is_quasi_newton = checkpoint.settings.curvature in (Curvature.LBFGS, Curvature.REFERENCE_BFGS)
@@ -217,7 +209,7 @@ class RoundUpdater:
         # A rejected round counts as one without progress.
         estimates = self._checkpoint.gap_estimates
         self._checkpoint = replace(self._checkpoint, gap_estimates=[*estimates, *estimates[-1:]])
-        reason = reason or planning.find_slow_progress(self._checkpoint.gap_estimates)
+        reason = reason or planning.find_slow_progress(self._checkpoint)
         if self._reference is not None:
             reason = "the step raised the loss"
         return self._plan_round(steps, reason, is_stalled=True)
@@ -229,7 +221,7 @@ class RoundUpdater:
         if checkpoint.round_count == 1 and checkpoint.warm_start is not None:
             if point.loss > 1.2 * compute_entropy(checkpoint.click_rate):
                 return self._restart_cold(disagreement)
-        slow_progress = planning.find_slow_progress(checkpoint.gap_estimates)
+        slow_progress = planning.find_slow_progress(checkpoint)
         steps = planning.build_ladder(checkpoint, step)
         if self._reference is None and self._kind is RoundKind.DETERMINANTAL:
             has_failed = disagreement is not None and checkpoint.settings.curvature is Curvature.AUTO
