@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 from scipy.special import expit
 
+from tests.coordinator.plain_http import send_request
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_columns
@@ -106,3 +107,24 @@ def test_24_hours_publish_every_good_hour_exactly_once(start_cluster, tmp_path):
     cluster.stop()
     audit = run_command("audit", "--state-directory", cluster.state_directory)
     assert audit.returncode == 0, audit.stderr
+
+
+def test_schedule_set_over_http_survives_a_restart(start_cluster, tmp_path):
+    for hour in (1, 2):
+        write_shard(tmp_path / "data", hour, SHARDS[0])
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    url, token = f"{cluster.urls[0]}/v1", cluster.operator_token
+    assert send_request(f"{url}/preload", token, "POST", {"snapshot": "hour-1"})[1]["preloaded_snapshot"] == "hour-1"
+    wait_until(lambda: any("shard loaded" in path.read_text() for path in cluster.state_directory.glob("*.log")))
+    assert send_request(f"{url}/schedule", token, "PUT", {"enabled": True, "interval_seconds": 0.1})[0] == 200
+    (tmp_path / "data" / "hour-1" / "_SUCCESS").touch()
+    first = cluster.client.wait_for_model(timeout_seconds=60)
+    leader = cluster.get_leader()
+    cluster.kill_node(leader)
+    (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
+    cluster.restart_node(leader)
+    second = cluster.client.wait_for_model(first.version, timeout_seconds=60)
+    assert (first.snapshot, second.snapshot) == ("hour-1", "hour-2")
+    schedule = send_request(f"{url}/schedule", token, "DELETE")[1]
+    assert (schedule["settings"]["enabled"], schedule["next_due_at"]) == (False, None)
+    assert (schedule["last_retrain_id"], schedule["preloaded_snapshot"]) == (second.retrain_id, None)

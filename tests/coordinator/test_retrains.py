@@ -86,8 +86,11 @@ def test_retrain_resumes_from_its_last_round_after_the_leader_dies(start_cluster
 
 
 def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster, tmp_path):
-    """The followers' processes are paused while their etcd members run, so only the archive lacks a majority."""
-    write_shards(tmp_path / "data" / "hour-1")
+    """The followers' processes are paused while their etcd members run, so only the archive lacks a majority.
+
+    The workers answer the second round of each failed attempt, and those answers must not be counted later.
+    """
+    paths = write_shards(tmp_path / "data" / "hour-1")
     cluster = start_cluster(tmp_path / "data", "--set", "history.transfer_timeout_seconds=1")
     leader = cluster.get_leader()
     url, token = cluster.get_node(leader)["url"], cluster.operator_token
@@ -105,6 +108,9 @@ def test_round_that_cannot_reach_a_majority_is_delayed_and_retried(start_cluster
     for name in followers:
         cluster.resume_node(name)
     assert wait_for_state(cluster.client, retrain_id, "published").attempt == 1
+    assert compute_model_gap(cluster.client.get_model(), paths) <= 1e-8
+    cluster.stop()
+    assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
 
 
 def test_expired_record_is_still_published_only_once(start_cluster, tmp_path):

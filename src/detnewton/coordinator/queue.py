@@ -89,8 +89,9 @@ class RetrainQueue:
             self.fail(other.id, f"superseded by retrain {retrain_id} of snapshot {spec.snapshot!r}", now)
         if len(self.control.waiting_ids) > MAX_WAITING_COUNT:
             self.fail(self.control.waiting_ids[0], f"{MAX_WAITING_COUNT} later retrains also wait for a snapshot", now)
-        if spec.manifest and spec.snapshot == self.control.schedule.preloaded_snapshot:
-            self.control.schedule.preloaded_snapshot = None
+        schedule = self.control.schedule
+        if spec.manifest and not is_older(spec.snapshot, schedule.preloaded_snapshot or ""):
+            schedule.preloaded_snapshot = None
         return retrain_id
 
     def _supersedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:

@@ -8,7 +8,7 @@ from typing import TypeVar
 from detnewton.consensus.tasks import wait_for_event
 from detnewton.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.coordinator.term import Term
-from detnewton.protocol.instructions import Broadcast, CloseRound, Finish
+from detnewton.protocol.instructions import Broadcast, CloseRound, Finish, Instruction
 from detnewton.protocol.reports import Progress, RetrainState
 from detnewton.protocol.retrain import RetrainMachine
 from detnewton.protocol.settings import TimingSettings
@@ -71,14 +71,16 @@ class RetrainRunner:
         for worker in self._hub.get_workers():
             self._machine.connect_worker(worker.shard, worker.worker, time.monotonic())
         self._hub.set_assignment(self._machine.assignment)
+        deferred: Instruction | None = None
         while self._term.is_active(self.record):
             if self._error is not None:
                 raise self._error
-            match self._machine.poll(time.monotonic()):
+            instruction, deferred = deferred or self._machine.poll(time.monotonic()), None
+            match instruction:
                 case Broadcast(request, reference_blob):
                     self._hub.set_request(request, reference_blob)
                 case CloseRound():
-                    await self._commit_round()
+                    deferred = await self._commit_round()
                 case Finish(outcome):
                     async with self._term.lock_queue() as queue:
                         if self._term.is_active(self.record):
@@ -89,15 +91,26 @@ class RetrainRunner:
                     await wait_for_event(self._wakeup, TIMER_SECONDS)
                     await self._yield_if_delayed()
 
-    async def _commit_round(self) -> None:
+    async def _commit_round(self) -> Instruction | None:
+        """Save the closed round, and return an instruction that had to wait for that.
+
+        The next request goes out first, so that the workers compute while the version is saved. That is safe: only
+        workers see the unsaved model, the next round cannot commit before this one, and if this one is not saved, the
+        term or the retrain ends and the answers are rejected by their tag. See journal/leader-loop.md.
+        """
         async with self._term.lock_queue():
             if not self._term.is_active(self.record):
-                return
+                return None
             started_at = time.monotonic()
             commit = await asyncio.to_thread(self._machine.build_commit, await self._term.log.get_next_version())
-            await self._term.save_commit(commit, combine_seconds=time.monotonic() - started_at)
-        self._machine.confirm_commit(time.monotonic())
+            combined_at = time.monotonic()
+            self._machine.confirm_commit(combined_at)
+            if isinstance(instruction := self._machine.poll(combined_at), Broadcast):
+                self._hub.set_request(instruction.request, instruction.reference_blob)
+                instruction = None
+            await self._term.save_commit(commit, combine_seconds=combined_at - started_at)
         self._on_commit()
+        return instruction
 
     async def _yield_if_delayed(self) -> None:
         now = time.monotonic()

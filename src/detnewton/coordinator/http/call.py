@@ -1,5 +1,6 @@
 """A decoded request, and JSON responses."""
 
+import asyncio
 from dataclasses import dataclass
 from typing import Any
 
@@ -10,6 +11,8 @@ from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, Retrai
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.replica import Replica
 from detnewton.errors import InputError
+
+BODY_TIMEOUT_SECONDS = 30.0
 
 
 @dataclass(frozen=True)
@@ -43,8 +46,11 @@ async def decode_call(replica: Replica, route: Route, request: web.Request) -> C
         return Call(replica, request, query, None)
     defaults = msgspec.to_builtins(replica.config.training) if route.request_type is RetrainRequest else {}
     try:
-        fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
+        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+            fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
         return Call(replica, request, query, msgspec.convert(defaults | fields, route.request_type))
+    except TimeoutError as error:
+        raise InputError(f"the request body did not arrive within {BODY_TIMEOUT_SECONDS:g} s") from error
     except (msgspec.DecodeError, ValueError, RecursionError, web.RequestPayloadError) as error:
         raise InputError(f"invalid request body: {str(error)[:500]}") from error
 

@@ -15,7 +15,7 @@ from detnewton.coordinator.schedule import describe_schedule
 from detnewton.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
 from detnewton.coordinator.stored_state import read_control
 from detnewton.coordinator.term import Term
-from detnewton.data.snapshots import validate_name
+from detnewton.data.names import validate_name
 from detnewton.errors import InputError
 from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
 
