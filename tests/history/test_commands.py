@@ -1,0 +1,73 @@
+"""The history through the real commands, on replica processes."""
+
+import json
+import shutil
+from pathlib import Path
+
+from detnewton.history.index import VersionIndex
+from tests.history.replicas import flip_byte
+from tests.support.commands import run_command
+from tests.support.shards import write_shards
+from tests.support.waiting import wait_until
+
+
+def publish_snapshot(cluster, snapshot):
+    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
+    assert status.state == "published", status.reason
+    return cluster.client.get_model()
+
+
+def run_audit(directory):
+    result = run_command("audit", "--state-directory", directory, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+def write_snapshots(data_directory, snapshot_count):
+    for hour in range(snapshot_count):
+        write_shards(data_directory / f"hour-{hour}", seed=hour)
+    return data_directory
+
+
+def test_p2_history_survives_the_loss_of_every_disk_in_turn(start_cluster, tmp_path):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 4))
+    first_model = publish_snapshot(cluster, "hour-0")
+    coordinators = cluster.read_description()["coordinators"]
+    for hour, coordinator in enumerate(coordinators, start=1):
+        cluster.kill_node(coordinator["name"])
+        shutil.rmtree(coordinator["data_directory"])
+        model = publish_snapshot(cluster, f"hour-{hour}")
+        cluster.restart_node(coordinator["name"])
+        wait_until(lambda: all(replica.is_ready for replica in cluster.client.get_status().replicas))
+    assert cluster.client.get_model(first_model.version) == first_model
+    wait_until(lambda: not run_audit(cluster.state_directory)["lagging_replicas"])
+    for coordinator in coordinators:
+        cluster.kill_node(coordinator["name"])
+    report = run_audit(cluster.state_directory)
+    assert (report["replica_count"], report["replayed_count"]) == (3, model.version)
+    index = VersionIndex(Path(coordinators[1]["data_directory"]))
+    flip_byte(index.blobs.get_path(index.read_entry(2).entry.record_digest))
+    result = run_command("audit", "--state-directory", cluster.state_directory)
+    assert result.returncode == 1
+    assert "version 2" in result.stderr
+
+
+def test_backup_of_a_running_replica_restores_into_three(start_cluster, tmp_path):
+    data_directory = write_snapshots(tmp_path / "data", 2)
+    original = start_cluster(data_directory, replica_count=1)
+    saved_model = publish_snapshot(original, "hour-0")
+    backup = run_command("backup", "--state-directory", original.state_directory, "--output", tmp_path / "backup")
+    assert backup.returncode == 0
+    original.stop()
+    for number in range(3):
+        replica_directory = tmp_path / "restored" / "replicas" / f"replica-{number}"
+        restore = run_command(
+            "restore", tmp_path / "backup", "--data-directory", replica_directory, "--minimum-version", 20
+        )
+        assert restore.returncode == 0
+    restored = start_cluster(data_directory, state_directory=tmp_path / "restored")
+    model = restored.client.get_model()
+    assert (model.version, model.coefficients) == (21, saved_model.coefficients)
+    model = publish_snapshot(restored, "hour-1")
+    assert model.version == 21 + model.round_count
+    assert run_audit(restored.state_directory)["replayed_count"] == saved_model.round_count + model.round_count
