@@ -11,13 +11,16 @@ export DETNEWTON_ETCD := $(or $(DETNEWTON_ETCD),$(shell command -v etcd),$(CURDI
 # Without cached bytecode, every process of a local cluster spends seconds on imports.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test lint setup lock
+.PHONY: demo test faults lint setup lock
 
 demo: $(RUNTIME) $(DETNEWTON_ETCD)
 	$(BIN)/python scripts/demo.py
 
 test: setup
 	$(BIN)/python -m pytest --numprocesses auto --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
+
+faults: setup
+	$(BIN)/python -m tests.faults.long_run $(FAULT_OPTIONS)
 
 lint: $(DEVELOPMENT)
 	$(BIN)/ruff check

@@ -29,6 +29,9 @@ COMMANDS = {
     "replica": "Prepare a new machine to replace a replica",
 }
 
+# These import NumPy but need no BLAS threads, which spin for a while after they start.
+SINGLE_THREADED_BLAS_COMMANDS = ("train", "cluster", "worker", "relay", "manifest", "init")
+
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
@@ -48,11 +51,14 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
 def main(argv: Sequence[str] | None = None) -> int:
     """Run a command and return its exit status. A command reports failure by raising `DetnewtonError`."""
     argv = sys.argv[1:] if argv is None else argv
+    command = argv[0] if argv else None
+    if command in SINGLE_THREADED_BLAS_COMMANDS:
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # A shell starts background jobs with SIGINT ignored, so its handler is installed explicitly too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     try:
-        arguments = build_parser(argv[0] if argv else None).parse_args(argv)
+        arguments = build_parser(command).parse_args(argv)
         arguments.run(arguments)
         sys.stdout.flush()
     except BrokenPipeError:

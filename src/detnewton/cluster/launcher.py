@@ -1,9 +1,9 @@
 """A process that imports the nodes' libraries once and then forks each node on request.
 
-A forked worker costs about 3 MiB and a few milliseconds, instead of 80 MiB and a second. Forking is safe here because
-this process never starts a thread, whatever its parent does. Requests arrive on standard input and events leave on
-standard output, one JSON value a line. At the end of the input, which also comes when the parent is killed, it stops
-every node and exits.
+A forked worker shares the libraries' memory and starts in milliseconds instead of a second. Forking is safe here
+because no other thread runs by then, whatever the parent does. Requests arrive on standard input and events leave
+on standard output, one JSON value a line. At the end of the input, which also comes when the parent is killed, it
+stops every node and exits.
 """
 
 import contextlib

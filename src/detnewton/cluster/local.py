@@ -15,15 +15,14 @@ from detnewton.cluster.description import (
 )
 from detnewton.cluster.nodes import CoordinatorNode, Node, RelayNode, WorkerNode
 from detnewton.cluster.ports import HOST, PortReservations
-from detnewton.cluster.processes import LauncherProcess, open_launchers
+from detnewton.cluster.processes import NodeGroup, open_node_groups
 from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.config.deployment import DeploymentConfig, write_config
 from detnewton.consensus.binary import find_etcd
 from detnewton.errors import DetnewtonError
 
-START_TIMEOUT_SECONDS = 300.0
-"""Includes compiling the kernels, the first time."""
+START_TIMEOUT_SECONDS = 180.0
 POLL_INTERVAL_SECONDS = 0.05
 
 
@@ -39,10 +38,10 @@ class LocalCluster:
         topology: Topology,
         state: StateDirectory,
         ports: PortReservations,
-        launchers: tuple[LauncherProcess, LauncherProcess],
+        groups: tuple[NodeGroup, NodeGroup],
     ) -> None:
         self.state = state
-        self.worker_launcher, self.server_launcher = launchers
+        self.worker_group, self.server_group = groups
         self.shards: list[str] = []
         self._topology = topology
         self._ports = ports
@@ -63,7 +62,7 @@ class LocalCluster:
         )
         write_config(self.config, self.state.config_path)
         replicas: list[Node] = [CoordinatorNode(coordinator.name) for coordinator in self.config.coordinators]
-        self.server_launcher.start_nodes(replicas + [RelayNode(relay.name) for relay in self.config.relays])
+        self.server_group.start_nodes(replicas + [RelayNode(relay.name) for relay in self.config.relays])
         self.start_workers(shards, preload_snapshot)
         self._operator_token = credentials.read_token(directory, Role.OPERATOR)
         self._reader_token = credentials.read_token(directory, Role.READER)
@@ -80,13 +79,13 @@ class LocalCluster:
             for worker in self._topology.plan_workers(shard, index, preload_snapshot)
         ]
         issue_credentials(self.state.credential_directory, workers={w.name: [str(w.shard)] for w in workers})
-        self.worker_launcher.start_nodes(workers)
+        self.worker_group.start_nodes(workers)
         self._workers += workers
         self.shards += shards
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited."""
-        return self.server_launcher.describe_exits() + self.worker_launcher.describe_exits()
+        return self.server_group.describe_exits() + self.worker_group.describe_exits()
 
     def wait_until_ready(self) -> None:
         """Wait until every replica is ready, one of them leads, and every worker is connected to it."""
@@ -99,7 +98,7 @@ class LocalCluster:
             time.sleep(POLL_INTERVAL_SECONDS)
 
     def _find_start_problem(self) -> str | None:
-        if not (self.worker_launcher.has_started_all() and self.server_launcher.has_started_all()):
+        if not (self.worker_group.has_started_all() and self.server_group.has_started_all()):
             return "some nodes have not been started"
         try:
             status = self.client.get_status()
@@ -116,7 +115,7 @@ class LocalCluster:
 
     def publish_description(self) -> ClusterDescription:
         """Write and return `cluster.json`, once every requested node has a pid."""
-        while not self.worker_launcher.has_started_all():
+        while not self.worker_group.has_started_all():
             self.describe_exits()
             time.sleep(POLL_INTERVAL_SECONDS)
         path = self.state.config_path
@@ -127,7 +126,7 @@ class LocalCluster:
                 CoordinatorDescription(
                     name=coordinator.name,
                     url=coordinator.url,
-                    pid=self.server_launcher.get_pid(coordinator.name),
+                    pid=self.server_group.get_pid(coordinator.name),
                     data_directory=str(coordinator.data_directory),
                     command=CoordinatorNode(coordinator.name).build_command(path),
                 )
@@ -136,7 +135,7 @@ class LocalCluster:
             workers=[
                 WorkerDescription(
                     shard=str(worker.shard),
-                    pid=self.worker_launcher.get_pid(worker.name),
+                    pid=self.worker_group.get_pid(worker.name),
                     command=worker.build_command(path),
                 )
                 for worker in self._workers
@@ -144,7 +143,7 @@ class LocalCluster:
             relays=[
                 RelayDescription(
                     name=relay.name,
-                    pid=self.server_launcher.get_pid(relay.name),
+                    pid=self.server_group.get_pid(relay.name),
                     command=RelayNode(relay.name).build_command(path),
                 )
                 for relay in self.config.relays
@@ -163,6 +162,6 @@ def open_local_cluster(topology: Topology, state_directory: Path | None) -> Iter
     with (
         open_state_directory(state_directory) as state,
         PortReservations() as ports,
-        open_launchers(state) as launchers,
+        open_node_groups(state) as groups,
     ):
-        yield LocalCluster(topology, state, ports, launchers)
+        yield LocalCluster(topology, state, ports, groups)

@@ -1,6 +1,8 @@
 """The parent's side of the launchers: starting nodes, learning of their exits and stopping them."""
 
 import contextlib
+import functools
+import math
 import os
 import signal
 import subprocess
@@ -19,6 +21,17 @@ from detnewton.errors import DetnewtonError
 REPLICA_GRACE_SECONDS = 3.0
 EXIT_TIMEOUT_SECONDS = 30.0
 LOG_TAIL_BYTES = 2**20
+NODES_PER_LAUNCHER = 128
+"""One process forks only about 100 nodes a second."""
+NODE_ENVIRONMENT = {
+    # A machine full of processes has no use for the libraries' thread pools.
+    "OPENBLAS_NUM_THREADS": "1",
+    "UV_THREADPOOL_SIZE": "1",
+    # Arrow's default allocator clears several huge pages in every worker, however small its shard.
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    # Importing aiohttp parses the system's CA bundle. Local nodes trust only the cluster's own CA.
+    "SSL_CERT_FILE": os.devnull,
+}
 
 
 class _LogRecord(msgspec.Struct):
@@ -27,65 +40,88 @@ class _LogRecord(msgspec.Struct):
     message: str
 
 
-class LauncherProcess:
-    def __init__(self, settings: LauncherSettings, log_file: IO[bytes], lock_descriptor: int) -> None:
+class _LauncherProcess:
+    def __init__(
+        self, settings: LauncherSettings, log_file: IO[bytes], lock_descriptor: int, events: dict[str, NodeEvent]
+    ) -> None:
         """The launcher and its nodes inherit `lock_descriptor`, so the lock is held until the last one has exited."""
-        self._log_file = log_file
-        self._log_offset = log_file.tell()
-        self._requested_count = 0
-        self._events: dict[str, NodeEvent] = {}
-        self._process = subprocess.Popen(
+        self.process = subprocess.Popen(
             [sys.executable, "-P", "-m", "detnewton.cluster.launcher", msgspec.json.encode(settings)],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=log_file,
             pass_fds=[lock_descriptor],
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+            env=os.environ | NODE_ENVIRONMENT,
             process_group=0,  # Ctrl-C reaches only the parent, which stops the nodes in order.
         )
-        assert self._process.stdin and self._process.stdout
-        self._requests = self._process.stdin
-        threading.Thread(target=self._read_events, args=[self._process.stdout], daemon=True).start()
+        assert self.process.stdin and self.process.stdout
+        self._requests = self.process.stdin
+        self._has_nodes = False
+        threading.Thread(target=_read_events, args=[self.process.stdout, events], daemon=True).start()
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
-        self._requested_count += len(nodes)
-        with contextlib.suppress(BrokenPipeError):  # `describe_exits` reports the failure.
+        self._has_nodes = True
+        with contextlib.suppress(BrokenPipeError):  # `NodeGroup.describe_exits` reports the failure.
             self._requests.write(msgspec.json.encode(nodes) + b"\n")
             self._requests.flush()
 
+    def request_stop(self) -> None:
+        if not self._has_nodes:
+            self.process.kill()  # It may still be importing.
+        with contextlib.suppress(BrokenPipeError):
+            self._requests.close()
+
+    def wait_until_stopped(self) -> None:
+        # `wait` with a timeout polls, and would notice the exit up to 50 ms late.
+        timer = threading.Timer(EXIT_TIMEOUT_SECONDS, self.process.kill)
+        timer.start()
+        try:
+            self.process.wait()
+        finally:
+            timer.cancel()
+
+
+def _read_events(stream: IO[bytes], events: dict[str, NodeEvent]) -> None:
+    with stream:
+        for line in stream:
+            event = msgspec.json.decode(line, type=NodeEvent)
+            events[event.name] = event
+
+
+class NodeGroup:
+    """Nodes that need the same libraries. The first launcher starts at once, and more are added for many nodes."""
+
+    def __init__(self, settings: LauncherSettings, log_file: IO[bytes], lock_descriptor: int) -> None:
+        self._log_file = log_file
+        self._log_offset = log_file.tell()
+        self._node_count = 0
+        self._events: dict[str, NodeEvent] = {}
+        self._start_launcher = functools.partial(_LauncherProcess, settings, log_file, lock_descriptor, self._events)
+        self.launchers = [self._start_launcher()]
+
+    def start_nodes(self, nodes: Sequence[Node]) -> None:
+        self._node_count += len(nodes)
+        launcher_count = min(math.ceil(self._node_count / NODES_PER_LAUNCHER), len(os.sched_getaffinity(0)))
+        while len(self.launchers) < launcher_count:
+            self.launchers.append(self._start_launcher())
+        for index, launcher in enumerate(self.launchers):
+            launcher.start_nodes(nodes[index :: len(self.launchers)])
+
     def has_started_all(self) -> bool:
-        return len(self._events) == self._requested_count
+        return len(self._events) == self._node_count
 
     def get_pid(self, name: str) -> int:
         return self._events[name].pid
 
     def describe_exits(self) -> list[str]:
-        """Return a sentence for each node that has exited. Raise `DetnewtonError` if the launcher itself has."""
-        if (exit_code := self._process.poll()) is not None:
-            cause = self._read_fatal_errors().get(LAUNCHER_NAME, "")
-            raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}{cause}")
+        """Return a sentence for each node that has exited. Raise `DetnewtonError` if a launcher has."""
+        for launcher in self.launchers:
+            if (exit_code := launcher.process.poll()) is not None:
+                cause = self._read_fatal_errors().get(LAUNCHER_NAME, "")
+                raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}{cause}")
         exits = [(name, event.exit_code) for name, event in self._events.copy().items() if event.exit_code is not None]
         causes = self._read_fatal_errors() if exits else {}
         return [f"{name} {_describe_exit_code(exit_code)}{causes.get(name, '')}" for name, exit_code in exits]
-
-    def request_stop(self) -> None:
-        if not self._requested_count:
-            self._process.kill()  # It may still be importing.
-        with contextlib.suppress(BrokenPipeError):
-            self._requests.close()
-
-    def wait_until_stopped(self) -> None:
-        try:
-            self._process.wait(EXIT_TIMEOUT_SECONDS)
-        except subprocess.TimeoutExpired:
-            self._process.kill()
-            self._process.wait()
-
-    def _read_events(self, stream: IO[bytes]) -> None:
-        with stream:
-            for line in stream:
-                event = msgspec.json.decode(line, type=NodeEvent)
-                self._events[event.name] = event
 
     def _read_fatal_errors(self) -> dict[str, str]:
         causes = {}
@@ -106,8 +142,8 @@ def _describe_exit_code(exit_code: int) -> str:
 
 
 @contextlib.contextmanager
-def open_launchers(state: StateDirectory) -> Iterator[tuple[LauncherProcess, LauncherProcess]]:
-    """Yield the launcher of the workers and that of the replicas and relays. They import their libraries in parallel.
+def open_node_groups(state: StateDirectory) -> Iterator[tuple[NodeGroup, NodeGroup]]:
+    """Yield the group of the workers and that of the replicas and relays. They import their libraries in parallel.
 
     Workers are killed at once, because they write their state atomically. So are replicas whose state is temporary.
     """
@@ -118,13 +154,14 @@ def open_launchers(state: StateDirectory) -> Iterator[tuple[LauncherProcess, Lau
         grace_seconds=0.0 if state.is_temporary else REPLICA_GRACE_SECONDS,
         cleanup_path=str(state.path if state.is_temporary else state.description_path),
     )
-    launchers: list[LauncherProcess] = []
+    groups: list[NodeGroup] = []
     with state.log_path.open("a+b") as log_file:
         try:
             for settings in (worker_settings, server_settings):
-                launchers.append(LauncherProcess(settings, log_file, state.lock_descriptor))
-            yield launchers[0], launchers[1]
+                groups.append(NodeGroup(settings, log_file, state.lock_descriptor))
+            yield groups[0], groups[1]
         finally:
+            launchers = [launcher for group in groups for launcher in group.launchers]
             for launcher in launchers:
                 launcher.request_stop()
             for launcher in launchers:

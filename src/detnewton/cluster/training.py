@@ -15,6 +15,7 @@ from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, MAX_SHARD_COUNT, Ret
 from detnewton.client import UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.topology import Topology
+from detnewton.data.names import validate_name
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.model import Model
 from detnewton.protocol.settings import TrainingSettings
@@ -78,9 +79,6 @@ def _check_shard_path(shard_path: Path, worker_count: int | None) -> None:
 @contextlib.contextmanager
 def _open_snapshot(shard_path: Path, worker_count: int) -> Iterator[Path]:
     """Yield a directory of shards whose name is a valid snapshot name."""
-    # pyarrow is imported here and below, not at the top, so that the launchers have already started.
-    from detnewton.data.snapshots import validate_name
-
     name = os.path.basename(os.path.normpath(shard_path))
     try:
         validate_name("snapshot", name)
@@ -101,6 +99,7 @@ def _open_snapshot(shard_path: Path, worker_count: int) -> Iterator[Path]:
 
 
 def _start_retrain(cluster: LocalCluster, snapshot_directory: Path, initial_model: Model | None) -> str:
+    # pyarrow is imported here, not at the top, so that the launchers have already started.
     from detnewton.data.snapshots import list_shards
 
     shards = list_shards(str(snapshot_directory))
@@ -145,9 +144,9 @@ def _call_cluster(cluster: LocalCluster, call: Callable[[], Result]) -> Result:
     """Repeat `call` while the replicas are unavailable, unless the retrain can no longer finish."""
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while True:
-        if exits := cluster.worker_launcher.describe_exits():
+        if exits := cluster.worker_group.describe_exits():
             raise DetnewtonError(f"worker {exits[0]}")
-        if len(exits := cluster.server_launcher.describe_exits()) > len(cluster.config.coordinators) // 2:
+        if len(exits := cluster.server_group.describe_exits()) > len(cluster.config.coordinators) // 2:
             raise DetnewtonError("; ".join(exits))
         try:
             return call()

@@ -12,6 +12,7 @@ from detnewton.config.deployment import DeploymentConfig, write_config
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
+from detnewton.data.names import validate_name
 from detnewton.errors import InputError
 from detnewton.protocol.settings import TrainingSettings
 
@@ -123,7 +124,7 @@ def _check_distinct_ports(arguments: argparse.Namespace) -> None:
 
 
 def _find_shards(arguments: argparse.Namespace) -> tuple[str, ...]:
-    from detnewton.data.snapshots import list_shards, validate_name
+    from detnewton.data.snapshots import list_shards
 
     shards = {*arguments.shard, *(list_shards(arguments.shards_from) if arguments.shards_from else ())}
     for shard in shards:
