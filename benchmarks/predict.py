@@ -32,12 +32,12 @@ def time_command(name, command):
     process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     _, status, usage = os.wait4(process.pid, 0)
     assert status == 0
-    print(f"{name}: {time.perf_counter() - start:.2f} s, peak {usage.ru_maxrss / 1024:.0f} MiB")
+    print(f"{name}: {time.perf_counter() - start:.2f} s, peak at most {usage.ru_maxrss / 1024:.0f} MiB")
 
 
 def run_benchmark(directory, spec):
     options = ["--shards=1", f"--rows-per-shard={spec.rows_per_shard}", f"--features={spec.feature_count}"]
-    # A child inherits this process's peak memory, so the data is generated elsewhere.
+    # A child's reported peak memory is at least its parent's, so another process generates the data.
     subprocess.run([*COMMAND, "generate", directory / "rows", *options], check=True)
     coefficients, intercept = compute_true_model(spec)
     model = build_model(feature_names=spec.get_feature_names(), coefficients=coefficients.tolist(), intercept=intercept)

@@ -59,7 +59,8 @@ def test_round_limit_warns():
         ({"l2": -1}, LABELS, None, "l2"),
         ({"worker_count": 0}, LABELS, None, "worker_count"),
         ({}, np.arange(6000) % 3, None, "Only binary"),
-        ({}, LABELS, WEIGHTS[:5], "inconsistent numbers"),
+        ({}, LABELS, WEIGHTS[:5], r"shape \(6000,\), got \(5,\)"),
+        ({}, LABELS, LABELS == "no", "zero for every row of a class"),
         ({}, LABELS, -WEIGHTS, "Negative values"),
     ],
 )

@@ -24,3 +24,10 @@ def test_unwritable_destinations_are_refused(tmp_path):
         write_atomically(tmp_path / "absent" / "value", b"")
     with pytest.raises(InputError, match="not a regular file"):
         write_atomically(tmp_path, b"")
+
+
+def test_symbolic_link_is_kept_and_its_target_is_replaced(tmp_path):
+    (tmp_path / "link").symlink_to("target")
+    write_atomically(tmp_path / "link", b"new")
+    assert (tmp_path / "link").is_symlink()
+    assert (tmp_path / "target").read_bytes() == b"new"

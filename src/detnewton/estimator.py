@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 from sklearn.base import BaseEstimator, ClassifierMixin
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.utils.multiclass import check_classification_targets
-from sklearn.utils.validation import check_array, check_consistent_length, check_is_fitted, validate_data
+from sklearn.utils.validation import check_array, check_is_fitted, validate_data
 
 from detnewton.cluster.training import train_model
 from detnewton.errors import InputError
@@ -27,6 +27,17 @@ _MINIMUM_ROWS_PER_WORKER = 50_000
 def _list_positional_names(feature_count: int) -> list[str]:
     """Return the names under which features are trained. Unlike a user's, they cannot collide with `label`."""
     return [f"x{index}" for index in range(feature_count)]
+
+
+def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarray:
+    weights: np.ndarray = check_array(
+        sample_weight, ensure_2d=False, dtype=np.float64, ensure_non_negative=True, input_name="sample_weight"
+    )
+    if weights.shape != labels.shape:
+        raise ValueError(f"sample_weight must have shape {labels.shape}, got {weights.shape}")
+    if not np.bincount(labels, weights).all():
+        raise ValueError("sample_weight is zero for every row of a class")
+    return weights
 
 
 def _write_shards(columns: dict[str, np.ndarray], shard_count: int, output_directory: Path) -> None:
@@ -79,10 +90,7 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         feature_names = list(getattr(self, "feature_names_in_", positional_names))
         columns = dict(zip(positional_names, features.T, strict=True)) | {"label": labels.astype(np.int8)}
         if sample_weight is not None:
-            columns["weight"] = check_array(
-                sample_weight, ensure_2d=False, dtype=float, ensure_non_negative=True, input_name="sample_weight"
-            )
-            check_consistent_length(labels, columns["weight"])
+            columns["weight"] = _validate_weights(sample_weight, labels)
         with tempfile.TemporaryDirectory(prefix="detnewton-") as directory:
             _write_shards(columns, self._choose_worker_count(len(labels)), Path(directory))
             try:

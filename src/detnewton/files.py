@@ -22,9 +22,12 @@ def replace_atomically(path: Path, *, is_durable: bool = True, mode: int = 0o666
     """Yield a hidden empty file beside `path`, and rename it to `path` if the block raises no exception.
 
     Readers see the old content or the new, never a part. With `is_durable`, that also holds after a power loss.
+    A symbolic link is kept, and its target is replaced.
     """
     if path.exists() and not path.is_file():
         raise InputError(f"cannot write {path}: it is not a regular file")
+    if path.is_symlink():
+        path = Path(os.path.realpath(path))
     temporary_path = path.with_name(f".{path.name[:200]}.{os.urandom(6).hex()}.tmp")
     try:
         temporary_path.touch(mode, exist_ok=False)

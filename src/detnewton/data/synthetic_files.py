@@ -14,8 +14,9 @@ from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 
 SUCCESS_MARKER = "_SUCCESS"
-# Dictionaries for continuous columns would make writing 15 times slower (journal/synthetic-data.md).
+# Dictionaries for continuous columns would make writing over 10 times slower (journal/synthetic-data.md).
 _PARQUET_OPTIONS = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 65_536}
+_WRITE_BUFFER_BYTES = 2**20
 
 
 def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
@@ -46,7 +47,9 @@ def write_shard(spec: SyntheticSpec, shard_index: int, output_directory: Path) -
     with (
         replace_atomically(path, is_durable=False) as temporary_path,
         ThreadPoolExecutor(1) as executor,
-        pq.ParquetWriter(temporary_path, table.schema, **_PARQUET_OPTIONS) as writer,
+        # Append mode avoids a truncation, after which ext4 would flush the file when it is closed.
+        pa.BufferedOutputStream(pa.OSFile(str(temporary_path), "ab"), _WRITE_BUFFER_BYTES) as stream,
+        pq.ParquetWriter(stream, table.schema, **_PARQUET_OPTIONS) as writer,
     ):
         while table is not None:
             next_table = executor.submit(next, tables, None)
