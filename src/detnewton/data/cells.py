@@ -82,7 +82,7 @@ def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.Chun
         start, stop = (start, middle) if _parse_numbers(text[start:middle]) is None else (middle, stop)
     value = text[start].as_py()
     cause = f"expected a number such as -1234.5, got {value[:80]!r}" if value else "the cell is empty"
-    raise _describe_cell(name, span, start, cause)
+    raise _describe_cell(name, span, start, f"{cause}; correct it or exclude the column")
 
 
 def _parse_numbers(text: pa.ChunkedArray) -> pa.ChunkedArray | None:

@@ -19,7 +19,7 @@ def translate_read_errors(context: str) -> Iterator[None]:
         yield
     except (InputError, DataUnavailableError) as error:
         raise type(error)(f"{context}: {error}") from None
-    except (OSError, ValueError, NotImplementedError) as error:
+    except (OSError, ValueError, LookupError, NotImplementedError) as error:  # The bases of Arrow's errors.
         if _is_storage_error(error):
             raise DataUnavailableError(f"{context}: {error}") from error
         raise InputError(f"{context}: the content is truncated, corrupt or in another format: {error}") from error

@@ -11,7 +11,7 @@ from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.simd import LANE_COUNT
 
-_TILE_BYTES = 400 * 1024
+_TILE_BYTES = 200 * 1024
 _SIMD_ROW_COUNT = 32
 _MAX_TILE_ROW_COUNT = 512
 _SHIFT_SAMPLE_SIZE = 31
@@ -152,7 +152,7 @@ def _choose_shift(sample: list[float]) -> float:
 
 
 def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
-    """Return zeroed tiles that fit the L2 cache. NumPy requests huge pages for large arrays."""
+    """Return zeroed tiles of which two fit the L2 cache. NumPy requests huge pages for large arrays."""
     column_count = _round_up(max(feature_count, 1), kernels.COLUMN_GROUP_SIZE)
     tile_row_count = min(
         _round_up(_TILE_BYTES // (4 * column_count), _SIMD_ROW_COUNT),

@@ -106,9 +106,9 @@ class Array:
         store.set_metadata("nontemporal", CURRENT_BUILDER.get().module.add_metadata([_INT32(1)]))
 
     def prefetch_line(self, index: Operand) -> None:
-        """Start loading an element's cache line into L2. An index past the end is harmless."""
+        """Start loading an element's cache line. An index past the end is harmless."""
         address = CURRENT_BUILDER.get().bitcast(self._get_address(index), ir.IntType(8).as_pointer())
-        _call_intrinsic("llvm.prefetch.p0", ir.VoidType(), address, _INT32(0), _INT32(2), _INT32(1))
+        _call_intrinsic("llvm.prefetch.p0", ir.VoidType(), address, _INT32(0), _INT32(3), _INT32(1))
 
     def _get_address(self, index: Operand) -> Any:
         return CURRENT_BUILDER.get().gep(self.pointer, [_get_instruction(index)])
