@@ -1,6 +1,9 @@
 """Straggler schedules for the simulation: 3 s rounds and 60 s delays."""
 
 import random
+from dataclasses import replace
+
+import numpy as np
 
 from tests.protocol.simulation import ROUND_SECONDS, Network
 
@@ -32,3 +35,13 @@ class DeadWorkers(Network):
 
     def is_alive(self, worker, now):
         return worker not in self._workers or not self._start <= now < self._end
+
+
+def make_unusual(shards, names):
+    """Return a copy in which the first feature causes many more clicks in the named shards."""
+    changed, generator = dict(shards), np.random.default_rng(0)
+    for name in names:
+        rows = shards[name]
+        is_high = rows.features[:, 0] > np.quantile(rows.features[:, 0], 0.7)
+        changed[name] = replace(rows, labels=rows.labels | (is_high & (generator.random(len(is_high)) < 0.3)))
+    return changed

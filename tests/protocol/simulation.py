@@ -9,13 +9,14 @@ import numpy as np
 
 from detnewton.data.loading import summarize_shard
 from detnewton.data.synthetic import generate_shard
+from detnewton.errors import InputError
 from detnewton.numerics.dense_shard import build_dense_shard
 from detnewton.protocol.codec import decode_value, encode_value
 from detnewton.protocol.evaluation import Evaluator
 from detnewton.protocol.instructions import Broadcast, CloseRound, Finish
 from detnewton.protocol.messages import Announcement, Submission
 from detnewton.protocol.replay import verify_record
-from detnewton.protocol.reports import RetrainState
+from detnewton.protocol.reports import Outcome, RetrainState
 from detnewton.protocol.retrain import RetrainMachine
 from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TimingSettings, TrainingSettings
 from tests.support.reference import Dataset, compute_gap
@@ -191,7 +192,13 @@ class Simulation:
         if worker not in self._evaluators:
             state = self.worker_states.setdefault(worker, MemoryState())
             self._evaluators[worker] = Evaluator(
-                shard, worker, data, summary.feature_names, summary.training_row_count, summary.training_weight_sum, state
+                shard,
+                worker,
+                data,
+                summary.feature_names,
+                summary.training_row_count,
+                summary.training_weight_sum,
+                state,
             )
         self._connected.add(worker)
         self._machine.connect_worker(shard, worker, self._now)
@@ -212,7 +219,11 @@ class Simulation:
 
     def _save_commit(self):
         self.version += 1
-        commit = self._machine.build_commit(self.version)
+        try:
+            commit = self._machine.build_commit(self.version)
+        except InputError as error:
+            self._result.outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
+            return
         self.blobs.update(commit.blobs)
         if self._should_verify:
             dependencies = {digest: self.blobs[digest] for digest in commit.dependency_digests}

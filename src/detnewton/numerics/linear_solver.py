@@ -1,6 +1,6 @@
 """Cholesky solves and log-determinants of penalized Hessians."""
 
-from functools import cache
+from functools import cache, cached_property
 
 import numpy as np
 from scipy.linalg import cho_solve, lapack
@@ -9,8 +9,8 @@ from detnewton.numerics.summation import compute_residual
 
 RELATIVE_DAMPING = 1e-12
 """Added to the diagonal, relative to it, so that collinear columns do not break the factorization."""
-FLOAT32_EIGENVALUE_LIMIT = 3e-6
-"""Below this normalized eigenvalue, the rounding error of a float32 Hessian could pass for curvature."""
+FLOAT32_TOLERANCE_LIMIT = 2e-5
+"""Below this tolerance of a column, the rounding error of a float32 Hessian could pass for curvature."""
 _ABSOLUTE_DAMPING = 1e-30
 _MAX_REFINEMENT_COUNT = 8
 
@@ -51,28 +51,33 @@ class CholeskySolver:
                 raise FloatingPointError("the Hessian has a non-finite entry")
             damping *= 100
         self.damping = damping
-        self._diagonal_roots = np.sqrt(diagonal)
 
     def compute_log_determinant(self) -> float:
         return 2 * float(np.log(np.diag(self._factor)).sum())
 
-    def estimate_smallest_eigenvalue(self) -> float:
-        """Return an estimate for the matrix scaled to a unit diagonal; 0 if it needed additional damping."""
-        if self.damping > RELATIVE_DAMPING:
-            return 0.0
-        return float(lapack.dpocon(self._factor / self._diagonal_roots[:, None], 1.0, uplo="L")[0])
+    @cached_property
+    def inverse_factor(self) -> np.ndarray:
+        """The lower triangular T for which `T @ matrix @ T.T` is the identity."""
+        return np.asarray(lapack.dtrtri(self._factor, lower=True)[0])
+
+    @cached_property
+    def _inverse_diagonal(self) -> np.ndarray:
+        return np.asarray(np.square(self.inverse_factor).sum(axis=0))
+
+    def compute_tolerances(self) -> np.ndarray:
+        """Return the share of each column's curvature that the other columns do not explain (1 / inflation factor)."""
+        return np.asarray((self.damping == RELATIVE_DAMPING) / (self._inverse_diagonal * np.diag(self.matrix)))
+
+    def compute_sensitivities(self, column_ranges: np.ndarray) -> np.ndarray:
+        """Return, for each column, the most that a step of unit decrement can move a margin through it, squared."""
+        return np.asarray(self._inverse_diagonal * np.append(column_ranges, 1.0) ** 2)
 
     def bound_smallest_eigenvalue(self, is_exact: bool) -> float:
-        """Return a lower bound for the unscaled matrix, ignoring all-zero columns that have no penalty."""
+        """Return a lower bound, ignoring all-zero columns that have no penalty."""
         is_used = np.diag(self.matrix) > 10 * _ABSOLUTE_DAMPING
         if is_exact and is_used.any():
             return max(0.0, float(np.linalg.eigvalsh(self.matrix[np.ix_(is_used, is_used)])[0]))
-        return self.estimate_smallest_eigenvalue() * float(np.diag(self.matrix).min(where=is_used, initial=1.0))
-
-    def invert_factor(self) -> np.ndarray:
-        """Return the lower triangular T with `T @ matrix @ T.T` equal to the identity."""
-        inverse: np.ndarray = lapack.dtrtri(self._factor, lower=True)[0]
-        return inverse
+        return 1 / float(self._inverse_diagonal.sum(where=is_used, initial=1.0))
 
     def solve(self, targets: np.ndarray) -> np.ndarray:
         """Solve for one vector, or for each row of a matrix."""

@@ -170,9 +170,10 @@ class Evaluator:
     def _solve_locally(self, task: RoundTask, targets: np.ndarray, scalars: np.ndarray) -> np.ndarray:
         solver = CholeskySolver(self._compute_hessian(task), task.basis.compute_penalty(task.l2))
         scalars[Scalar.LOG_DETERMINANT] = solver.compute_log_determinant()
-        scalars[Scalar.SMALLEST_EIGENVALUE] = solver.estimate_smallest_eigenvalue()
+        scalars[Scalar.TOLERANCE] = solver.compute_tolerances().min()
         # Absent shards make this bound matter, and then it is worth the cost of computing it exactly.
         scalars[Scalar.EIGENVALUE_BOUND] = solver.bound_smallest_eigenvalue(is_exact=bool(task.pending))
+        scalars[Scalar.MARGIN_SENSITIVITY] = solver.compute_sensitivities(task.column_ranges).max()
         return solver.solve(targets)
 
     def _solve_with_reference(

@@ -15,7 +15,7 @@ class Broadcast(msgspec.Struct, frozen=True):
 
 
 class CloseRound(msgspec.Struct, frozen=True):
-    """The round accepts no more contributions. Call `build_commit`, save the result, then call `confirm_commit`."""
+    """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
 
 
 class Finish(msgspec.Struct, frozen=True):

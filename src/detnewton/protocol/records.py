@@ -14,6 +14,7 @@ from detnewton.protocol.gate import evaluate_gate
 from detnewton.protocol.messages import RoundRequest, Submission
 from detnewton.protocol.optimizer.anchors import apply_exclusion
 from detnewton.protocol.optimizer.checkpoint import Checkpoint
+from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE
 from detnewton.protocol.optimizer.responses import Responses
 from detnewton.protocol.optimizer.update import RoundUpdater, Update
 from detnewton.protocol.reports import Outcome, RetrainState, RoundSummary
@@ -109,7 +110,7 @@ def build_model(checkpoint: Checkpoint, reference: Reference | None, version: in
     )
     if not (model.converged and checkpoint.settings.standard_errors and reference):
         return model
-    inverse_factor = factor_reference(reference, checkpoint.compute_penalty()).invert_factor()
+    inverse_factor = factor_reference(reference, checkpoint.compute_penalty()).inverse_factor
     covariance_root = inverse_factor / np.sqrt(checkpoint.compute_declared_weight())
     errors, intercept_error = checkpoint.basis.convert_standard_errors(covariance_root)
     return replace(model, standard_errors=errors[file_order].tolist(), intercept_standard_error=intercept_error)
@@ -124,6 +125,16 @@ def _explain_round_limit(update: Update) -> str:
             f"{reason}: the shards' Hessians differ (log-determinants {update.weights.log_determinant_range:.0f} apart); "
             "use curvature 'auto'"
         )
+    if (
+        settings.l2 > 0
+        and update.reference
+        and checkpoint.gap_estimates
+        and checkpoint.gap_estimates[-1] < GAP_TOLERANCE
+    ):
+        solver = factor_reference(update.reference, checkpoint.compute_penalty())
+        index = solver.compute_sensitivities(checkpoint.column_ranges)[:-1].argmax()
+        name = sorted(checkpoint.feature_names)[index]
+        return f"{reason}: column {name!r} has values too extreme for the gap to be verified; clip it or raise l2"
     if settings.l2 == 0:
         return f"{reason}: with l2 = 0, separable or collinear data has no unique optimum; set l2 above 0"
     return reason

@@ -136,7 +136,11 @@ class RetrainMachine:
         return commit
 
     def confirm_commit(self, now: float) -> None:
-        """The last built commit is saved. If saving failed, discard the machine and resume from the store."""
+        """Continue from the last built commit.
+
+        The next round may open while that commit is being saved, but must not be built until it is saved.
+        If saving fails, discard the machine and resume from the store.
+        """
         self._parent = self._next_parent or self._parent
         self._phase = _Phase.READY if self._next_parent else _Phase.FINISHED
 

@@ -52,6 +52,7 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     kind: RoundKind
     basis: Basis
     l2: float
+    column_ranges: np.ndarray
     candidates: list[np.ndarray]
     """The step-size ladder. The Hessian and the validation statistics belong to the first point."""
     base_points: list[np.ndarray]
@@ -80,14 +81,17 @@ class Scalar(enum.IntEnum):
     SAMPLING_RATE = 1
     LOG_DETERMINANT = 2
     SMALLEST_EIGENVALUE = 3
-    """Without a reference: of the penalized Hessian, scaled to a unit diagonal. With one: of the Hessian less
-    RETAINED_SHARE times its own part, relative to the reference."""
+    """With a reference: of the Hessian less RETAINED_SHARE times its own part, relative to the reference."""
     HAS_OWN_PART = 4
     """1 if the worker holds its part of the reference; 0 if it used the reference alone."""
     LEVERAGE = 5
     """The largest share of the reference's curvature, over all directions, that its own part holds."""
     EIGENVALUE_BOUND = 6
     """Without a reference: a lower bound on the smallest eigenvalue of the penalized Hessian, unscaled."""
+    MARGIN_SENSITIVITY = 7
+    """Without a reference: the largest of `CholeskySolver.compute_sensitivities` of the penalized Hessian."""
+    TOLERANCE = 8
+    """Without a reference: the smallest of `CholeskySolver.compute_tolerances`."""
 
 
 class CandidateScalar(enum.IntEnum):

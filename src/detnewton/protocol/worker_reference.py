@@ -69,7 +69,7 @@ class LocalReference:
     def __init__(self, reference: Reference, penalty: np.ndarray, packed_part: np.ndarray | None) -> None:
         solver = factor_reference(reference, penalty)
         self.matrix = solver.matrix
-        self.whitening = solver.invert_factor()
+        self.whitening = solver.inverse_factor
         self.own_part = None if packed_part is None else unpack_symmetric(packed_part, len(penalty))
         self.whitened_own_part = np.zeros((1, 1)) if self.own_part is None else self.whiten(self.own_part)
         self.leverage = float(np.linalg.eigvalsh(self.whitened_own_part)[-1]) / reference.weight_sum

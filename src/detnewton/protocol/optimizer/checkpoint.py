@@ -18,7 +18,7 @@ class LocalBound(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     decrement: float
     """An upper bound on `covered_gradient @ inverse(H) @ covered_gradient`."""
     smallest_eigenvalue: float
-    step: np.ndarray
+    margin_sensitivity: float
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):

@@ -1,14 +1,15 @@
 """Verified convergence: an exact gradient g, and a proven lower bound on the Hessian H at the same point.
 
 By duality, objective - optimum <= 0.62 * g @ inverse(H) @ g, provided that the Newton step moves no row's margin
-by more than 0.5. A subsampled Hessian times its sampling rate is a lower bound on the full one.
+by more than 0.5. That is checked for each column's most extreme value, whose curvature vanishes over a longer move.
+A subsampled Hessian times its sampling rate is a lower bound on the full one.
 """
 
 import math
 
 import numpy as np
 
-from detnewton.numerics.linear_solver import FLOAT32_EIGENVALUE_LIMIT, CholeskySolver
+from detnewton.numerics.linear_solver import FLOAT32_TOLERANCE_LIMIT, CholeskySolver
 from detnewton.numerics.summation import compute_dot
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, LocalBound, Point
 from detnewton.protocol.optimizer.responses import Responses
@@ -17,21 +18,22 @@ from detnewton.protocol.task import RETAINED_SHARE, CandidateScalar, Reference, 
 GAP_TOLERANCE = 1e-8
 MAX_MARGIN_CHANGE = 0.5
 _DECREMENT_FACTOR = 0.62
-_ROUNDING_LEVEL_GAP = 1e-18
 
 
 def needs_float64(responses: Responses) -> bool:
     """Return whether the workers' own Hessians are too close to singular for float32 products."""
-    return bool(responses.shares @ responses.get_scalar(Scalar.SMALLEST_EIGENVALUE) < FLOAT32_EIGENVALUE_LIMIT)
+    return bool(responses.shares @ responses.get_scalar(Scalar.TOLERANCE) < FLOAT32_TOLERANCE_LIMIT)
 
 
-def compute_local_bound(checkpoint: Checkpoint, responses: Responses, step: np.ndarray) -> LocalBound | None:
+def compute_local_bound(checkpoint: Checkpoint, responses: Responses) -> LocalBound | None:
     """Bound the decrement without any matrix at the coordinator.
 
     v @ inverse(H) @ v is jointly convex in (v, H), so the mean of the workers' decrements bounds the decrement of
     their mean target under their mean Hessian. The absent shards can only add curvature.
     """
     if needs_float64(responses) and not responses.task.use_float64:
+        return None
+    if not np.array_equal(checkpoint.column_ranges, responses.task.column_ranges):
         return None
     reported_share = responses.weight_sum / checkpoint.compute_declared_weight()
     rates = responses.get_scalar(Scalar.SAMPLING_RATE) * reported_share
@@ -40,7 +42,7 @@ def compute_local_bound(checkpoint: Checkpoint, responses: Responses, step: np.n
         covered_gradient=responses.average_targets(0),
         decrement=compute_dot(responses.shares, responses.get_candidate_scalar(0, CandidateScalar.DECREMENT) / rates),
         smallest_eigenvalue=compute_dot(responses.shares, eigenvalues * rates),
-        step=step,
+        margin_sensitivity=compute_dot(responses.shares, responses.get_scalar(Scalar.MARGIN_SENSITIVITY) / rates),
     )
 
 
@@ -71,28 +73,24 @@ def compute_reference_floor(
     return max(0.0, RETAINED_SHARE * member_share * (1 - lost_leverage) + change) * dilution * sampling_rate
 
 
-def compute_margin_change(checkpoint: Checkpoint, step: np.ndarray) -> float:
-    """Return the most that any one column moves a margin. An outlier's curvature vanishes over such a move."""
-    return float(np.max(np.abs(step[:-1]) * checkpoint.column_ranges, initial=abs(step[-1])))
-
-
 def verify_convergence(checkpoint: Checkpoint, point: Point, reference_solver: CholeskySolver | None) -> float | None:
     """Return an upper bound on the gap at `point`, if one within GAP_TOLERANCE is proven."""
     if not point.is_anchor:
         return None
-    if point.curvature_floor > 0 and reference_solver is not None:
-        step = reference_solver.solve_refined(point.gradient)
-        decrement = compute_dot(point.gradient, step) / point.curvature_floor
-    elif point.local_bound is not None:
-        bound, step = point.local_bound, point.local_bound.step
+    solver = reference_solver if point.curvature_floor > 0 else None
+    if solver is not None:
+        decrement = abs(compute_dot(point.gradient, solver.solve_refined(point.gradient))) / point.curvature_floor
+    elif (bound := point.local_bound) is not None:
         residual = point.gradient - bound.covered_gradient
         residual_decrement = compute_dot(residual, residual) / max(bound.smallest_eigenvalue, 1e-200)
         decrement = (math.sqrt(bound.decrement) + math.sqrt(residual_decrement)) ** 2
     else:
         return None
-    excess = _DECREMENT_FACTOR * abs(decrement)
+    excess = _DECREMENT_FACTOR * decrement
     if excess >= GAP_TOLERANCE * (point.loss - excess):
         return None
-    gap_bound = excess / (point.loss - excess)
-    is_local = compute_margin_change(checkpoint, step) <= MAX_MARGIN_CHANGE
-    return gap_bound if is_local or gap_bound < _ROUNDING_LEVEL_GAP else None
+    if solver is not None:
+        sensitivity = solver.compute_sensitivities(checkpoint.column_ranges).max() / point.curvature_floor
+    else:
+        sensitivity = point.local_bound.margin_sensitivity if point.local_bound else math.inf
+    return excess / (point.loss - excess) if decrement * sensitivity <= MAX_MARGIN_CHANGE**2 else None

@@ -1,11 +1,13 @@
 """The policy: the next round's kind and step-size ladder, and whether it waits for slow shards."""
 
+import math
+
 import numpy as np
 
 from detnewton.numerics.quasi_newton import compute_projection_weights
 from detnewton.numerics.summation import compute_dot
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, Plan
-from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, MAX_MARGIN_CHANGE, compute_margin_change
+from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, MAX_MARGIN_CHANGE, needs_float64
 from detnewton.protocol.optimizer.responses import Responses
 from detnewton.protocol.optimizer.step import get_local_pairs
 from detnewton.protocol.optimizer.stragglers import get_slow_shards
@@ -20,6 +22,8 @@ REPOOLING_GAP = 2e-4
 _MAX_LOG_DETERMINANT_DEVIATION = 10.0
 _MIN_RELATIVE_EIGENVALUE = 0.2
 _MAX_CONTRACTION = 0.1
+_MAX_REFERENCE_ROUND_COUNT = 6.8
+"""A reference is renewed when it is on course to need more rounds than this."""
 _LONG_STEP_LADDER = (1.15, 0.85, 1.5, 0.5)
 _COLD_STEP_LADDER = (0.8, 1.0, 0.6, 0.3)
 _BACKTRACKING_LADDER = (1.0, 0.3, 0.05)
@@ -54,6 +58,8 @@ def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | Non
     if not has_reference:
         if diagnostics.log_determinant_deviation > _MAX_LOG_DETERMINANT_DEVIATION:
             return f"log-determinants have standard deviation {diagnostics.log_determinant_deviation:.3g}"
+        if responses.task.l2 == 0 and needs_float64(responses):
+            return "the workers' Hessians are nearly singular, and l2 is 0"
         return None
     shares = responses.shares * responses.get_scalar(Scalar.HAS_OWN_PART)
     if shares.sum() < 0.5:
@@ -67,12 +73,18 @@ def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | Non
 def find_slow_progress(checkpoint: Checkpoint) -> str | None:
     # With absent shards, an estimate also jumps when a sum is completed, so progress is judged over more rounds.
     estimates, window = checkpoint.gap_estimates, 2 if checkpoint.history[-1].is_anchor else 3
-    if len(estimates) <= window or estimates[-1] < GAP_TOLERANCE:
+    if len(estimates) <= window:
         return None
-    earlier = estimates[-1 - window]
-    if estimates[-1] <= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION):
+    earlier, latest = estimates[-1 - window], estimates[-1]
+    if latest <= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION):
+        if checkpoint.reference_digest is None or not checkpoint.history[-1].is_anchor or latest < GAP_TOLERANCE:
+            return None
+        remaining_count = window * math.log(GAP_TOLERANCE / 3 / latest) / math.log(0.999 * latest / earlier)
+        if len(estimates) + remaining_count <= _MAX_REFERENCE_ROUND_COUNT:
+            return None
+    elif latest < GAP_TOLERANCE and not checkpoint.history[-1].is_anchor:
         return None
-    return f"the gap estimate went from {earlier:.2g} to {estimates[-1]:.2g} in {window} rounds"
+    return f"the gap estimate went from {earlier:.2g} to {latest:.2g} in {window} rounds"
 
 
 def select_candidate(checkpoint: Checkpoint, loss_changes: list[float]) -> int:
@@ -100,10 +112,10 @@ def build_ladder(checkpoint: Checkpoint, step: np.ndarray) -> list[np.ndarray]:
         # The quadratic model predicts a negative loss.
         step, decrement = step * (2 * point.loss / decrement), 2 * point.loss
     if decrement <= 2 * LONG_STEP_GAP * point.loss:
-        has_outlier = (
-            decrement < GAP_TOLERANCE * point.loss and compute_margin_change(checkpoint, step) > MAX_MARGIN_CHANGE
-        )
-        return [size * step for size in _OUTLIER_LADDER] if has_outlier else [step]
+        # Where one extreme row dominates a column's curvature, a Newton step moves its margin by only about 1.
+        has_outlier = np.max(np.abs(step[:-1]) * checkpoint.column_ranges, initial=0.0) > MAX_MARGIN_CHANGE
+        is_creeping = has_outlier and decrement < 1e3 * GAP_TOLERANCE * point.loss
+        return [size * step for size in _OUTLIER_LADDER] if is_creeping else [step]
     if not np.array_equal(point.coordinates, checkpoint.cold_start):
         return [size * step for size in _LONG_STEP_LADDER]
     # Spreading the margins raises the mean probability of a rare class, so the intercept falls by half their variance.

@@ -37,6 +37,7 @@ def build_task(checkpoint: Checkpoint, reference: Reference | None) -> RoundTask
         kind=plan.kind,
         basis=checkpoint.basis,
         l2=settings.l2,
+        column_ranges=checkpoint.column_ranges,
         candidates=plan.candidates,
         base_points=bases,
         base_weights=np.array(plan.base_weights, float),

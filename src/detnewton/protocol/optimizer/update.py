@@ -5,7 +5,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from detnewton.numerics.linear_solver import FLOAT32_EIGENVALUE_LIMIT, CholeskySolver, unpack_symmetric
+from detnewton.numerics.linear_solver import FLOAT32_TOLERANCE_LIMIT, CholeskySolver, unpack_symmetric
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.summation import average_rows, compute_dot
 from detnewton.protocol.codec import FORMAT_VERSION, compute_digest, encode_value
@@ -21,7 +21,7 @@ from detnewton.protocol.task import CandidateScalar, Reference, Scalar
 from detnewton.protocol.worker_reference import factor_reference
 
 _BFGS_PAIR_COUNT = 20
-_SINGULAR_EIGENVALUE = 1e-11
+_SINGULAR_TOLERANCE = 5e-11
 
 
 class Update(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -66,7 +66,7 @@ class RoundUpdater:
         step, blend = compute_step(self._checkpoint, self._responses, index or 0, self._weights, self._solver)
         self._diagnostics = self._diagnostics and replace(self._diagnostics, blend=blend)
         if index == 0:
-            self._record_curvature(step)
+            self._record_curvature()
         self._record_gap_estimate(index or 0, step)
         return self._find_optimum(self._checkpoint.history[-1:]) or self._advance(step)
 
@@ -125,18 +125,19 @@ class RoundUpdater:
             hessian_sum=hessian_sum,
             damping=self._solver.damping,
         )
-        eigenvalue = self._solver.estimate_smallest_eigenvalue()
+        tolerances = self._solver.compute_tolerances()
         self._checkpoint = replace(
             self._checkpoint,
             reference_digest=compute_digest(encode_value(self._reference)),
             leverages={},
-            use_float64=eigenvalue < FLOAT32_EIGENVALUE_LIMIT,
+            use_float64=bool(tolerances.min() < FLOAT32_TOLERANCE_LIMIT),
             history=[replace(point, curvature_floor=0.0, is_pooling_point=False) for point in self._checkpoint.history],
             gap_estimates=[],
         )
         is_complete = self._checkpoint.history[-1].is_anchor
-        if responses.task.l2 == 0 and responses.task.use_float64 and is_complete and eigenvalue < _SINGULAR_EIGENVALUE:
-            index = int(np.abs(self._solver.solve(np.cos(np.arange(len(hessian))) * np.diag(hessian)))[:-1].argmax())
+        is_singular = responses.task.use_float64 and tolerances[:-1].min(initial=1.0) < _SINGULAR_TOLERANCE
+        if is_singular and is_complete and responses.task.l2 == 0:
+            index = tolerances[:-1].argmin()
             raise InputError(
                 f"column {sorted(self._checkpoint.feature_names)[index]!r} is a linear combination of other columns, "
                 "so the optimum is not unique with l2 = 0: set l2 above 0, or remove the column"
@@ -146,7 +147,7 @@ class RoundUpdater:
     def _lacks_precision(self) -> bool:
         return self._checkpoint.use_float64 and not self._responses.task.use_float64
 
-    def _record_curvature(self, step: np.ndarray) -> None:
+    def _record_curvature(self) -> None:
         """Store with the newest point what this round's Hessians prove about it."""
         checkpoint, responses = self._checkpoint, self._responses
         point = checkpoint.history[-1]
@@ -161,7 +162,7 @@ class RoundUpdater:
             )
             point = replace(point, curvature_floor=max(floor, point.curvature_floor))
         else:
-            point = replace(point, local_bound=convergence.compute_local_bound(checkpoint, responses, step))
+            point = replace(point, local_bound=convergence.compute_local_bound(checkpoint, responses))
         point = replace(point, scores=sum_scores_by_site(checkpoint, responses))
         self._checkpoint = replace(checkpoint, history=[*checkpoint.history[:-1], point])
 
