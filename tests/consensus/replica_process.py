@@ -45,6 +45,9 @@ class Replica:
         entry = await self.consensus.store.get(key)
         return entry and entry.value.decode()
 
+    async def list_keys(self, prefix):
+        return [entry.key for entry in await self.consensus.store.get_range(prefix)]
+
     async def write_value(self, key, value, fence=None):
         conditions = [ValueEquals("consensus/leader", fence.encode())] if fence else []
         return await self.consensus.store.transact(conditions, [Put(key, value.encode())]) is not None

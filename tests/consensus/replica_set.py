@@ -1,6 +1,7 @@
 """Replica processes with real etcd members, and the faults that tests inject into them."""
 
 import contextlib
+import http.client
 import json
 import shutil
 import subprocess
@@ -76,7 +77,7 @@ class ReplicaSet(contextlib.ExitStack):
                 return json.load(response)
         except urllib.error.HTTPError as error:
             raise RequestError(error.read().decode()) from None
-        except OSError as error:
+        except (OSError, http.client.HTTPException) as error:
             raise RequestError(repr(error)) from None
 
     def retry_call(self, name, method, **arguments):

@@ -18,7 +18,7 @@ from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, StoreFactory
 from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import RESERVED_PREFIX, Entry, Put, RevisionEquals, Store, StoreError, ValueEquals
-from detnewton.consensus.tasks import run_in_background, wait_for_event
+from detnewton.consensus.tasks import run_in_background, wait_for_first
 
 logger = logging.getLogger(__name__)
 
@@ -109,8 +109,12 @@ class Election:
             self._changes.notify_waiters()
 
     async def _win_election(self) -> Leader:
+        is_entry_current = False
         while True:
             try:
+                if not is_entry_current:
+                    await self.read_leader()
+                is_entry_current = True
                 entry = await self._wait_for_vacancy()
                 # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
                 leader = Leader(self._name, max(_get_epoch(entry) + 1, time.time_ns() // 10**6))
@@ -119,29 +123,33 @@ class Election:
                 if revision := await self._store.transact([is_unchanged], [Put(LEADER_KEY, value)]):
                     self._observe_entry(Entry(LEADER_KEY, value, revision))
                     return leader
+                is_entry_current = False
             except StoreError:
                 await asyncio.sleep(_RETRY_INTERVAL)
 
     async def _wait_for_vacancy(self) -> Entry | None:
         """Return the entry to replace. A renewal that arrives first makes the replacement fail."""
-        await self.read_leader()
         while self._detection and (leader := self.leader) and leader.name != self._name:
-            if await self._confirm_failure(leader, self._changes.get_next_change(), self._detection):
+            change = self._changes.get_next_change()
+            await wait_for_first(
+                change.wait(), self._wait_for_refusal(leader, self._detection), self._wait_for_expiry()
+            )
+            if not change.is_set():
                 break
         return self._entry
 
-    async def _confirm_failure(self, leader: Leader, change: asyncio.Event, detection: FailureDetection) -> bool:
-        """Return False as soon as the leader's key changes."""
-        lease = self._timeouts.leader_lease
-        interval = lease / RENEWALS_PER_LEASE
-        while time.monotonic() - self._entry_time < 0.75 * lease:
-            if await wait_for_event(change, 1.5 * interval):
-                return False
-            if await detection.is_refusing_connections(leader.name):
-                return not change.is_set()
-        # The leader cannot renew while etcd itself elects, so the last quarter counts from a confirmed read.
+    async def _wait_for_refusal(self, leader: Leader, detection: FailureDetection) -> None:
+        """Once a renewal is late, a refused connection shows that the leader's process has exited."""
+        interval = self._timeouts.leader_lease / RENEWALS_PER_LEASE
+        await asyncio.sleep(self._entry_time + 1.5 * interval - time.monotonic())
+        while not await detection.is_refusing_connections(leader.name):
+            await asyncio.sleep(interval)
+
+    async def _wait_for_expiry(self) -> None:
+        """The leader cannot renew while etcd itself elects, so the last quarter counts from a confirmed read."""
+        await asyncio.sleep(self._entry_time + 0.75 * self._timeouts.leader_lease - time.monotonic())
         await self.read_leader()
-        return not await wait_for_event(change, 0.25 * lease)
+        await asyncio.sleep(0.25 * self._timeouts.leader_lease)
 
     async def _hold_leadership(self, leadership: Leadership) -> None:
         async with run_in_background(self._wait_for_successor(leadership)):

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager, suppress
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -19,6 +19,13 @@ async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[
         await asyncio.wait([task])
         if not task.cancelled():
             task.result()
+
+
+async def wait_for_first(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run `coroutines` until one returns or raises, then cancel the others."""
+    async with AsyncExitStack() as stack:
+        tasks = [await stack.enter_async_context(run_in_background(coroutine)) for coroutine in coroutines]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:

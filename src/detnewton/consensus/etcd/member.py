@@ -26,6 +26,12 @@ from detnewton.security.tls import TlsFiles
 logger = logging.getLogger(__name__)
 
 _LAUNCHER_PATH = Path(__file__).with_name("launcher.py")
+_ENVIRONMENT = {
+    "NO_PROXY": "*",
+    # A peer's certificate is verified, but not matched with its source address, which NAT and proxies change.
+    # Unlike a flag, a variable is harmless to an etcd release that has renamed the option.
+    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+}
 _REQUIRED_BYTES = 140_000_000
 """etcd preallocates two log segments of 64 MB."""
 
@@ -136,7 +142,7 @@ class EtcdMember:
         process = subprocess.Popen(
             [sys.executable, "-I", "-S", _LAUNCHER_PATH, str(os.getpid()), self._executable, *arguments],
             cwd=self._directory,
-            env={**environment, "NO_PROXY": "*"},
+            env=environment | _ENVIRONMENT,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
@@ -172,8 +178,6 @@ class EtcdMember:
             "peer-key-file": self._tls.key_path.absolute(),
             "peer-trusted-ca-file": self._tls.ca_certificate_path.absolute(),
             "peer-client-cert-auth": "true",
-            # The certificate is still verified. Only its match with the source address is not, which NAT changes.
-            "experimental-peer-skip-client-san-verification": "true",
             "heartbeat-interval": heartbeat_milliseconds,
             "election-timeout": 10 * heartbeat_milliseconds,
             "pre-vote": "true",

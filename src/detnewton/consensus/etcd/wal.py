@@ -18,6 +18,8 @@ from detnewton.consensus.etcd.protobuf import Message
 
 _FRAME_HEADER = struct.Struct("<Q")
 _SECTOR_SIZE = 512
+_UNSYNCED_RECORD_LIMIT = 1000
+"""A power loss can drop any sector of the last batch of records, not only its last ones."""
 _CONFIGURATION_ENTRY = 1
 
 
@@ -62,12 +64,14 @@ class _Segment:
 
     def drop_torn_tail(self) -> None:
         """Like etcd, end the log at a record that an interrupted write left incomplete. It was never acknowledged."""
-        if self._spans:
+        for index in range(len(self._spans))[-_UNSYNCED_RECORD_LIMIT:]:
             try:
-                self.read_record(len(self._spans) - 1)
+                self.read_record(index)
             except ValueError:
-                if not self._is_torn(*self._spans.pop()):
+                if not self._is_torn(*self._spans[index]):
                     raise
+                del self._spans[index:]
+                return
 
     def read_backwards(self) -> Iterator[tuple[int, Message]]:
         return map(self.read_record, reversed(range(1, len(self._spans))))

@@ -15,7 +15,7 @@ from detnewton.consensus.recovery.peers import PeerError, Peers
 from detnewton.consensus.recovery.planning import Found, Resume, must_stop_for_restart
 from detnewton.consensus.recovery.state import MemberState
 from detnewton.consensus.store import StoreUnavailableError
-from detnewton.consensus.tasks import run_in_background
+from detnewton.consensus.tasks import wait_for_first
 from detnewton.errors import DetnewtonError
 
 Start = Found | Resume | Admission
@@ -53,26 +53,29 @@ class MemberRunner:
             self._state.voter_status = self._state.defect = None
             await asyncio.to_thread(self._member.delete_data)
         self._store.corruption = None
-        async with (
-            self._member.run_process(initial_cluster) as self._process,
-            run_in_background(self._process.exited.wait()) as process_exit,
-            run_in_background(self._start_and_monitor(start)) as monitor,
-            run_in_background(self._wait_for_cluster_restart()) as cluster_restart,
-        ):
-            await asyncio.wait([process_exit, monitor, cluster_restart], return_when=asyncio.FIRST_COMPLETED)
-            if self._store.corruption:
-                self._state.defect = self._store.corruption
-            elif isinstance(start, Resume) and self._state.report.phase is Phase.STARTING and self._process.has_failed:
-                self._state.defect = self._process.describe_exit()
-            self._state.begin_incarnation(Phase.PREPARING)
-            self._state.set_problem("the etcd member is stopping")
-        raise MemberError(self._process.describe_exit())
+        async with self._member.run_process(initial_cluster) as process:
+            self._process = process
+            try:
+                await wait_for_first(
+                    process.exited.wait(), self._start_and_monitor(start), self._wait_for_cluster_restart()
+                )
+            finally:
+                self._record_stop(start, process)
+        raise MemberError(process.describe_exit())
 
     async def transfer_leadership(self) -> None:
         """Call before a clean shutdown. Does nothing unless the member leads Raft."""
         status = self._state.voter_status
         if self._process and self._state.problem is None and status and status.leader == status.header.member_id:
             await self._process.stop_gracefully(self._timeouts.raft_election)
+
+    def _record_stop(self, start: Start, process: MemberProcess) -> None:
+        if self._store.corruption:
+            self._state.defect = self._store.corruption
+        elif isinstance(start, Resume) and self._state.report.phase is Phase.STARTING and process.has_failed:
+            self._state.defect = process.describe_exit()
+        self._state.begin_incarnation(Phase.PREPARING)
+        self._state.set_problem("stopping")
 
     def _get_initial_cluster(self, start: Start) -> InitialCluster | None:
         if isinstance(start, Resume):

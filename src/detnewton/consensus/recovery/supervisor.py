@@ -53,12 +53,12 @@ class Supervisor:
                 is_expected = isinstance(error, DetnewtonError | OSError)
                 logger.warning("restarting the etcd member: %s", error, exc_info=not is_expected)
                 self.state.set_problem(str(error))
-            self.state.begin_incarnation(Phase.PREPARING)
             has_failed_early = time.monotonic() - start_time < _MAXIMUM_BACKOFF
             backoff = min(4 * backoff, _MAXIMUM_BACKOFF) if has_failed_early else _MINIMUM_INTERVAL
             await asyncio.sleep(backoff)
 
     async def _prepare_start(self) -> Start:
+        self.state.begin_incarnation(Phase.PREPARING)
         disk = await asyncio.to_thread(self._inspect_disk)
         if not disk.is_continuous:
             await self._repair_other_data()

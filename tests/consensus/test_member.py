@@ -1,0 +1,93 @@
+"""The etcd process, its sockets and the reader of its log."""
+
+import asyncio
+import os
+import ssl
+import stat
+import urllib.request
+
+import pytest
+
+from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
+from detnewton.consensus.binary import find_etcd
+from detnewton.consensus.etcd.store import open_etcd_store
+from detnewton.consensus.etcd.wal import read_log_state
+from detnewton.consensus.store import Put
+from detnewton.errors import InputError
+from detnewton.security.credentials import CredentialLayout
+
+TIMEOUTS = ConsensusTimeouts(raft_election=5, read=30, write=30, unresponsive_member=50)
+
+
+def test_missing_etcd_is_reported_with_installation_advice(monkeypatch, tmp_path):
+    monkeypatch.delenv("DETNEWTON_ETCD", raising=False)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(InputError, match=r"not on PATH.*apt install"):
+        find_etcd()
+
+
+@pytest.mark.parametrize("url", ["http://127.0.0.1:2380", "https://host", "https://host:1/path", "host:1"])
+def test_peer_url_without_tls_or_port_is_refused(url):
+    with pytest.raises(ValueError, match="https://HOST:PORT"):
+        ReplicaConfig("a", "", url)
+
+
+def test_member_accepts_only_its_coordinator_and_certified_peers(start_replica_set):
+    replicas = start_replica_set()
+    [member] = replicas.get_members("a")
+    peer_url = replicas.replicas["a"].etcd_peer_url
+    listening = [connection.laddr for connection in member.net_connections() if connection.status == "LISTEN"]
+    assert [f"https://{address.ip}:{address.port}" for address in listening] == [peer_url]
+    assert stat.S_IMODE((replicas.directory / "a" / "consensus").stat().st_mode) == 0o700
+
+    layout = CredentialLayout(replicas.directory / "credentials")
+    tls = layout.get_tls_files(layout.get_replica_directory("b"))
+    context = ssl.create_default_context(cafile=tls.ca_certificate_path)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+    with pytest.raises(OSError):
+        opener.open(f"{peer_url}/version").close()
+    context.load_cert_chain(tls.certificate_path, tls.key_path)
+    with opener.open(f"{peer_url}/version") as response:
+        assert b"etcdserver" in response.read()
+
+
+async def test_log_state_matches_etcd_after_a_snapshot_and_a_new_segment(start_replica_set):
+    replicas = start_replica_set(timeouts=TIMEOUTS)
+    directory = replicas.get_member_directory("a")
+    async with open_etcd_store(directory.parent, TIMEOUTS) as store:
+        for _ in range(52):
+            await asyncio.gather(*(store.transact([], [Put("key", b"")]) for _ in range(100)))
+        for _ in range(66):
+            await store.transact([], [Put("key", bytes(1_000_000))])
+        status = await store.gateway.get_status()
+        members = await store.gateway.call_method("cluster/member/list", {}, dict)
+    replicas.kill_replicas("abc")
+    assert list(directory.glob("member/snap/*.snap")) and len(list(directory.glob("member/wal/*.wal"))) == 2
+
+    log = read_log_state(directory)
+
+    assert (log.cluster_id, log.member_id) == (int(members["header"]["cluster_id"]), status.header.member_id)
+    assert log.voter_ids == {int(member["ID"]) for member in members["members"]}
+    assert log.last_term == int(members["header"]["raft_term"])
+    assert status.raft_index <= log.last_index < status.raft_index + 100
+    assert status.raft_index - 100 < log.commit_index <= log.last_index
+
+
+def test_interrupted_write_ends_the_log_but_other_damage_is_reported(start_replica_set):
+    replicas = start_replica_set()
+    assert replicas.retry_call("a", "write_value", key="key", value="x" * 5000)
+    replicas.kill_replicas("abc")
+    directory = replicas.get_member_directory("a")
+    [path] = directory.glob("member/wal/*.wal")
+    complete = read_log_state(directory)
+    offset = path.read_bytes().index(b"x" * 5000) + 2000
+
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"y", offset)
+        with pytest.raises(ValueError, match="does not match its checksum"):
+            read_log_state(directory)
+        os.pwrite(file.fileno(), bytes(1024), offset)
+        torn = read_log_state(directory)
+        file.truncate(offset)
+    assert read_log_state(directory) == torn
+    assert torn.last_index < complete.last_index
