@@ -6,14 +6,17 @@ PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
 RUNTIME := .venv/runtime.stamp
 DEVELOPMENT := .venv/development.stamp
 
-export DETNEWTON_ETCD := $(or $(DETNEWTON_ETCD),$(shell command -v etcd),$(CURDIR)/.tools/bin/etcd)
+ifeq ($(DETNEWTON_ETCD)$(shell command -v etcd),)
+ETCD := .tools/bin/etcd
+export DETNEWTON_ETCD := $(CURDIR)/$(ETCD)
+endif
 
 # Without cached bytecode, every process of a local cluster spends seconds on imports.
 unexport PYTHONDONTWRITEBYTECODE
 
 .PHONY: demo test faults lint setup lock
 
-demo: $(RUNTIME) $(DETNEWTON_ETCD)
+demo: $(RUNTIME) $(ETCD)
 	$(BIN)/python scripts/demo.py
 
 test: setup
@@ -28,7 +31,7 @@ lint: $(DEVELOPMENT)
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-setup: $(DEVELOPMENT) $(DETNEWTON_ETCD)
+setup: $(DEVELOPMENT) $(ETCD)
 
 lock:
 	uv pip compile --quiet --universal --python-version 3.11 --no-header --extra export --group dev \
@@ -46,5 +49,5 @@ $(DEVELOPMENT): $(RUNTIME)
 	$(PIP) install --no-compile --no-deps --requirement requirements.lock
 	touch $@
 
-$(CURDIR)/.tools/bin/etcd:
+.tools/bin/etcd:
 	scripts/unpack-debian-program.sh etcd-server etcd

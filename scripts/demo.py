@@ -65,7 +65,8 @@ def run_demo(directory):
 
 
 def main():
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     try:
         with tempfile.TemporaryDirectory(prefix="detnewton-demo-") as directory:
             run_demo(Path(directory))

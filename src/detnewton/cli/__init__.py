@@ -48,6 +48,12 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     return parser
 
 
+def _raise_interrupt(_signal_number: int, _frame: object) -> None:
+    """Start the cleanup. A supervisor that got the same Ctrl-C also sends SIGTERM, which must not cut it short."""
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    raise KeyboardInterrupt
+
+
 def main(argv: Sequence[str] | None = None) -> int:
     """Run a command and return its exit status. A command reports failure by raising `DetnewtonError`."""
     argv = sys.argv[1:] if argv is None else argv
@@ -56,7 +62,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # A shell starts background jobs with SIGINT ignored, so its handler is installed explicitly too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.default_int_handler)
+        signal.signal(signal_number, _raise_interrupt)
     try:
         arguments = build_parser(command).parse_args(argv)
         arguments.run(arguments)

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import shutil
 import tempfile
 import time
 from collections.abc import Iterator
@@ -37,6 +38,11 @@ class StateDirectory:
         return self.path / DESCRIPTION_FILE_NAME
 
     @property
+    def scratch_directory(self) -> Path:
+        """Empty at the start of each run."""
+        return self.path / "local-scratch"
+
+    @property
     def log_path(self) -> Path:
         return self.path / "nodes.log"
 
@@ -56,10 +62,16 @@ def open_state_directory(path: Path | None) -> Iterator[StateDirectory]:
         stack.callback(os.close, descriptor)
         _acquire_lock(descriptor, path)
         state = StateDirectory(path.absolute(), is_temporary, descriptor)
-        # The description exists only while a cluster runs.
-        state.description_path.unlink(missing_ok=True)
-        stack.callback(state.description_path.unlink, missing_ok=True)
+        _remove_transient_files(state)  # Those of a run that was killed.
+        stack.callback(_remove_transient_files, state)
+        state.scratch_directory.mkdir()
         yield state
+
+
+def _remove_transient_files(state: StateDirectory) -> None:
+    state.description_path.unlink(missing_ok=True)
+    with contextlib.suppress(FileNotFoundError):
+        shutil.rmtree(state.scratch_directory)
 
 
 def _acquire_lock(descriptor: int, path: Path) -> None:

@@ -1,10 +1,8 @@
 """One retrain on a local cluster that exists only for it."""
 
-import contextlib
 import os
-import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -53,10 +51,10 @@ def train_model(
     _check_shard_path(shard_path, worker_count)
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
     topology = Topology(replica_count=replica_count, training=settings)
-    with (
-        open_local_cluster(topology, state_directory) as cluster,
-        _open_snapshot(shard_path.absolute(), worker_count or 1) as snapshot_directory,
-    ):
+    with open_local_cluster(topology, state_directory) as cluster:
+        snapshot_directory = _prepare_snapshot(
+            shard_path.absolute(), worker_count or 1, cluster.state.scratch_directory
+        )
         retrain_id = _start_retrain(cluster, snapshot_directory, initial_model)
         status = _follow_retrain(cluster, retrain_id, on_status)
         if status.is_input_error:
@@ -76,26 +74,23 @@ def _check_shard_path(shard_path: Path, worker_count: int | None) -> None:
         raise InputError(f"{shard_path} is a directory, which has one worker for each shard: --workers divides a file")
 
 
-@contextlib.contextmanager
-def _open_snapshot(shard_path: Path, worker_count: int) -> Iterator[Path]:
-    """Yield a directory of shards whose name is a valid snapshot name."""
+def _prepare_snapshot(shard_path: Path, worker_count: int, scratch_directory: Path) -> Path:
+    """Return a directory of shards whose name is a valid snapshot name."""
     name = os.path.basename(os.path.normpath(shard_path))
     try:
         validate_name("snapshot", name)
     except InputError:
         name = FALLBACK_SNAPSHOT_NAME
     if shard_path.is_dir() and shard_path.name == name:
-        yield shard_path
-        return
-    with tempfile.TemporaryDirectory(prefix="detnewton-") as data_directory:
-        snapshot_directory = Path(data_directory, name)
-        if shard_path.is_dir():
-            snapshot_directory.symlink_to(shard_path)
-        else:
-            from detnewton.data.splitting import split_file
+        return shard_path
+    snapshot_directory = scratch_directory / name
+    if shard_path.is_dir():
+        snapshot_directory.symlink_to(shard_path)
+    else:
+        from detnewton.data.splitting import split_file
 
-            split_file(str(shard_path), snapshot_directory, worker_count)
-        yield snapshot_directory
+        split_file(str(shard_path), snapshot_directory, worker_count)
+    return snapshot_directory
 
 
 def _start_retrain(cluster: LocalCluster, snapshot_directory: Path, initial_model: Model | None) -> str:

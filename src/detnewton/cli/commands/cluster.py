@@ -85,6 +85,7 @@ def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     description = cluster.publish_description()
     print_progress(f"ready: {len(description.workers)} workers, replicas at {', '.join(description.get_urls())}")
     print_progress(f"tokens are in {cluster.state.description_path}, logs in {cluster.state.log_path}")
+    print_progress(f"dashboard: {description.get_urls()[0]}/ (it asks for reader_token)")
     if not cluster.shards:
         print_progress(f"no file matches {data_directory}/<snapshot>/<shard>.parquet yet; workers start when one does")
     reported_exits: set[str] = set()
