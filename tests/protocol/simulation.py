@@ -191,15 +191,8 @@ class Simulation:
         data, summary = self._loaded[shard]
         if worker not in self._evaluators:
             state = self.worker_states.setdefault(worker, MemoryState())
-            self._evaluators[worker] = Evaluator(
-                shard,
-                worker,
-                data,
-                summary.feature_names,
-                summary.training_row_count,
-                summary.training_weight_sum,
-                state,
-            )
+            sizes = summary.training_row_count, summary.training_weight_sum
+            self._evaluators[worker] = Evaluator(shard, worker, data, summary.feature_names, *sizes, state)
         self._connected.add(worker)
         self._machine.connect_worker(shard, worker, self._now)
         retrain_id, site = self._machine.assignment.retrain_id, self._sites[shard]

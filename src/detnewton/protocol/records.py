@@ -59,7 +59,7 @@ def decode_stored(blob: bytes, expected_type: type[T]) -> T:
     format_version = decode_value(blob, _Header).format_version
     if format_version != FORMAT_VERSION:
         raise DetnewtonError(
-            f"a stored {expected_type.__name__} has format version {format_version}; this release reads {FORMAT_VERSION}"
+            f"stored {expected_type.__name__} has format version {format_version}; this release reads {FORMAT_VERSION}"
         )
     return decode_value(blob, expected_type)
 
@@ -117,24 +117,18 @@ def build_model(checkpoint: Checkpoint, reference: Reference | None, version: in
 
 
 def _explain_round_limit(update: Update) -> str:
-    checkpoint = update.checkpoint
+    checkpoint, weights = update.checkpoint, update.weights
     settings = checkpoint.settings
     reason = f"not converged after max_rounds = {settings.max_rounds}"
-    if update.weights and update.weights.exponent < 0.2 and settings.curvature is not Curvature.AUTO:
-        return (
-            f"{reason}: the shards' Hessians differ (log-determinants {update.weights.log_determinant_range:.0f} apart); "
-            "use curvature 'auto'"
-        )
-    if (
-        settings.l2 > 0
-        and update.reference
-        and checkpoint.gap_estimates
-        and checkpoint.gap_estimates[-1] < GAP_TOLERANCE
-    ):
-        solver = factor_reference(update.reference, checkpoint.compute_penalty())
-        index = solver.compute_sensitivities(checkpoint.column_ranges)[:-1].argmax()
-        name = sorted(checkpoint.feature_names)[index]
-        return f"{reason}: column {name!r} has values too extreme for the gap to be verified; clip it or raise l2"
+    if weights and weights.exponent < 0.2 and settings.curvature is not Curvature.AUTO:
+        spread = f"log-determinants {weights.log_determinant_range:.0f} apart"
+        return f"{reason}: the shards' Hessians differ ({spread}); use curvature 'auto'"
     if settings.l2 == 0:
         return f"{reason}: with l2 = 0, separable or collinear data has no unique optimum; set l2 above 0"
+    if update.reference and min(checkpoint.gap_estimates, default=1.0) < GAP_TOLERANCE:
+        solver = factor_reference(update.reference, checkpoint.compute_penalty())
+        sensitivities = solver.compute_sensitivities(checkpoint.column_ranges)[:-1]
+        if sensitivities.max(initial=0.0) > 1 / GAP_TOLERANCE:
+            name = sorted(checkpoint.feature_names)[sensitivities.argmax()]
+            return f"{reason}: column {name!r} has values too extreme for the gap to be verified; clip it or raise l2"
     return reason

@@ -7,10 +7,10 @@ from msgspec.structs import replace
 from detnewton.errors import InputError
 from detnewton.numerics.linear_solver import FLOAT32_TOLERANCE_LIMIT, CholeskySolver, unpack_symmetric
 from detnewton.numerics.metrics import compute_entropy
-from detnewton.numerics.summation import average_rows, compute_dot
+from detnewton.numerics.summation import compute_dot
 from detnewton.protocol.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.protocol.gate import sum_scores_by_site
-from detnewton.protocol.optimizer import anchors, convergence, planning, stragglers
+from detnewton.protocol.optimizer import anchors, convergence, evidence, ladder, planning, stragglers
 from detnewton.protocol.optimizer.checkpoint import Checkpoint, Plan, Point
 from detnewton.protocol.optimizer.request import uses_reference
 from detnewton.protocol.optimizer.responses import Responses
@@ -104,8 +104,8 @@ class RoundUpdater:
                 anchors.estimate_loss_change(history[-1], self._responses, index, self._penalty)
                 for index in range(len(candidates))
             ]
-            index = planning.select_candidate(checkpoint, loss_changes)
-            if loss_changes[index] > planning.compute_loss_tolerance(checkpoint):
+            index = ladder.select_candidate(checkpoint, loss_changes)
+            if loss_changes[index] > ladder.compute_loss_tolerance(checkpoint):
                 return None, loss_changes
         point = anchors.build_point(checkpoint, self._responses, index, self._solver if self._uses_reference else None)
         is_quasi_newton = checkpoint.settings.curvature in (Curvature.LBFGS, Curvature.REFERENCE_BFGS)
@@ -178,89 +178,57 @@ class RoundUpdater:
         self._checkpoint = replace(checkpoint, gap_estimates=[*checkpoint.gap_estimates, gap_estimate])
 
     def _find_optimum(self, points: list[Point]) -> Update | None:
-        checkpoint = self._checkpoint
         for point in reversed(points):
-            gap_bound = convergence.verify_convergence(checkpoint, point, self._solver)
-            if gap_bound is None:
-                continue
-            plan = replace(checkpoint.plan, candidates=[point.coordinates], is_awaited=False)
-            if checkpoint.settings.standard_errors and not (point.is_pooling_point and self._reference):
-                if point is not checkpoint.history[-1] and self._kind is RoundKind.POOLED:
-                    continue
-                plan = replace(
-                    plan,
-                    kind=RoundKind.POOLED,
-                    reason="standard errors need the Hessian at the optimum",
-                    base_weights=[1.0],
-                )
-                history = checkpoint.history[: checkpoint.history.index(point)]
-                history.append(replace(point, local_bound=None, curvature_floor=0.0))
-                checkpoint = replace(checkpoint, plan=plan, history=history)
-            else:
-                state = stragglers.record_influence(checkpoint, point)
-                checkpoint = replace(checkpoint, plan=plan, history=[point], gap_bound=gap_bound, stragglers=state)
-            return self._build_update(checkpoint, point, np.zeros_like(point.coordinates))
+            gap_bound = convergence.verify_convergence(self._checkpoint, point, self._solver)
+            if gap_bound is not None:
+                return self._build_update(self._finish_at(point, gap_bound), point, np.zeros_like(point.coordinates))
         return None
+
+    def _finish_at(self, optimum: Point, gap_bound: float) -> Checkpoint:
+        checkpoint, reason = self._checkpoint, "standard errors need the Hessian at the optimum"
+        if checkpoint.settings.standard_errors and not optimum.is_pooling_point:
+            plan = Plan(kind=RoundKind.POOLED, reason=reason, candidates=[optimum.coordinates], base_weights=[1.0])
+            return replace(checkpoint, plan=plan, history=[replace(optimum, local_bound=None, curvature_floor=0.0)])
+        return replace(
+            checkpoint,
+            plan=Plan(kind=self._kind, reason="converged", candidates=[optimum.coordinates]),
+            history=[optimum],
+            gap_bound=gap_bound,
+            stragglers=stragglers.record_influence(checkpoint, optimum),
+        )
 
     def _backtrack(self, loss_changes: list[float]) -> Update:
         index = int(np.argmin(loss_changes))
         rejected = self._responses.task.candidates[index]
-        steps = planning.build_backtracking_ladder(self._checkpoint, rejected, loss_changes[index])
-        reason = planning.find_disagreement(self._responses, self._diagnostics, self._uses_reference)
+        steps = ladder.build_backtracking_ladder(self._checkpoint, rejected, loss_changes[index])
         # A rejected round counts as one without progress.
         estimates = self._checkpoint.gap_estimates
         self._checkpoint = replace(self._checkpoint, gap_estimates=[*estimates, *estimates[-1:]])
-        reason = reason or planning.find_slow_progress(self._checkpoint)
-        if self._reference is not None:
-            reason = "the step raised the loss"
-        return self._plan_round(steps, reason, is_stalled=True)
+        reason = (
+            "the step raised the loss"
+            if self._reference is not None
+            else evidence.find_disagreement(self._responses, self._diagnostics, has_reference=False)
+        )
+        return self._plan_round(steps, reason or evidence.find_slow_progress(self._checkpoint), is_stalled=True)
 
     def _advance(self, step: np.ndarray) -> Update:
         checkpoint, responses = self._checkpoint, self._responses
-        point = checkpoint.history[-1]
-        disagreement = planning.find_disagreement(responses, self._diagnostics, self._uses_reference)
-        if checkpoint.round_count == 1 and checkpoint.warm_start is not None:
-            if point.loss > 1.2 * compute_entropy(checkpoint.click_rate):
-                return self._restart_cold(disagreement)
-        slow_progress = planning.find_slow_progress(checkpoint)
-        steps = planning.build_ladder(checkpoint, step)
-        if self._reference is None and self._kind is RoundKind.DETERMINANTAL:
-            has_failed = disagreement is not None and checkpoint.settings.curvature is Curvature.AUTO
-            if has_failed:
-                steps = [np.zeros_like(step)]
-            elif responses.task.base_gradient is None:
-                steps = self._build_local_ladder(steps)
-        return self._plan_round(
-            steps, disagreement or slow_progress or self._find_stale_reference(), bool(slow_progress)
-        )
-
-    def _build_local_ladder(self, steps: list[np.ndarray]) -> list[np.ndarray]:
-        """The workers solved against their own gradients, whose noise any unequal weighting carries into the step."""
-        point, rate = self._checkpoint.history[-1], self._checkpoint.click_rate
-        if compute_dot(point.gradient, point.gradient) < 1e-6 * rate * (1 - rate) * point.loss:
-            # Probably the optimum already: holding the point lets the next round verify it.
-            return [np.zeros_like(steps[0])]
-        return [*steps, average_rows(self._responses.shares, self._responses.stack_steps(0))]
-
-    def _find_stale_reference(self) -> str | None:
-        checkpoint = self._checkpoint
-        if self._reference is None or not checkpoint.gap_estimates:
-            return None
-        gap_estimate, point = checkpoint.gap_estimates[-1], checkpoint.history[-1]
-        if self._lacks_precision:
-            return "nearly collinear columns need a float64 Hessian"
-        if gap_estimate > (planning.LONG_STEP_GAP if self._uses_reference else planning.REPOOLING_GAP):
-            return f"the step is long (estimated gap {gap_estimate:.2g})"
-        is_near_optimum = gap_estimate < 1e3 * convergence.GAP_TOLERANCE
-        if self._uses_reference and is_near_optimum and point.is_anchor and point.curvature_floor < 0.05:
-            return f"the reference cannot bound the curvature (floor {point.curvature_floor:.2f})"
-        if (
-            self._uses_reference
-            and checkpoint.gap_estimates[-2:][0] < convergence.GAP_TOLERANCE
-            and not point.curvature_floor
-        ):
-            return "the reference cannot bound the curvature of the absent shards"
-        return None
+        disagreement = evidence.find_disagreement(responses, self._diagnostics, self._uses_reference)
+        is_warm_start = checkpoint.round_count == 1 and checkpoint.warm_start is not None
+        if is_warm_start and checkpoint.history[-1].loss > 1.2 * compute_entropy(checkpoint.click_rate):
+            return self._restart_cold(disagreement)
+        solved_locally = self._reference is None and self._kind is RoundKind.DETERMINANTAL
+        if solved_locally and disagreement and checkpoint.settings.curvature is Curvature.AUTO:
+            steps = [np.zeros_like(step)]
+        elif solved_locally and responses.task.base_gradient is None:
+            steps = ladder.build_local_ladder(checkpoint, responses, step)
+        else:
+            steps = ladder.build_ladder(checkpoint, step)
+        slow_progress = evidence.find_slow_progress(checkpoint)
+        reason = disagreement or slow_progress or evidence.find_unfit_reference(checkpoint, self._uses_reference)
+        if self._lacks_precision and not solved_locally:
+            reason = "nearly collinear columns need a float64 Hessian"
+        return self._plan_round(steps, reason, is_stalled=bool(slow_progress))
 
     def _restart_cold(self, pooling_reason: str | None) -> Update:
         """The warm start is worse than the intercept alone."""

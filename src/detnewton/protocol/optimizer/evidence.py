@@ -1,0 +1,70 @@
+"""Evidence that the workers' estimates cannot support the next step. Each function returns the reason to pool."""
+
+import math
+
+from detnewton.numerics.summation import compute_dot
+from detnewton.protocol.optimizer.checkpoint import Checkpoint
+from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, needs_float64
+from detnewton.protocol.optimizer.ladder import LONG_STEP_GAP
+from detnewton.protocol.optimizer.responses import Responses
+from detnewton.protocol.reports import WeightDiagnostics
+from detnewton.protocol.task import RETAINED_SHARE, Scalar
+
+_REPOOLING_GAP = 2e-4
+"""A reference serves later hours too, so pooling continues until it is taken this near the optimum."""
+_MIN_CURVATURE_FLOOR = 0.05
+_MAX_LOG_DETERMINANT_DEVIATION = 10.0
+_MIN_RELATIVE_EIGENVALUE = 0.2
+_MAX_CONTRACTION = 0.1
+_MAX_REFERENCE_ROUND_COUNT = 6.8
+"""A reference is renewed when it is on course to need more rounds than this."""
+
+
+def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | None, has_reference: bool) -> str | None:
+    """Return evidence that the workers' estimates are not estimates of one matrix."""
+    if diagnostics is None:
+        return None
+    if not has_reference:
+        if diagnostics.log_determinant_deviation > _MAX_LOG_DETERMINANT_DEVIATION:
+            return f"log-determinants have standard deviation {diagnostics.log_determinant_deviation:.3g}"
+        if responses.task.l2 == 0 and needs_float64(responses):
+            return "the workers' Hessians are nearly singular, and l2 is 0"
+        return None
+    shares = responses.shares * responses.get_scalar(Scalar.HAS_OWN_PART)
+    if shares.sum() < 0.5:
+        return f"workers with {1 - shares.sum():.0%} of the data lack their part of the reference"
+    eigenvalue = RETAINED_SHARE + compute_dot(shares, responses.get_scalar(Scalar.SMALLEST_EIGENVALUE)) / shares.sum()
+    if eigenvalue < _MIN_RELATIVE_EIGENVALUE:
+        return f"the reference is stale (smallest relative eigenvalue {eigenvalue:.2f} on average)"
+    return None
+
+
+def find_slow_progress(checkpoint: Checkpoint) -> str | None:
+    is_anchor = checkpoint.history[-1].is_anchor
+    # With absent shards, an estimate also jumps when a sum is completed, so progress is judged over more rounds.
+    estimates, window = checkpoint.gap_estimates, 2 if is_anchor else 3
+    if len(estimates) <= window:
+        return None
+    earlier, latest = estimates[-1 - window], estimates[-1]
+    if latest >= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION):
+        is_slow = is_anchor or latest >= GAP_TOLERANCE
+    elif checkpoint.reference_digest is not None and is_anchor and latest >= GAP_TOLERANCE:
+        remaining_count = window * math.log(GAP_TOLERANCE / 3 / latest) / math.log(latest / earlier)
+        is_slow = len(estimates) + remaining_count > _MAX_REFERENCE_ROUND_COUNT
+    else:
+        is_slow = False
+    return f"the gap estimate went from {earlier:.2g} to {latest:.2g} in {window} rounds" if is_slow else None
+
+
+def find_unfit_reference(checkpoint: Checkpoint, was_used: bool) -> str | None:
+    """`was_used` is true if the workers used the reference in this round, and false if the round pooled it."""
+    if checkpoint.reference_digest is None or not checkpoint.gap_estimates:
+        return None
+    estimates, point = checkpoint.gap_estimates, checkpoint.history[-1]
+    if estimates[-1] > (LONG_STEP_GAP if was_used else _REPOOLING_GAP):
+        return f"the step is long (estimated gap {estimates[-1]:.2g})"
+    # Absent shards usually report in time for the check, so they get one more round.
+    is_check_due = estimates[-1] < 1e3 * GAP_TOLERANCE if point.is_anchor else max(estimates[-2:]) < GAP_TOLERANCE
+    if was_used and is_check_due and point.curvature_floor < _MIN_CURVATURE_FLOOR:
+        return f"the reference cannot bound the curvature (floor {point.curvature_floor:.2f})"
+    return None
