@@ -28,7 +28,7 @@ class ReplicaConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ConsensusTimeouts(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """All values are in seconds. The defaults suit round trips of up to 200 ms between replicas."""
 
-    raft_election: float = 0.8
+    raft_election: float = 0.6
     """etcd's election timeout. Its heartbeat interval is one tenth of this."""
     leader_lease: float = 2.0
     """How long the leader may go without renewing its lease before a follower replaces it."""

@@ -17,8 +17,17 @@ import msgspec
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, StoreFactory
 from detnewton.consensus.notification import ChangeNotifier
-from detnewton.consensus.store import RESERVED_PREFIX, Entry, Put, RevisionEquals, Store, StoreError, ValueEquals
-from detnewton.consensus.tasks import run_in_background, wait_for_first
+from detnewton.consensus.store import (
+    RESERVED_PREFIX,
+    Condition,
+    Entry,
+    Put,
+    RevisionEquals,
+    Store,
+    StoreError,
+    ValueEquals,
+)
+from detnewton.consensus.tasks import run_in_background, wait_for_event, wait_for_first
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +69,7 @@ class Election:
         self._name = name
         self._timeouts = timeouts
         self._detection = detection
+        self._renewal_interval = timeouts.leader_lease / RENEWALS_PER_LEASE
         self._entry: Entry | None = None
         self._entry_time = time.monotonic()
         self._changes = ChangeNotifier()
@@ -109,47 +119,63 @@ class Election:
             self._changes.notify_waiters()
 
     async def _win_election(self) -> Leader:
-        is_entry_current = False
+        await self._read_leader_with_retries()
         while True:
+            condition = await self._wait_for_vacancy()
+            # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
+            leader = Leader(self._name, max(_get_epoch(self._entry) + 1, time.time_ns() // 10**6))
+            value = msgspec.json.encode(leader)
             try:
-                if not is_entry_current:
-                    await self.read_leader()
-                is_entry_current = True
-                entry = await self._wait_for_vacancy()
-                # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
-                leader = Leader(self._name, max(_get_epoch(entry) + 1, time.time_ns() // 10**6))
-                value = msgspec.json.encode(leader)
-                is_unchanged = RevisionEquals(LEADER_KEY, entry.revision if entry else 0)
-                if revision := await self._store.transact([is_unchanged], [Put(LEADER_KEY, value)]):
-                    self._observe_entry(Entry(LEADER_KEY, value, revision))
-                    return leader
-                is_entry_current = False
+                revision = await self._store.transact([condition], [Put(LEADER_KEY, value)])
             except StoreError:
                 await asyncio.sleep(_RETRY_INTERVAL)
+                continue
+            if revision:
+                self._observe_entry(Entry(LEADER_KEY, value, revision))
+                return leader
+            await self._read_leader_with_retries()
 
-    async def _wait_for_vacancy(self) -> Entry | None:
-        """Return the entry to replace. A renewal that arrives first makes the replacement fail."""
-        while self._detection and (leader := self.leader) and leader.name != self._name:
-            change = self._changes.get_next_change()
-            await wait_for_first(
-                change.wait(), self._wait_for_refusal(leader, self._detection), self._wait_for_expiry()
+    async def _read_leader_with_retries(self) -> None:
+        while True:
+            with suppress(StoreError):
+                await self.read_leader()
+                return
+            await asyncio.sleep(_RETRY_INTERVAL)
+
+    async def _wait_for_vacancy(self) -> Condition:
+        """Return the condition on which this replica may replace the leader."""
+        while self._entry and self._detection and (leader := self.leader) and leader.name != self._name:
+            entry, silence_start = self._entry, self._entry_time
+            late_time = silence_start + 1.5 * self._renewal_interval
+            if await wait_for_event(self._changes.get_next_change(), late_time - time.monotonic()):
+                continue
+            condition = await wait_for_first(
+                self._wait_for_refusal(entry, leader.name, self._detection), self._wait_for_expiry(entry, silence_start)
             )
-            if not change.is_set():
-                break
-        return self._entry
+            if condition:
+                return condition
+        return ValueEquals(LEADER_KEY, self._entry.value) if self._entry else RevisionEquals(LEADER_KEY, 0)
 
-    async def _wait_for_refusal(self, leader: Leader, detection: FailureDetection) -> None:
-        """Once a renewal is late, a refused connection shows that the leader's process has exited."""
-        interval = self._timeouts.leader_lease / RENEWALS_PER_LEASE
-        await asyncio.sleep(self._entry_time + 1.5 * interval - time.monotonic())
-        while not await detection.is_refusing_connections(leader.name):
-            await asyncio.sleep(interval)
+    async def _wait_for_refusal(self, entry: Entry, name: str, detection: FailureDetection) -> Condition | None:
+        """A refused connection shows that the leader has exited, so a renewal that commits late must not count."""
+        while not await detection.is_refusing_connections(name):
+            await asyncio.sleep(self._renewal_interval)
+        return ValueEquals(LEADER_KEY, entry.value)
 
-    async def _wait_for_expiry(self) -> None:
-        """The leader cannot renew while etcd itself elects, so the last quarter counts from a confirmed read."""
-        await asyncio.sleep(self._entry_time + 0.75 * self._timeouts.leader_lease - time.monotonic())
-        await self.read_leader()
-        await asyncio.sleep(0.25 * self._timeouts.leader_lease)
+    async def _wait_for_expiry(self, entry: Entry, silence_start: float) -> Condition | None:
+        """Return None if the leader renews its lease, or has been replaced.
+
+        While etcd itself elects, a live leader cannot renew, and the last renewal of a dead one commits late. So only
+        a renewal after a confirmed read counts, and the leader has a quarter of the lease for it.
+        """
+        await self._read_leader_with_retries()
+        confirmed, lease = self._entry, self._timeouts.leader_lease
+        if confirmed is None or confirmed.value != entry.value:
+            return None
+        timeout_seconds = max(silence_start + lease - time.monotonic(), lease / 4)
+        if await wait_for_event(self._changes.get_next_change(), timeout_seconds):
+            return None
+        return RevisionEquals(LEADER_KEY, confirmed.revision)
 
     async def _hold_leadership(self, leadership: Leadership) -> None:
         async with run_in_background(self._wait_for_successor(leadership)):

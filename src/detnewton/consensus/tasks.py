@@ -21,11 +21,12 @@ async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[
             task.result()
 
 
-async def wait_for_first(*coroutines: Coroutine[Any, Any, object]) -> None:
-    """Run `coroutines` until one returns or raises, then cancel the others."""
+async def wait_for_first(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Return the result of the first of `coroutines` to finish, and cancel the others."""
     async with AsyncExitStack() as stack:
         tasks = [await stack.enter_async_context(run_in_background(coroutine)) for coroutine in coroutines]
-        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    return finished.pop().result()
 
 
 async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> bool:

@@ -90,7 +90,9 @@ class MemberProcess:
         try:
             line = msgspec.json.decode(text, type=_LogLine)
         except msgspec.DecodeError:
-            self._fatal_message = self._fatal_message or text
+            # The first line of a Go panic, or a usage error. Lines that start with a date are informational.
+            if not self._fatal_message and not text[:4].isdigit():
+                self._fatal_message = text
             return
         if line.level in ("fatal", "panic") or line.msg == "server error":
             self._fatal_message = f"{line.msg} {line.error}".rstrip()
