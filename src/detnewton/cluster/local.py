@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from detnewton.client import Client, UnavailableError
@@ -42,18 +42,20 @@ class LocalCluster:
     ) -> None:
         self.state = state
         self.worker_group, self.server_group = groups
-        self.shards: list[str] = []
+        self.shard_sizes: dict[str, int] = {}
         self._topology = topology
         self._ports = ports
         self._workers: list[WorkerNode] = []
 
-    def start_nodes(self, data_directory: Path, shards: Sequence[str], preload_snapshot: str | None = None) -> None:
-        """Start the replicas, the relays and the workers of `shards`, without waiting for them."""
+    def start_nodes(
+        self, data_directory: Path, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None
+    ) -> None:
+        """Start the replicas, the relays and a worker for each shard (name -> bytes), without waiting for them."""
         # Imported here and not above, so that the launchers have already started.
         from detnewton.security import authority, credentials
         from detnewton.security.tokens import Role
 
-        self.config = build_config(self._topology, self.state, self._ports, data_directory, len(shards))
+        self.config = build_config(self._topology, self.state, self._ports, data_directory)
         directory = self.state.credential_directory
         (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
             directory,
@@ -63,25 +65,21 @@ class LocalCluster:
         write_config(self.config, self.state.config_path)
         replicas: list[Node] = [CoordinatorNode(coordinator.name) for coordinator in self.config.coordinators]
         self.server_group.start_nodes(replicas + [RelayNode(relay.name) for relay in self.config.relays])
-        self.start_workers(shards, preload_snapshot)
+        self.start_workers(shard_sizes, preload_snapshot)
         self._operator_token = credentials.read_token(directory, Role.OPERATOR)
         self._reader_token = credentials.read_token(directory, Role.READER)
         self._ca_file = str(credentials.CredentialLayout(directory).ca_certificate_path) if self._topology.tls else None
         urls = self.config.get_replica_urls()
         self.client = Client(urls, self._operator_token, ca_file=self._ca_file, timeout_seconds=1.0)
 
-    def start_workers(self, shards: Sequence[str], preload_snapshot: str | None = None) -> None:
+    def start_workers(self, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None) -> None:
         from detnewton.security.authority import issue_credentials
 
-        workers = [
-            worker
-            for index, shard in enumerate(shards, len(self.shards))
-            for worker in self._topology.plan_workers(shard, index, preload_snapshot)
-        ]
+        workers = self._topology.plan_workers(self.shard_sizes, shard_sizes, preload_snapshot)
         issue_credentials(self.state.credential_directory, workers={w.name: [str(w.shard)] for w in workers})
         self.worker_group.start_nodes(workers)
         self._workers += workers
-        self.shards += shards
+        self.shard_sizes |= shard_sizes
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited."""

@@ -44,9 +44,11 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
     site: str = DEFAULT_SITE
     data_directory: str | None = None
     preload_snapshot: str | None = None
+    thread_count: int | None = None
+    """Replaces `worker.thread_count` of the configuration."""
 
     def build_command(self, config_path: Path) -> list[str]:
-        return _build_command("worker", config=config_path, name=self.name, site=self.site)
+        return _build_command("worker", config=config_path, name=self.name, site=self.site, threads=self.thread_count)
 
     def run(self, config: DeploymentConfig) -> None:
         from detnewton.transport.frames import Preload
@@ -57,7 +59,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         _configure_node_logging(self.name, config)
         data_settings = config.training.get_data_settings()
         run_worker(
-            config.worker,
+            msgspec.structs.replace(config.worker, thread_count=self.thread_count or config.worker.thread_count),
             config.security,
             name=self.name,
             shard=self.shard,
@@ -79,7 +81,8 @@ def _configure_node_logging(name: str, config: DeploymentConfig) -> None:
 
 
 def _build_command(role: str, **options: object) -> list[str]:
-    return [sys.executable, "-P", "-m", "detnewton", role, *(f"--{name}={value}" for name, value in options.items())]
+    arguments = [f"--{name}={value}" for name, value in options.items() if value is not None]
+    return [sys.executable, "-P", "-m", "detnewton", role, *arguments]
 
 
 def preload_libraries(*, for_workers: bool) -> None:

@@ -47,6 +47,18 @@ class StateDirectory:
         return self.path / "nodes.log"
 
 
+def check_separation(data_path: Path, state_directory: Path | None) -> None:
+    """Refuse a state directory whose files would be read as shards."""
+    if state_directory is None or not state_directory.resolve().is_relative_to(data_path.resolve()):
+        return
+    parts = state_directory.resolve().relative_to(data_path.resolve()).parts
+    if not any(part.startswith((".", "_")) for part in parts):
+        raise InputError(
+            f"the state directory {state_directory} is inside the data directory {data_path}: "
+            "move it, or start its name with '_'"
+        )
+
+
 @contextlib.contextmanager
 def open_state_directory(path: Path | None) -> Iterator[StateDirectory]:
     """Create and lock `path`. If it is None, use a temporary directory, which is removed afterwards."""

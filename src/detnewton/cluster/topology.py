@@ -45,13 +45,27 @@ class Topology:
     def get_site_name(self, index: int) -> str:
         return f"site-{index % self.site_count}" if self.site_count > 1 else DEFAULT_SITE
 
-    def plan_workers(self, shard: str, shard_index: int, preload_snapshot: str | None) -> list[WorkerNode]:
-        """Return the shard's primary worker and its standbys, each in the next site."""
-        name = derive_worker_name(shard)
-        names = [name, *(f"{name}+standby{index + 1}" for index in range(self.standbys_per_shard))]
+    def plan_workers(
+        self, known_sizes: Mapping[str, int], new_sizes: Mapping[str, int], preload_snapshot: str | None
+    ) -> list[WorkerNode]:
+        """Return each new shard's primary worker and its standbys, each in the next site. Sizes are in bytes.
+
+        The cores are divided in proportion to size, because a round lasts as long as its slowest worker.
+        """
+        suffixes = ["", *(f"+standby{index + 1}" for index in range(self.standbys_per_shard))]
+        total_size = max(1, sum(known_sizes.values()) + sum(new_sizes.values())) * len(suffixes)
+        core_count = len(os.sched_getaffinity(0))
+        is_thread_count_set = "thread_count" in self.overrides.get("worker", {})
         return [
-            WorkerNode(name, shard, self.get_site_name(shard_index + index), preload_snapshot=preload_snapshot)
-            for index, name in enumerate(names)
+            WorkerNode(
+                derive_worker_name(shard) + suffix,
+                shard,
+                self.get_site_name(shard_index + copy_index),
+                preload_snapshot=preload_snapshot,
+                thread_count=None if is_thread_count_set else max(1, round(core_count * size / total_size)),
+            )
+            for shard_index, (shard, size) in enumerate(new_sizes.items(), len(known_sizes))
+            for copy_index, suffix in enumerate(suffixes)
         ]
 
 
@@ -63,9 +77,8 @@ def derive_worker_name(shard: str) -> str:
 
 
 def build_config(
-    topology: Topology, state: StateDirectory, ports: PortReservations, data_directory: Path, shard_count: int
+    topology: Topology, state: StateDirectory, ports: PortReservations, data_directory: Path
 ) -> DeploymentConfig:
-    worker_count = max(shard_count, 1) * (1 + topology.standbys_per_shard)
     config = DeploymentConfig(
         coordinators=_build_coordinators(topology, state, ports),
         security=SecurityConfig(directory=str(state.credential_directory), tls=topology.tls),
@@ -73,10 +86,7 @@ def build_config(
             RelayConfig(name=f"relay-{index}", site=topology.get_site_name(index), port=ports.reserve_free_port())
             for index in range(topology.site_count * topology.relays_per_site)
         ),
-        worker=WorkerConfig(
-            state_directory=None if state.is_temporary else str(state.path / "workers"),
-            thread_count=max(1, len(os.sched_getaffinity(0)) // worker_count),
-        ),
+        worker=WorkerConfig(state_directory=None if state.is_temporary else str(state.path / "workers")),
         snapshots=SnapshotSettings(root=str(data_directory.absolute())),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,

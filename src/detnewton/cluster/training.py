@@ -12,6 +12,7 @@ from msgspec import structs
 from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, MAX_SHARD_COUNT, RetrainStatus, RoundOverview
 from detnewton.client import UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
+from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
 from detnewton.data.names import validate_name
 from detnewton.errors import DetnewtonError, InputError
@@ -49,6 +50,7 @@ def train_model(
     at least once after each round. The calling process is not forked, so it may have threads.
     """
     _check_shard_path(shard_path, worker_count)
+    check_separation(shard_path, state_directory)
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
     topology = Topology(replica_count=replica_count, training=settings)
     with open_local_cluster(topology, state_directory) as cluster:
@@ -95,9 +97,9 @@ def _prepare_snapshot(shard_path: Path, worker_count: int, scratch_directory: Pa
 
 def _start_retrain(cluster: LocalCluster, snapshot_directory: Path, initial_model: Model | None) -> str:
     # pyarrow is imported here, not at the top, so that the launchers have already started.
-    from detnewton.data.snapshots import list_shards
+    from detnewton.cluster.shards import measure_shards
 
-    shards = list_shards(str(snapshot_directory))
+    shards = measure_shards(snapshot_directory)
     if not 1 <= len(shards) <= MAX_SHARD_COUNT:
         raise InputError(
             f"{snapshot_directory} has {len(shards)} shards: expected 1 to {MAX_SHARD_COUNT} "

@@ -10,6 +10,7 @@ from typing import NoReturn
 from detnewton.cli.options import add_action, add_training_options, build_settings, parse_count, parse_positive_integer
 from detnewton.cli.output import print_progress
 from detnewton.cluster.local import LocalCluster, open_local_cluster
+from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import REPLICA_COUNTS, Topology
 from detnewton.errors import InputError
 from detnewton.protocol.settings import TrainingSettings
@@ -60,6 +61,7 @@ def _parse_override(text: str) -> tuple[str, str, object]:
 def run_cluster(arguments: argparse.Namespace) -> None:
     if not arguments.data_directory.is_dir():
         raise InputError(f"the data directory {arguments.data_directory} does not exist")
+    check_separation(arguments.data_directory, arguments.state_directory)
     overrides: dict[str, dict[str, object]] = {}
     for section, key, value in arguments.overrides:
         overrides.setdefault(section, {})[key] = value
@@ -77,7 +79,7 @@ def run_cluster(arguments: argparse.Namespace) -> None:
 
 
 def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
-    from detnewton.cluster.watcher import ShardWatcher
+    from detnewton.cluster.shards import ShardWatcher
 
     watcher = ShardWatcher(data_directory)
     cluster.start_nodes(data_directory, watcher.find_new_shards())
@@ -86,7 +88,7 @@ def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     print_progress(f"ready: {len(description.workers)} workers, replicas at {', '.join(description.get_urls())}")
     print_progress(f"tokens are in {cluster.state.description_path}, logs in {cluster.state.log_path}")
     print_progress(f"dashboard: {description.get_urls()[0]}/ (it asks for reader_token)")
-    if not cluster.shards:
+    if not cluster.shard_sizes:
         print_progress(f"no file matches {data_directory}/<snapshot>/<shard>.parquet yet; workers start when one does")
     reported_exits: set[str] = set()
     while True:

@@ -4,10 +4,16 @@ import contextlib
 import os
 from pathlib import Path
 
-from detnewton.data.snapshots import list_shards, list_snapshots
+from detnewton.data.snapshots import list_shard_files, list_snapshots
 from detnewton.errors import DetnewtonError
 
 RECENT_SNAPSHOT_COUNT = 2
+
+
+def measure_shards(snapshot_directory: Path) -> dict[str, int]:
+    """Return the bytes of each shard's files, sorted by shard."""
+    shard_files = list_shard_files(str(snapshot_directory))
+    return {shard: sum(file.size for file in files) for shard, files in shard_files.items()}
 
 
 class ShardWatcher:
@@ -16,18 +22,18 @@ class ShardWatcher:
         self._modification_times: dict[str, int] = {}
         self._known_shards: set[str] = set()
 
-    def find_new_shards(self) -> list[str]:
-        """Return the sorted shards that no earlier call returned.
+    def find_new_shards(self) -> dict[str, int]:
+        """Return the bytes of each shard that no earlier call returned, sorted by shard.
 
         A directory that is being written or removed, or is invalid, is skipped: a retrain on it reports the cause.
         """
-        shards: set[str] = set()
-        for snapshot in self._select_snapshots():
+        sizes: dict[str, int] = {}
+        for snapshot in sorted(self._select_snapshots()):
             with contextlib.suppress(DetnewtonError):
-                shards.update(list_shards(str(self._data_directory / snapshot)))
-        new_shards = sorted(shards - self._known_shards)
-        self._known_shards |= shards
-        return new_shards
+                sizes |= measure_shards(self._data_directory / snapshot)
+        new_shards = sorted(sizes.keys() - self._known_shards)
+        self._known_shards.update(new_shards)
+        return {shard: sizes[shard] for shard in new_shards}
 
     def _select_snapshots(self) -> set[str]:
         """Return the modified snapshots, and the most recent ones: a file in a shard's directory modifies only that."""
