@@ -117,7 +117,7 @@ def test_p5_served_model_that_is_not_the_recorded_one_fails(tmp_path, commits):
 @pytest.mark.parametrize("is_parallel", [False, True])
 def test_p5_altered_step_with_consistent_checksums_fails(tmp_path, commits, monkeypatch, is_parallel):
     if is_parallel:
-        monkeypatch.setattr(audit_replay, "_RECORD_BYTES_PER_PROCESS", len(commits[0].blobs[commits[0].record_digest]))
+        monkeypatch.setattr(audit_replay, "_MAX_SERIAL_SECONDS", 0)
     commit = commits[2]
     record = decode_value(commit.blobs[commit.record_digest], RoundRecord)
     data = encode_value(replace(record, step=record.step * (1 + 1e-7)))

@@ -41,7 +41,7 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
     """`indexes[0]` has the longest chain."""
     expired_version = min(index.state.expired_version for index in indexes if index.state.version > 0)
     retained_rounds: list[int] = []
-    expired_count = record_bytes = 0
+    expired_count = 0
     versions_by_digest: dict[str, int] = {}
     parent: Entry | None = None
     for encoded in iterate_chain(indexes[:1]):
@@ -51,7 +51,6 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
             _check_replica_copy(index, encoded)
         if entry.record_digest is not None and entry.version > expired_version:
             retained_rounds.append(entry.version)
-            record_bytes += indexes[0].blobs.get_size(entry.record_digest)
             for digest in entry.get_blob_digests():
                 versions_by_digest.setdefault(digest, entry.version)
         elif entry.record_digest is not None:
@@ -62,7 +61,7 @@ def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
     return AuditReport(
         replica_count=len(indexes),
         version_count=version_count,
-        replayed_count=replay_versions(indexes, retained_rounds, record_bytes),
+        replayed_count=replay_versions(indexes, retained_rounds),
         expired_count=expired_count,
         lagging_replicas={
             index.path.parent.resolve().name: index.state.complete_version

@@ -1,7 +1,8 @@
-"""The audit's replay of the round records, in parallel processes when they are large."""
+"""The audit's replay of the round records, in parallel processes when that saves time."""
 
 import multiprocessing
 import os
+import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -17,18 +18,25 @@ from detnewton.history.index import IndexState, VersionIndex
 from detnewton.history.offline import read_blob
 from detnewton.protocol.replay import VerifiedRound, verify_record
 
-_RECORD_BYTES_PER_PROCESS = 32 * 2**20
+_MAX_SERIAL_SECONDS = 1.5
+"""About the time that a pool of processes takes to start."""
 _MAX_PROCESS_COUNT = 16
 
 
-def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int], record_bytes: int) -> int:
+def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
     """Replay `versions` and return how many had a record on disk. `indexes[0]` holds the entries of them all."""
     replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
-    process_count = min(record_bytes // _RECORD_BYTES_PER_PROCESS, os.cpu_count() or 1, _MAX_PROCESS_COUNT)
-    if process_count < 2:
-        return sum(map(replay, versions))
-    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-        return sum(executor.map(replay, versions))
+    replayed_count = 0
+    started_at = time.monotonic()
+    for finished_count, version in enumerate(versions, start=1):
+        replayed_count += replay(version)
+        remaining_count = len(versions) - finished_count
+        process_count = min(remaining_count, os.cpu_count() or 1, _MAX_PROCESS_COUNT)
+        remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
+        if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
+            with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+                return replayed_count + sum(executor.map(replay, versions[finished_count:]))
+    return replayed_count
 
 
 def _replay_version(states: dict[Path, IndexState], version: int) -> bool:

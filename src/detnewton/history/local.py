@@ -6,14 +6,18 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from typing import Any, TypeVar
 
 from detnewton.config.history import HistoryConfig
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.files import Buffer
 from detnewton.history.index import VersionIndex
+from detnewton.history.tasks import start_task
 from detnewton.history.wire import ReplicaState
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 
 class LocalArchive:
@@ -25,7 +29,9 @@ class LocalArchive:
         self.process_id = uuid.uuid4().hex
         self.inventory_token = uuid.uuid4().hex
         self._recovering_process_ids: deque[str] = deque(maxlen=64)
-        self._min_free_bytes = config.min_free_bytes
+        self._config = config
+        self._writes: set[asyncio.Task[Any]] = set()
+        self._is_closed = False
         self._refused_bytes = 0
 
     def get_state(self) -> ReplicaState:
@@ -47,9 +53,24 @@ class LocalArchive:
             self.inventory_token = uuid.uuid4().hex
         return await asyncio.to_thread(self.index.blobs.list_digests)
 
-    async def run_write(self, write: Callable[[], None]) -> None:
+    async def run_write(self, write: Callable[[], T]) -> T:
+        """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""
+        if self._is_closed:
+            raise HistoryUnavailableError("this replica is stopping")
+        task = start_task(self._run_in_thread(write))
+        self._writes.add(task)
+        task.add_done_callback(self._writes.discard)
+        return await asyncio.shield(task)
+
+    async def close(self) -> None:
+        """Refuse further writes, and wait for those in progress, so that the directory can be released."""
+        self._is_closed = True
+        if self._writes:
+            await asyncio.wait(self._writes, timeout=self._config.transfer_timeout_seconds)
+
+    async def _run_in_thread(self, write: Callable[[], T]) -> T:
         try:
-            await asyncio.to_thread(write)
+            return await asyncio.to_thread(write)
         except OSError as error:
             problem = f"cannot write to {self.index.path}: {error.strerror or error}"
             if self.disk_problem is None:
@@ -61,7 +82,7 @@ class LocalArchive:
         """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread."""
 
         def write_blobs() -> None:
-            self.index.blobs.check_free_space(byte_count + self._min_free_bytes)
+            self.index.blobs.check_free_space(byte_count + self._config.min_free_bytes)
             self.index.blobs.write_blobs(chunks_by_digest)
 
         try:
@@ -87,6 +108,8 @@ class LocalArchive:
         """Clear `disk_problem` once a write succeeds and the last refused blobs would fit."""
         if self.disk_problem is not None:
             with suppress(OSError):
-                await asyncio.to_thread(self.index.blobs.check_writable, self._refused_bytes + self._min_free_bytes)
+                await asyncio.to_thread(
+                    self.index.blobs.check_writable, self._refused_bytes + self._config.min_free_bytes
+                )
                 self.disk_problem = None
                 logger.info("%s is writable again", self.index.path)

@@ -43,7 +43,7 @@ class Repairer:
         versions = range(1, self._index.state.version + 1)
         for start in range(0, len(versions), _SCRUB_BATCH_LENGTH):
             batch = versions[start : start + _SCRUB_BATCH_LENGTH]
-            self._corrupt_versions |= await asyncio.to_thread(self._scrub_entries, batch)
+            self._corrupt_versions |= await self._archive.local.run_write(partial(self._scrub_entries, batch))
         for digest in await asyncio.to_thread(self._index.blobs.list_digests):
             try:
                 await asyncio.to_thread(self._index.blobs.verify_blob, digest)

@@ -105,7 +105,10 @@ class History:
 
     @asynccontextmanager
     async def open_log(self, store: Store) -> AsyncIterator[VersionLog]:
-        """Yield the version log, and follow the store, repair, scrub and collect garbage until the block exits."""
+        """Yield the version log, and follow the store, repair, scrub and collect garbage until the block exits.
+
+        After that, the replica stores nothing more.
+        """
         follower = self._follower = Follower(store, self._archive)
         collector = self._collector = Collector(store, self._archive, follower, self._config)
         appender = Appender(store, self._archive, follower)
@@ -130,6 +133,7 @@ class History:
             with suppress(HistoryUnavailableError):
                 await appender.finish_indexing()
             await asyncio.gather(*tasks, *(peer.cancel_uploads() for peer in self._peers), return_exceptions=True)
+            await self._local.close()
 
     async def _repair_recent_versions(self, repairer: Repairer) -> None:
         """An upload in progress probably carries the missing blobs, so they are not also downloaded."""
