@@ -133,9 +133,25 @@ def test_column_may_have_any_offset_and_unit(offset, unit, dtype):
     assert_allclose(shard.moments.means, offset + mean, rtol=1e-13)
     assert_allclose(shard.moments.variances, np.average((deviations - mean) ** 2, 0, rows["weights"]), rtol=1e-12)
     assert_array_equal([shard.moments.minima, shard.moments.maxima], [features.min(0), features.max(0)])
-    assert_allclose(shard.compute_gradients(*arguments)[0], losses, rtol=1e-8)
-    assert_allclose(shard.compute_gradients(*arguments)[1], gradients, atol=1e-8)
+    assert_allclose(shard.compute_gradients(*arguments)[0], losses, rtol=1e-13)
+    assert_allclose(shard.compute_gradients(*arguments)[1], gradients, atol=1e-13)
     assert_allclose(compute_hessian(shard, *arguments, use_float64=False), hessian, atol=2e-6)
+
+
+@pytest.mark.parametrize(("row_count", "unit"), [(1000, 1.0), (1000, 1e6), (1_100_000, 1e6)])
+def test_collinear_float64_columns_stay_collinear(row_count, unit):
+    rows = generate_rows(row_count, 2)
+    a, b = np.pi * unit * rows["features"].T.astype(np.float64)
+    shard = build_dense_shard(**rows | {"features": np.column_stack([a, a > 0, b, a + b])})
+    null_direction = np.array([1.0, 0, 1, -1, 0])
+    arguments = np.zeros(4), np.array([unit, 1, unit, unit]), np.outer([1e4, 0], null_direction)
+    losses, gradients = shard.compute_gradients(*arguments)
+    margins = shard.compute_validation_margins(*arguments)[0]
+
+    assert losses[0] == pytest.approx(losses[1], rel=1e-11)
+    assert_allclose(margins[0], margins[1], atol=1e-9)
+    assert_allclose(gradients @ null_direction, 0, atol=1e-14)
+    assert_allclose(compute_hessian(shard, *arguments) @ null_direction, 0, atol=1e-13)
 
 
 def test_outlier_does_not_round_away_the_other_values():

@@ -31,7 +31,7 @@ class DenseShard:
 
     def __init__(self, builders: list[RowBlockBuilder], feature_count: int, thread_count: int) -> None:
         _limit_blas_threads()
-        blocks = [builder.block for builder in builders]
+        blocks = list(map_in_threads(RowBlockBuilder.finish_block, builders, min(thread_count, len(builders))))
         self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
         self.row_count = sum(block.row_count for block in blocks)
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
@@ -109,15 +109,19 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     """Return the block's weighted sums for each point: the gradient, then the loss."""
     multipliers, addends = block.compute_basis_map(centers, scales)
     _, column_count, tile_row_count = block.tiles.shape
-    feature_count = len(multipliers)
-    stored_points = np.zeros((len(points), column_count + 1))
-    stored_points[:, :feature_count] = points[:, :-1] * multipliers
+    features, errors = slice(len(multipliers)), slice(column_count, column_count + len(block.error_columns))
+    stored_points = np.zeros((len(points), column_count + block.error_tiles.shape[1] + 1))
+    stored_points[:, features] = points[:, :-1] * multipliers
+    stored_points[:, errors] = stored_points[:, block.error_columns]
     stored_points[:, -1] = points[:, -1] + (points[:, :-1] * addends).sum(axis=1)
-    lanes = allocate_aligned((len(points), column_count + 2, LANE_COUNT), np.float64)
+    lanes = allocate_aligned((len(points), stored_points.shape[1] + 1, LANE_COUNT), np.float64)
     scratch = allocate_aligned((2, tile_row_count), np.float64)
-    kernels.accumulate_gradients(block.tiles, block.labels, block.weights, block.offsets, stored_points, scratch, lanes)
+    kernels.accumulate_gradients(
+        block.tiles, block.error_tiles, block.labels, block.weights, block.offsets, stored_points, scratch, lanes
+    )
     sums = lanes.sum(axis=2)
-    return np.hstack([sums[:, :feature_count] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
+    sums[:, block.error_columns] += sums[:, errors]
+    return np.hstack([sums[:, features] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
 
 
 def _gather_panels(
@@ -126,15 +130,24 @@ def _gather_panels(
     """Yield (rows, panel): a panel's columns are those rows in the basis, with a final 1. The memory is reused."""
     multipliers, addends = block.compute_basis_map(centers, scales)
     dimension = len(multipliers) + 1
-    tile_indexes, rows_in_tile = np.divmod(rows, block.tiles.shape[2])
-    row_starts = tile_indexes * block.tiles[0].size + rows_in_tile
     memory: np.ndarray = np.empty(dimension * min(len(rows), _PANEL_ROW_COUNT), dtype)
     for start in range(0, len(rows), _PANEL_ROW_COUNT):
         panel_rows = rows[start : start + _PANEL_ROW_COUNT]
         panel = memory[: dimension * len(panel_rows)].reshape(dimension, -1)
-        kernels.gather_rows(block.tiles, row_starts[start : start + _PANEL_ROW_COUNT], multipliers, addends, panel)
+        _gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
+        if dtype is np.float64 and len(columns := block.error_columns):
+            errors = np.empty((len(columns), len(panel_rows)))
+            _gather_rows(block.error_tiles, panel_rows, multipliers[columns], np.zeros(len(columns)), errors)
+            panel[columns] += errors
         panel[-1] = 1
         yield panel_rows, panel
+
+
+def _gather_rows(
+    tiles: np.ndarray, rows: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, output: np.ndarray
+) -> None:
+    tile_indexes, rows_in_tile = np.divmod(rows, tiles.shape[2])
+    kernels.gather_rows(tiles, tile_indexes * tiles[0].size + rows_in_tile, multipliers, addends, output)
 
 
 def build_dense_shard(

@@ -11,6 +11,7 @@ from detnewton.numerics.compiler import Kernel
 from detnewton.numerics.simd import (
     LANE_COUNT,
     Array,
+    Operand,
     Value,
     Variable,
     emit_fence,
@@ -37,27 +38,40 @@ _MAX_EXP_ARGUMENT = 600.0
 
 @Kernel
 def accumulate_gradients(
-    tiles: Array, labels: Array, weights: Array, offsets: Array, points: Array, scratch: Array, sums: Array
+    tiles: Array,
+    error_tiles: Array,
+    labels: Array,
+    weights: Array,
+    offsets: Array,
+    points: Array,
+    scratch: Array,
+    sums: Array,
 ) -> None:
-    """Add the weighted gradient and loss of each point to `sums`, (point_count, column_count + 2, LANE_COUNT).
+    """Add the weighted gradient and loss of each point to `sums`, (point_count, dimension + 1, LANE_COUNT).
 
-    `points[p]` holds one coefficient for each tile column, then the intercept. `sums[p]` has the same entries, then
-    the loss. `scratch` is (2, tile_row_count). Points are taken in pairs, which share the conversion to float64.
+    `points[p]` holds a coefficient for each column of `tiles`, then of `error_tiles`, then the intercept. `sums[p]`
+    has the same entries, then the loss. `scratch` is (2, tile_row_count). Points are taken in pairs, which share the
+    conversion to float64.
     """
     tile_count, column_count, row_count = tiles.shape
-    point_count = points.shape[0]
+    point_count, dimension = points.shape
 
     def emit_points(t: Value, indexes: list[Value]) -> None:
-        tile = _Tile(tiles.advance_start(t * column_count * row_count), column_count, row_count)
+        parts = _Tile(tiles, t, first_column=0), _Tile(error_tiles, t, first_column=column_count)
         tile_labels, tile_weights, tile_offsets = (a.advance_start(t * row_count) for a in (labels, weights, offsets))
+        group = [points.advance_start(p * dimension) for p in indexes]
         buffers = [scratch.advance_start(k * row_count) for k in range(len(indexes))]
-        totals = [sums.advance_start(p * (column_count + 2) * LANE_COUNT) for p in indexes]
-        tile.emit_margins([points.advance_start(p * (column_count + 1)) for p in indexes], tile_offsets, buffers)
+        totals = [sums.advance_start(p * (dimension + 1) * LANE_COUNT) for p in indexes]
+        for i in emit_loop(0, row_count, LANE_COUNT):
+            for point, margins in zip(group, buffers, strict=True):
+                margins.store_vector(i, tile_offsets.load_vector(i) + point[dimension - 1])
+        for part in parts:
+            part.emit_margins(group, buffers)
         for k in emit_loop(0, len(indexes)):
-            margins = scratch.advance_start(k * row_count)
-            scalar_totals = totals[0].advance_start((k * (column_count + 2) + column_count) * LANE_COUNT)
-            _emit_residuals(margins, tile_labels, tile_weights, row_count, scalar_totals)
-        tile.emit_column_products(buffers, totals)
+            scalar_totals = totals[0].advance_start((k * (dimension + 1) + dimension - 1) * LANE_COUNT)
+            _emit_residuals(scratch.advance_start(k * row_count), tile_labels, tile_weights, row_count, scalar_totals)
+        for part in parts:
+            part.emit_column_products(buffers, totals)
 
     for t in emit_loop(0, tile_count):
         for p in emit_loop(0, point_count - 1, 2):
@@ -69,15 +83,14 @@ def accumulate_gradients(
 class _Tile:
     """The two passes over a tile. Each prefetches half of the next tile, so memory is never idle and is read once."""
 
-    def __init__(self, cells: Array, column_count: Value, row_count: Value) -> None:
-        self._cells, self._column_count, self._row_count = cells, column_count, row_count
+    def __init__(self, tiles: Array, index: Value, first_column: Operand) -> None:
+        _, self._column_count, self._row_count = tiles.shape
+        self._cells = tiles.advance_start(index * self._column_count * self._row_count)
+        self._first_column = first_column
 
-    def emit_margins(self, points: list[Array], offsets: Array, margins: list[Array]) -> None:
-        for i in emit_loop(0, self._row_count, LANE_COUNT):
-            for point, output in zip(points, margins, strict=True):
-                output.store_vector(i, offsets.load_vector(i) + point[self._column_count])
+    def emit_margins(self, points: list[Array], margins: list[Array]) -> None:
         for j in emit_loop(0, self._column_count, COLUMN_GROUP_SIZE):
-            coefficients = [[point[j + k] for k in range(COLUMN_GROUP_SIZE)] for point in points]
+            coefficients = [[point[j + k + self._first_column] for k in range(COLUMN_GROUP_SIZE)] for point in points]
             for i in emit_loop(0, self._row_count, LANE_COUNT):
                 columns = self._load_group(j, i, pass_index=0)
                 for group, output in zip(coefficients, margins, strict=True):
@@ -96,7 +109,7 @@ class _Tile:
                         product.value += residual * column
             for group, output in zip(products, sums, strict=True):
                 for k, product in enumerate(group):
-                    output.add_vector((j + k) * LANE_COUNT, product.value)
+                    output.add_vector((j + k + self._first_column) * LANE_COUNT, product.value)
 
     def _load_group(self, j: Value, i: Value, pass_index: int) -> list[Value]:
         half_row_count = self._row_count // 2

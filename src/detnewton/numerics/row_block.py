@@ -11,12 +11,16 @@ from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.simd import LANE_COUNT
 
-_TILE_BYTES = 200 * 1024
+_TILE_BYTES = 250 * 1024
 _SIMD_ROW_COUNT = 32
 _MAX_TILE_ROW_COUNT = 512
 _SHIFT_SAMPLE_SIZE = 31
 _CACHE_LINE_BYTES = 64
 _PAGE_BYTES = 4096
+_LARGE_BLOCK_CELL_COUNT = 2**22
+_SMALL_DEVIATION = 16.0
+"""A large block drops the rounding errors of columns with no more than this root mean square deviation. Their squares
+are about 1e-13 or less, which any practical `l2` dominates."""
 _PREFAULT_TASK_BYTES = 32 * 2**20
 
 
@@ -26,11 +30,18 @@ class InvalidValueError(ValueError):
 
 @dataclass(frozen=True)
 class RowBlock:
-    """The raw value of a cell is `shifts[j] + units[j] * tiles[t, j, i]`. Row arrays are padded to whole tiles."""
+    """The raw value of a cell is `shifts[j] + units[j] * (tiles[t, j, i] + its rounding error, if that is stored)`.
+
+    Without the errors, exactly collinear columns would be only nearly so, and the optimizer would fit the difference.
+    Row arrays are padded to whole tiles.
+    """
 
     first_row: int
     row_count: int
     tiles: np.ndarray
+    error_tiles: np.ndarray
+    """Column `k` holds the rounding errors of column `error_columns[k]`."""
+    error_columns: np.ndarray
     shifts: np.ndarray
     units: np.ndarray
     labels: np.ndarray
@@ -54,6 +65,7 @@ class RowBlock:
             first_row=self.first_row + start,
             row_count=min(stop, self.row_count) - start,
             tiles=self.tiles[start_tile:stop_tile],
+            error_tiles=self.error_tiles[start_tile:stop_tile],
             labels=self.labels[start:stop],
             weights=self.weights[start:stop],
             offsets=self.offsets[start:stop],
@@ -81,10 +93,12 @@ class RowBlockBuilder:
         tiles = _allocate_tiles(len(labels), feature_count)
         padded_count = tiles.shape[0] * tiles.shape[2]
         held_out_rows = np.flatnonzero(is_held_out)
-        self.block = RowBlock(
+        self._block = RowBlock(
             first_row=first_row,
             row_count=len(labels),
             tiles=tiles,
+            error_tiles=tiles[:, :0],
+            error_columns=np.zeros(0, np.int64),
             shifts=np.zeros(feature_count),
             units=np.ones(feature_count),
             labels=_pad_rows(labels, padded_count, np.uint8),
@@ -93,9 +107,11 @@ class RowBlockBuilder:
             held_out_rows=held_out_rows,
             held_out_weights=weights[held_out_rows].astype(np.float64),
         )
-        self.block.weights[held_out_rows] = 0
-        training_rows = np.flatnonzero(self.block.weights)
+        self._block.weights[held_out_rows] = 0
+        training_rows = np.flatnonzero(self._block.weights)
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
+        self._weight_sum = float(self._block.weights.sum())
+        self._errors: dict[int, np.ndarray] = {}
         self._statistics = np.zeros((feature_count, kernels.STATISTIC_COUNT, LANE_COUNT))
 
     def prefault_pages(self, thread_count: int) -> None:
@@ -103,14 +119,14 @@ class RowBlockBuilder:
 
         Every column spans every page, so threads that store columns would otherwise take the same faults in lockstep.
         """
-        tiles = self.block.tiles
+        tiles = self._block.tiles
         page_starts = tiles.reshape(-1)[:: _PAGE_BYTES // tiles.itemsize]
         parts = np.array_split(page_starts, math.ceil(tiles.nbytes / _PREFAULT_TASK_BYTES))
         list(map_in_threads(lambda part: np.copyto(part, 0), parts, min(thread_count, len(parts))))
 
     def store_column(self, column: int, values: np.ndarray) -> None:
         """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
-        block = self.block
+        block = self._block
         if len(values) != block.row_count:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
         block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
@@ -123,16 +139,37 @@ class RowBlockBuilder:
             # Keep clear of float32's overflow and subnormal ranges. Scaling by a power of two is exact.
             block.units[column] = unit = math.ldexp(1.0, math.frexp(magnitude)[1] - 32)
             kernels.store_column(values, shift, 1 / unit, *arguments)
+        if values.dtype != np.float32 or shift != 0:
+            self._record_errors(column, values)
+
+    def _record_errors(self, column: int, values: np.ndarray) -> None:
+        block = self._block
+        mean_square = self._statistics[column, 1].sum() / (self._weight_sum or 1.0)
+        if block.tiles.size > _LARGE_BLOCK_CELL_COUNT and mean_square <= _SMALL_DEVIATION**2:
+            return
+        exact = (values - block.shifts[column]) / block.units[column]
+        errors = exact - exact.astype(np.float32)
+        if errors.any():
+            self._errors[column] = _pad_rows(errors, len(block.weights), np.float32)
+
+    def finish_block(self) -> RowBlock:
+        """Return the complete block. Call it once, after every column is stored."""
+        columns = sorted(self._errors)
+        tile_count, _, tile_row_count = self._block.tiles.shape
+        column_count = _round_up(len(columns), kernels.COLUMN_GROUP_SIZE)
+        error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
+        for index, column in enumerate(columns):
+            error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
+        return replace(self._block, error_tiles=error_tiles, error_columns=np.array(columns, np.int64))
 
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
-        block = self.block
-        weight_sum = float(block.weights.sum())
+        block = self._block
         click_weight_sum = float(block.weights[block.labels > 0].sum())
         totals, square_totals, click_totals = self._statistics[:, :3].sum(axis=2).T
-        divisor = weight_sum or 1.0
+        divisor = self._weight_sum or 1.0
         return ColumnMoments(
-            weight_sum=weight_sum,
+            weight_sum=self._weight_sum,
             click_weight_sum=click_weight_sum,
             offset_mean=float((block.weights * block.offsets).sum()) / divisor,
             means=block.shifts + totals / divisor,
