@@ -73,6 +73,21 @@ async def test_log_state_matches_etcd_after_a_snapshot_and_a_new_segment(start_r
     assert status.raft_index - 100 < log.commit_index <= log.last_index
 
 
+async def test_learner_catches_up_from_a_snapshot(start_replica_set):
+    replicas = start_replica_set()
+    async with open_etcd_store(replicas.directory / "a" / "consensus", TIMEOUTS) as store:
+        while not all(any(replicas.get_member_directory(name).glob("member/snap/*.snap")) for name in "abc"):
+            await asyncio.gather(*(store.transact([], []) for _ in range(100)), return_exceptions=True)
+    replicas.write_version("a", 2)
+    replicas.kill_replicas("b")
+    replicas.start_replicas("b")
+    assert replicas.read_version("b") == 2
+    replicas.kill_replicas("abc")
+    logs = [read_log_state(replicas.get_member_directory(name)) for name in "abc"]
+    assert logs[1].voter_ids == {log.member_id for log in logs}
+    assert logs[1].last_index > 5000
+
+
 def test_interrupted_write_ends_the_log_but_other_damage_is_reported(start_replica_set):
     replicas = start_replica_set()
     assert replicas.retry_call("a", "write_value", key="key", value="x" * 5000)

@@ -31,6 +31,7 @@ class NotConnectedError(GatewayError):
 class Header(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
+    raft_term: int = 0
 
 
 class KeyValue(msgspec.Struct):

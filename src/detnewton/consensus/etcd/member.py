@@ -126,6 +126,9 @@ class EtcdMember:
     def has_log(self) -> bool:
         return (self.data_directory / "member" / "wal").exists()
 
+    def has_snapshot(self) -> bool:
+        return any(self.data_directory.glob("member/snap/*.snap"))
+
     def delete_data(self) -> None:
         """The rename comes first, so that a crash cannot leave a part of the data behind."""
         deleted = self.data_directory.with_suffix(".deleted")

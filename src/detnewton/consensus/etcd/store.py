@@ -1,10 +1,10 @@
 """The store of several replicas, on the local etcd member."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.consensus.coalescing import ReadCoalescer
@@ -32,7 +32,11 @@ from detnewton.consensus.store import (
 )
 from detnewton.consensus.tasks import run_in_background
 
+T = TypeVar("T")
+
 _PAGE_SIZE = 256
+_OVERTAKING_LIMIT = 4
+"""Without an election, a single read may overtake a proposal that is merely slow."""
 _RECONNECT_INTERVAL = 0.05
 
 # etcd appends a transaction to the Raft log if either branch contains a write. This one deletes a key that never
@@ -48,6 +52,7 @@ class EtcdStore(Store):
         self._timeouts = timeouts
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
+        self._raft_term = 0
         self._reads = ReadCoalescer(self._read_through_log, retry_interval=timeouts.raft_election / 2)
 
     def set_problem(self, problem: str | None) -> None:
@@ -113,27 +118,32 @@ class EtcdStore(Store):
             "success": list(map(encode_operation, operations)),
             "failure": _EMPTY_WRITE,
         }
+        response = await self.submit_proposal(self._send_transaction(body))
+        return response.header.revision if response.succeeded else None
+
+    async def submit_proposal(self, request: Coroutine[Any, Any, T]) -> T:
+        """Await a request that goes through the Raft log, and raise the errors that `transact` documents."""
         try:
             async with (
                 asyncio.timeout(self._timeouts.write) as deadline,
-                run_in_background(self._expire_when_overtaken(deadline)),
+                run_in_background(self._expire_when_lost(deadline, self._raft_term)),
             ):
-                response = await self._send_transaction(body)
+                return await request
         except NotConnectedError as error:
             raise StoreUnavailableError(str(error)) from error
         except GatewayError as error:
             raise UnknownOutcomeError(f"the outcome of a write is unknown: {error}") from error
         except TimeoutError as error:
             raise UnknownOutcomeError("the outcome of a write is unknown: etcd did not answer") from error
-        return response.header.revision if response.succeeded else None
 
-    async def _expire_when_overtaken(self, deadline: asyncio.Timeout) -> None:
-        """etcd does not report a lost proposal. One that a later read overtakes need not wait for the write timeout."""
-        while True:
+    async def _expire_when_lost(self, deadline: asyncio.Timeout, raft_term: int) -> None:
+        """etcd does not report a lost proposal. Later reads that overtake it end the wait before the write timeout."""
+        overtaking_count = 0
+        while overtaking_count < (1 if self._raft_term > raft_term > 0 else _OVERTAKING_LIMIT):
             await asyncio.sleep(self._timeouts.raft_election / 2)
             with suppress(StoreUnavailableError):
                 await self.confirm_quorum()
-                break
+                overtaking_count += 1
         if not deadline.expired():
             deadline.reschedule(asyncio.get_running_loop().time() + self._timeouts.raft_election / 4)
 
@@ -147,7 +157,9 @@ class EtcdStore(Store):
                 await asyncio.sleep(self._timeouts.raft_election / 4)
 
     async def _send_transaction(self, body: dict[str, Any]) -> TransactionResponse:
-        return await self.gateway.call_method("kv/txn", body, TransactionResponse)
+        response = await self.gateway.call_method("kv/txn", body, TransactionResponse)
+        self._raft_term = response.header.raft_term
+        return response
 
     async def _read_pages(self, start: bytes, end: bytes, limit: int | None, reverse: bool) -> list[Entry]:
         entries: list[Entry] = []

@@ -27,7 +27,6 @@ class Admissions:
         if not await self._peers.follow_move(request.caller):
             raise PeerError(f"replica {name} is not configured, or is still running at another URL")
         async with self._lock:
-            await self._store.confirm_quorum()
             members = await self._call_cluster("list", {})
             if any(member.is_learner for member in members):
                 await self._check_learner_slot(name)
@@ -58,4 +57,7 @@ class Admissions:
             raise PeerError(f"replica {others.pop()} is catching up first")
 
     async def _call_cluster(self, method: str, body: dict[str, object]) -> list[Member]:
-        return (await self._store.gateway.call_method(f"cluster/member/{method}", body, MemberList)).members
+        # The list must be current. And Raft silently drops a change until its leader has applied the previous one.
+        await self._store.confirm_quorum()
+        request = self._store.gateway.call_method(f"cluster/member/{method}", body, MemberList)
+        return (await self._store.submit_proposal(request)).members

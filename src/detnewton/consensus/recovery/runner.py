@@ -29,6 +29,10 @@ class MemberError(DetnewtonError):
     """The member failed, or must be stopped."""
 
 
+class _StalledLearnerError(Exception):
+    """The learner's snapshot covered its own announcement. etcd repeats that after 6 s, or at once when restarted."""
+
+
 class MemberRunner:
     def __init__(
         self, config: ConsensusConfig, member: EtcdMember, store: EtcdStore, peers: Peers, state: MemberState
@@ -45,23 +49,18 @@ class MemberRunner:
         """Raises, with the member stopped, when it fails or its log is needed for a restart of the cluster."""
         if isinstance(start, Admission):
             self._state.update_report(phase=Phase.LEARNING, disk=None)
-            self._state.set_problem("catching up as a learner")
         else:
             self._state.update_report(phase=Phase.STARTING)
-            self._state.set_problem("waiting for a quorum")
         if initial_cluster := self._get_initial_cluster(start):
             self._state.voter_status = self._state.defect = None
             await asyncio.to_thread(self._member.delete_data)
         self._store.corruption = None
-        async with self._member.run_process(initial_cluster) as process:
-            self._process = process
-            try:
-                await wait_for_first(
-                    process.exited.wait(), self._start_and_monitor(start), self._wait_for_cluster_restart()
-                )
-            finally:
-                self._record_stop(start, process)
-        raise MemberError(process.describe_exit())
+        try:
+            with suppress(_StalledLearnerError):
+                await self._run_process(start, initial_cluster)
+            await self._run_process(start, None)
+        finally:
+            self._state.begin_incarnation(Phase.PREPARING)
 
     async def transfer_leadership(self) -> None:
         """Call before a clean shutdown. Does nothing unless the member leads Raft."""
@@ -69,13 +68,27 @@ class MemberRunner:
         if self._process and self._state.problem is None and status and status.leader == status.header.member_id:
             await self._process.stop_gracefully(self._timeouts.raft_election)
 
-    def _record_stop(self, start: Start, process: MemberProcess) -> None:
+    async def _run_process(self, start: Start, initial_cluster: InitialCluster | None) -> NoReturn:
+        self._state.set_problem("catching up as a learner" if isinstance(start, Admission) else "waiting for a quorum")
+        async with self._member.run_process(initial_cluster) as process:
+            self._process = process
+            try:
+                await wait_for_first(
+                    process.exited.wait(),
+                    self._start_and_monitor(start, is_first_process=initial_cluster is not None),
+                    self._wait_for_cluster_restart(),
+                )
+            finally:
+                self._state.update_report(has_quorum=False)
+                self._state.set_problem("stopping")
+                self._record_defect(start, process)
+        raise MemberError(process.describe_exit())
+
+    def _record_defect(self, start: Start, process: MemberProcess) -> None:
         if self._store.corruption:
             self._state.defect = self._store.corruption
         elif isinstance(start, Resume) and self._state.report.phase is Phase.STARTING and process.has_failed:
             self._state.defect = process.describe_exit()
-        self._state.begin_incarnation(Phase.PREPARING)
-        self._state.set_problem("stopping")
 
     def _get_initial_cluster(self, start: Start) -> InitialCluster | None:
         if isinstance(start, Resume):
@@ -85,12 +98,14 @@ class MemberRunner:
         token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
         return InitialCluster({replica.name: str(replica.etcd_peer_url) for replica in self._config.replicas}, token)
 
-    async def _start_and_monitor(self, start: Start) -> NoReturn:
+    async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
         factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, Admission) else 1
         timeout_seconds = factor * self._timeouts.unresponsive_member
         try:
             async with asyncio.timeout(timeout_seconds):
                 if isinstance(start, Admission):
+                    if is_first_process:
+                        await wait_for_first(self._wait_until_serving(), self._detect_stalled_learner())
                     await self._request_promotion(start)
                 elif isinstance(start, Found):
                     await self._announce_founders(start)
@@ -107,14 +122,24 @@ class MemberRunner:
             await asyncio.sleep(_POLL_INTERVAL)
         self._state.update_report(founders=start.founders)
 
-    async def _request_promotion(self, admission: Admission) -> None:
+    async def _wait_until_serving(self) -> MemberStatus:
         """A member serves clients only once it has applied its own announcement, and so every earlier write."""
+        while (status := await self._probe_member()) is None:
+            await asyncio.sleep(_POLL_INTERVAL)
+        return status
+
+    async def _detect_stalled_learner(self) -> NoReturn:
+        while not self._member.has_snapshot():
+            await asyncio.sleep(_POLL_INTERVAL)
+        await asyncio.sleep(self._timeouts.raft_election)
+        raise _StalledLearnerError
+
+    async def _request_promotion(self, admission: Admission) -> None:
         request = PromotionRequest(admission.member_id)
         sponsors = itertools.cycle([admission.sponsor, *self._peers.urls])
-        while (status := await self._probe_member()) is None or status.is_learner:
-            if status:
-                with suppress(PeerError):
-                    await self._peers.call_peer(next(sponsors), "promotion", request, type(None), self._timeouts.write)
+        while (await self._wait_until_serving()).is_learner:
+            with suppress(PeerError):
+                await self._peers.call_peer(next(sponsors), "promotion", request, type(None), self._timeouts.write)
             await asyncio.sleep(_POLL_INTERVAL)
 
     async def _wait_for_quorum(self) -> None:
