@@ -32,7 +32,7 @@ _WRITERS = {
 }
 # Fixed, so that the order of the additions does not depend on the number of threads.
 _COLUMNS_PER_TASK = 16
-_MAX_THREAD_COUNT = 8
+_MAX_THREAD_COUNT = 4
 
 
 def _multiply_columns(span: RowSpan, terms: Sequence[tuple[str, float]]) -> np.ndarray:

@@ -9,6 +9,8 @@ export class ViewReader {
   #token;
   #cache = new Map();
   #serverTime = 0;
+  // The status lists connected workers only, so the site of one that has gone is remembered here.
+  #siteByShard = new Map();
 
   constructor(token) {
     this.#token = token;
@@ -55,7 +57,8 @@ export class ViewReader {
   // A replica that is not ready serves only its status; the view then has no other field.
   async readView(retrainId) {
     const status = await this.#fetchJson("status");
+    for (const { shard, site } of status.workers) this.#siteByShard.set(shard, site);
     const history = status.is_ready ? await this.#readHistory(status, retrainId) : {};
-    return { status, now: this.#serverTime, ...history };
+    return { status, now: this.#serverTime, siteByShard: this.#siteByShard, ...history };
   }
 }

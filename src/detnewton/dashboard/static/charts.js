@@ -47,7 +47,9 @@ function createChart({ title, labels, axis, limit }, marks) {
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": title },
     axis.ticks.map((tick) => createRule(getY(axis, tick), "grid")),
     axis.ticks.map((tick) => createLabel(PLOT.left - 6, getY(axis, tick) + 4, "end", axis.formatTick(tick))),
-    labels.map((label, index) => index % stride === 0 && createLabel(getX(index, labels.length), HEIGHT - 5, "middle", label)),
+    labels.map(
+      (label, index) => index % stride === 0 && createLabel(getX(index, labels.length), HEIGHT - 5, "middle", label),
+    ),
     hasLimit && createRule(getY(axis, limit.value), "limit"),
     hasLimit && createLabel(PLOT.left + 4, getY(axis, limit.value) - 4, "start", limit.label),
     marks,

@@ -21,7 +21,11 @@ function createModelTiles({ model, versions, now }) {
   const missing = isComplete ? "every shard" : `missing ${formatNames(model.missing_shards, 2)}`;
   return [
     createTile("Published model", `v${model.version}`, model.snapshot),
-    createTile("Model age", formatDuration(age && Math.max(1, age)), `${model.round_count} rounds, ${model.pooled_round_count} pooled`),
+    createTile(
+      "Model age",
+      formatDuration(age && Math.max(1, age)),
+      `${model.round_count} rounds, ${model.pooled_round_count} pooled`,
+    ),
     createTile("Model coverage", formatPercent(model.coverage), missing, isComplete ? "" : "warning"),
   ];
 }
@@ -35,7 +39,12 @@ export function renderSummary(view) {
   return [
     ...createModelTiles(view),
     createTile("Workers", formatCount(workers.length), `in ${sites.length} ${sites.length === 1 ? "site" : "sites"}`),
-    createTile("Ready replicas", `${readyCount} / ${replicas.length}`, leader ? `led by ${leader}` : "no leader", replicaColor),
+    createTile(
+      "Ready replicas",
+      `${readyCount} / ${replicas.length}`,
+      leader ? `led by ${leader}` : "no leader",
+      replicaColor,
+    ),
     createTile("Next retrain", next, `${queue.length} queued`),
   ];
 }
@@ -60,7 +69,10 @@ export function renderDurations({ retrains }) {
 export function renderReplicas({ status }) {
   const describeState = ({ is_ready, is_reachable, reason }) => {
     if (is_ready) return createBadge("ready", "good");
-    return [is_reachable ? createBadge("not ready", "warning") : createBadge("unreachable", "bad"), createText("muted", reason)];
+    return [
+      is_reachable ? createBadge("not ready", "warning") : createBadge("unreachable", "bad"),
+      createText("muted", reason),
+    ];
   };
   const columns = [
     ["Name", (replica) => replica.name],
@@ -82,7 +94,8 @@ export function renderCoefficients({ model }) {
 }
 
 export function renderRetrains({ retrains }) {
-  const createLink = ({ id, snapshot }) => createElement("a", { href: `#${new URLSearchParams({ retrain: id })}` }, snapshot);
+  const createLink = ({ id, snapshot }) =>
+    createElement("a", { href: `#${new URLSearchParams({ retrain: id })}` }, snapshot);
   const columns = [
     ["Snapshot", createLink],
     ["State", (retrain) => createBadge(retrain.state, STATE_COLORS[retrain.state])],
@@ -94,7 +107,8 @@ export function renderRetrains({ retrains }) {
 }
 
 export function renderVersions({ versions }) {
-  const describeSource = ({ source_version }) => source_version !== null && createBadge(`copy of v${source_version}`, "warning");
+  const describeSource = ({ source_version }) =>
+    source_version !== null && createBadge(`copy of v${source_version}`, "warning");
   const columns = [
     ["Version", (version) => [`v${version.version} `, describeSource(version)]],
     ["Snapshot", (version) => version.snapshot],

@@ -37,6 +37,10 @@ export function createTable(columns, rows, emptyText) {
   const createCells = (row) =>
     columns.map(([, getCell, className = ""]) => createElement("td", { class: className }, getCell(row)));
   const head = createElement("thead", {}, createElement("tr", {}, headings));
-  const body = createElement("tbody", {}, rows.map((row) => createElement("tr", {}, createCells(row))));
+  const body = createElement(
+    "tbody",
+    {},
+    rows.map((row) => createElement("tr", {}, createCells(row))),
+  );
   return createElement("div", { class: "table" }, createElement("table", {}, head, body));
 }

@@ -1,11 +1,16 @@
 // Number and time formats. A null or undefined value is shown as a dash.
 
-const allowMissing = (format) => (value, ...options) => (value == null ? "–" : format(value, ...options));
+const allowMissing =
+  (format) =>
+  (value, ...options) =>
+    value == null ? "–" : format(value, ...options);
 
 export const formatCount = allowMissing((value) => value.toLocaleString("en-US"));
 export const formatFixed = allowMissing((value, digitCount) => value.toFixed(digitCount));
 export const formatExponential = allowMissing((value) => value.toExponential(1));
-export const formatTime = allowMissing((seconds) => new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " "));
+export const formatTime = allowMissing((seconds) =>
+  new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " "),
+);
 
 // Rounds down, so that incomplete coverage never reads as 100%.
 export const formatPercent = allowMissing((share) => `${Math.floor(share * 1000 + 1e-9) / 10}%`);

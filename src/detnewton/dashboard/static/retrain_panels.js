@@ -3,7 +3,13 @@
 import { createLinearAxis, createLineChart, createLogarithmicAxis } from "./charts.js";
 import { createBadge, createElement, createMeter, createTable, createText } from "./elements.js";
 import {
-  formatBytes, formatCount, formatDuration, formatExponential, formatFixed, formatNames, formatPercent,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  formatExponential,
+  formatFixed,
+  formatNames,
+  formatPercent,
 } from "./format.js";
 
 const GAP_TOLERANCE = 1e-8;
@@ -11,7 +17,12 @@ const MAX_ERROR_COUNT = 8;
 const NO_ROUND = "No round has been committed.";
 
 export const STATE_COLORS = {
-  pending: "muted", running: "primary", delayed: "warning", published: "good", rejected: "bad", failed: "bad",
+  pending: "muted",
+  running: "primary",
+  delayed: "warning",
+  published: "good",
+  rejected: "bad",
+  failed: "bad",
 };
 
 function describeProgress(progress) {
@@ -70,7 +81,11 @@ export function renderWeights({ rounds }) {
   const labels = rounds.map((round) => round.round_number);
   return [
     createLineChart({ title: "Weight diagnostics by round", labels, axis: createLinearAxis(1) }, seriesList),
-    createElement("div", { class: "row" }, seriesList.map(({ name, color }) => createBadge(name, color))),
+    createElement(
+      "div",
+      { class: "row" },
+      seriesList.map(({ name, color }) => createBadge(name, color)),
+    ),
   ];
 }
 
@@ -93,8 +108,7 @@ export function renderRounds({ rounds }) {
   return createTable(columns, rounds, NO_ROUND);
 }
 
-function groupShardsBySite({ status, summary }) {
-  const siteByShard = new Map(status.workers.map(({ shard, site }) => [shard, site]));
+function groupShardsBySite({ status, summary, siteByShard }) {
   const sites = new Map();
   const getSite = (name = "(disconnected)") => {
     if (!sites.has(name)) sites.set(name, { name, workerCount: 0, shardCount: 0, absentShards: [], slowest: [] });
@@ -112,13 +126,16 @@ function groupShardsBySite({ status, summary }) {
 export function renderSites(view) {
   const getTotal = (site) => site.shardCount + site.absentShards.length;
   const createCoverage = (site) =>
-    createMeter(site.shardCount / (getTotal(site) || 1), site.absentShards.length ? "warning" : "good", "Shards counted");
+    getTotal(site) > 0 &&
+    createMeter(site.shardCount / getTotal(site), site.absentShards.length ? "warning" : "good", "Shards counted");
   const describeSlowest = ({ absentShards, slowest }) =>
-    absentShards.length > 0 ? createText("warning", `Absent: ${formatNames(absentShards, 3)}`) : slowest.slice(0, 2).join(", ");
+    absentShards.length > 0
+      ? createText("warning", `Absent: ${formatNames(absentShards, 3)}`)
+      : slowest.slice(0, 2).join(", ");
   const columns = [
     ["Site", (site) => site.name],
     ["Workers", (site) => formatCount(site.workerCount), "number"],
-    ["Shards counted", (site) => `${site.shardCount} / ${getTotal(site)}`, "number"],
+    ["Shards counted", (site) => (getTotal(site) > 0 ? `${site.shardCount} / ${getTotal(site)}` : "–"), "number"],
     ["", createCoverage],
     ["Slowest", describeSlowest],
   ];
@@ -128,7 +145,11 @@ export function renderSites(view) {
 export function renderGate({ retrain }) {
   const gate = retrain?.gate;
   if (!gate) return createText("muted", "The gate has not evaluated this retrain.");
-  const createColumn = (heading, getValue, digitCount) => [heading, ([, row]) => formatFixed(getValue(row), digitCount), "number"];
+  const createColumn = (heading, getValue, digitCount) => [
+    heading,
+    ([, row]) => formatFixed(getValue(row), digitCount),
+    "number",
+  ];
   const columns = [
     ["Site", ([site]) => site],
     ["Rows", ([, row]) => formatCount(row.row_count), "number"],
@@ -141,7 +162,12 @@ export function renderGate({ retrain }) {
   const verdict = gate.violations.length === 0 ? createBadge("passed", "good") : createBadge("violated", "bad");
   return [
     createTable(columns, [[createElement("strong", {}, "All"), gate.overall], ...Object.entries(gate.sites)]),
-    createElement("div", { class: "row" }, verdict, createText("muted", gate.is_held_out ? "on held-out rows" : "on training rows")),
+    createElement(
+      "div",
+      { class: "row" },
+      verdict,
+      createText("muted", gate.is_held_out ? "on held-out rows" : "on training rows"),
+    ),
     ...gate.violations.map((violation) => createText("bad", violation)),
   ];
 }
@@ -157,5 +183,9 @@ export function renderRejections({ retrain, rounds }) {
     ["Committed rounds", (reason) => formatCount(committed.get(reason)), "number"],
     ["Open round", (reason) => formatCount(open[reason]), "number"],
   ];
-  return createTable(columns, [...new Set([...committed.keys(), ...Object.keys(open)])].sort(), "None in this retrain.");
+  return createTable(
+    columns,
+    [...new Set([...committed.keys(), ...Object.keys(open)])].sort(),
+    "None in this retrain.",
+  );
 }
