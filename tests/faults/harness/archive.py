@@ -1,0 +1,56 @@
+"""Reads the replicas' files directly, without the product's code."""
+
+import hashlib
+import json
+from dataclasses import dataclass
+
+from tests.faults.harness.decoding import decode_plain
+
+
+@dataclass(frozen=True)
+class StoredRound:
+    """A round's record and the blobs that it names, as dictionaries."""
+
+    record: dict
+    parent: dict
+    parent_reference: dict | None
+    result: dict
+    result_reference: dict | None
+
+
+class Archive:
+    def __init__(self, state_directory):
+        self.histories = sorted(state_directory.glob("replicas/*/history"))
+
+    def read_entries(self):
+        """Return the distinct intact entries of each version, over all replicas."""
+        entries = {}
+        for path in (path for history in self.histories for path in history.glob("versions/*")):
+            digest, _, data = path.read_bytes().partition(b"\n")
+            if hashlib.sha256(data).hexdigest().encode() == digest:
+                entries.setdefault(int(path.name), set()).add(data)
+        return {version: list(map(json.loads, entries[version])) for version in sorted(entries)}
+
+    def find_copies(self, digest):
+        """Return the intact copies of a blob."""
+        paths = (history / "blobs" / digest for history in self.histories)
+        contents = (path.read_bytes() for path in paths if path.exists())
+        return [data for data in contents if hashlib.sha256(data).hexdigest() == digest]
+
+    def read_round(self, record_digest):
+        """Raise `LookupError` if no replica has one of the blobs."""
+        record = self._read_blob(record_digest)
+        parent, result = (self._read_blob(record[key]) for key in ("parent_checkpoint_digest", "checkpoint_digest"))
+        references = [self._read_blob(checkpoint["reference_digest"]) for checkpoint in (parent, result)]
+        return StoredRound(record, parent, references[0], result, references[1])
+
+    def read_rounds(self):
+        digests = (entries[0]["record_digest"] for entries in self.read_entries().values())
+        return [self.read_round(digest) for digest in digests if digest]
+
+    def _read_blob(self, digest):
+        if digest is None:
+            return None
+        if not (copies := self.find_copies(digest)):
+            raise LookupError(f"no replica has the blob {digest}")
+        return decode_plain(copies[0])

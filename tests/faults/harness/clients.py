@@ -1,0 +1,128 @@
+"""Readers and an operator that use plain HTTP and record every answer."""
+
+import asyncio
+import contextlib
+import json
+import random
+import time
+from http import HTTPStatus
+
+import aiohttp
+
+from tests.faults.harness.history import Kind, Operation
+from tests.faults.harness.waiting import wait_until
+
+_READ_TIMEOUT_SECONDS = 15.0
+"""Longer than any pause, so that the answer to a request that spans one is recorded."""
+_PROBE_TIMEOUT_SECONDS = 2.0
+_READ_INTERVAL_SECONDS = 0.02
+_REVERT_PROBABILITY = 0.05
+_FINISHED_STATES = ("published", "rejected", "failed")
+
+
+class Clients:
+    def __init__(self, cluster, seed):
+        self._cluster = cluster
+        self._history = cluster.history
+        self._random = random.Random(seed)
+        self._http = aiohttp.ClientSession(headers={"Authorization": f"Bearer {cluster.operator_token}"})
+
+    async def aclose(self):
+        await self._http.close()
+
+    async def send_request(self, replica, path, body=None, timeout_seconds=_PROBE_TIMEOUT_SECONDS):
+        """Return the status and the body. The status is None if there was no answer."""
+        method, url = "GET" if body is None else "POST", self._cluster.get_url(replica) + path
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with asyncio.timeout(timeout_seconds), self._http.request(method, url, json=body) as response:
+                content = await response.read()
+                if response.status not in (200, 204, 404, 503):
+                    self._history.unexpected_responses.append(f"{replica}: {method} {path}: {content!r}")
+                return response.status, content
+        return None, b""
+
+    async def fetch_json(self, replica, path, body=None):
+        """Return the decoded body of a 200 response, otherwise None."""
+        status, content = await self.send_request(replica, path, body)
+        return json.loads(content) if status == HTTPStatus.OK else None
+
+    async def read_model(self, replica, selector, after=None):
+        """Read a channel or a numbered version. With `after`, long-poll. Return the status and the body."""
+        kind = Kind.VERSION if isinstance(selector, int) else Kind(selector)
+        path = f"/v1/models/{selector}" + ("" if after is None else f"?after={after}&wait=1")
+        start_time = time.monotonic()
+        status, body = await self.send_request(replica, path, timeout_seconds=_READ_TIMEOUT_SECONDS)
+        if status == HTTPStatus.OK:
+            version = json.loads(body)["version"]
+            if (kind is Kind.VERSION and version != selector) or version <= (after or 0):
+                self._history.unexpected_responses.append(f"{replica}: GET {path} returned version {version}")
+            self._history.record_operation(Operation(kind, replica, start_time, time.monotonic(), version, True), body)
+        elif status in (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_FOUND):
+            bound = selector - 1 if kind is Kind.VERSION else after or 0
+            self._history.record_operation(Operation(kind, replica, start_time, time.monotonic(), bound, False))
+        return status, body
+
+    async def read_continuously(self, replica):
+        while True:
+            highest = self._history.highest_version
+            numbered = self._random.choice([highest + 1, max(highest, 1), self._random.randint(1, highest + 1)])
+            await self.read_model(replica, self._random.choice(["latest", "latest", "published", numbered]))
+            await asyncio.sleep(_READ_INTERVAL_SECONDS)
+
+    async def follow_channel(self, replica, channel):
+        after = 0
+        while True:
+            status, body = await self.read_model(replica, channel, after)
+            if status == HTTPStatus.OK:
+                after = json.loads(body)["version"]
+            else:
+                await asyncio.sleep(_READ_INTERVAL_SECONDS)
+
+    async def submit_retrain(self, **settings):
+        """Submit a new snapshot, repeating the request until a replica accepts it. Return the retrain's id."""
+        body = {"snapshot": self._cluster.snapshots.create_snapshot(), **settings}
+        while not (created := await self.fetch_json(self._choose_replica(), "/v1/retrains", body)):
+            await asyncio.sleep(_READ_INTERVAL_SECONDS)
+        return created["id"]
+
+    async def wait_for_retrain(self, retrain_id):
+        while True:
+            replica, start_time = self._choose_replica(), time.monotonic()
+            status = await self.fetch_json(replica, f"/v1/retrains/{retrain_id}?wait=1")
+            if status is None:
+                await asyncio.sleep(_READ_INTERVAL_SECONDS)
+            elif status["state"] in _FINISHED_STATES:
+                self._history.retrains[retrain_id] = status
+                if status["state"] == "published":
+                    self._record_acknowledgement(replica, start_time, status["version"])
+                return status
+
+    async def run_retrain(self, **settings):
+        return await self.wait_for_retrain(await self.submit_retrain(**settings))
+
+    async def retrain_continuously(self, is_stopping):
+        while not is_stopping():
+            cold_start = {"warm_start": False} if self._random.random() < 0.2 else {}
+            status = await self.run_retrain(**cold_start)
+            if status["state"] == "published" and self._random.random() < _REVERT_PROBABILITY:
+                replica, start_time = self._choose_replica(), time.monotonic()
+                if model := await self.fetch_json(replica, "/v1/models/revert", {"version": status["version"]}):
+                    self._record_acknowledgement(replica, start_time, model["version"])
+
+    async def find_leader(self, replicas=None):
+        """Wait until one of `replicas` says that it leads, and return its name."""
+
+        async def read_leader():
+            names = replicas or self._cluster.replicas
+            reports = await asyncio.gather(*(self.fetch_json(name, "/healthz") for name in names))
+            leaders = [report["replica"] for report in reports if report and report["is_leader"]]
+            return leaders[0] if len(leaders) == 1 else None
+
+        return await wait_until(read_leader, "exactly one replica leads", _READ_INTERVAL_SECONDS)
+
+    def _choose_replica(self):
+        return self._random.choice(self._cluster.replicas)
+
+    def _record_acknowledgement(self, replica, start_time, version):
+        operation = Operation(Kind.ACKNOWLEDGEMENT, replica, start_time, time.monotonic(), version, True)
+        self._history.record_operation(operation)

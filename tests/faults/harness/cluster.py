@@ -1,0 +1,138 @@
+"""A cluster of real processes behind proxies: replicas, two relays, a worker for each shard, and a standby."""
+
+import asyncio
+import contextlib
+import json
+import os
+import time
+
+from detnewton.cluster.nodes import CoordinatorNode, RelayNode, WorkerNode
+from detnewton.cluster.ports import PortReservations
+from detnewton.config.consensus import LOCAL_TIMEOUTS
+from detnewton.config.coordinator import CoordinatorConfig, SnapshotSettings
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.config.relay import RelayConfig
+from detnewton.config.security import SecurityConfig
+from detnewton.config.worker import WorkerConfig
+from detnewton.protocol.settings import TimingSettings, TrainingSettings
+from detnewton.security.authority import create_credentials
+from detnewton.security.credentials import read_token
+from detnewton.security.tokens import Role
+from tests.faults.harness.history import History
+from tests.faults.harness.network import NODE_HOST, PROXY_HOST, Listener, Network
+from tests.faults.harness.node import CONTEXT, NodeProcess
+from tests.faults.harness.snapshots import SHARDS, Snapshots, get_site
+from tests.faults.harness.sockets import has_socket
+from tests.faults.harness.worker_links import WorkerLinks
+
+CLIENT = "client"
+"""The name of the harness's own process in a partition."""
+RELAYS = ["relay-0", "relay-1"]
+"""They serve site-0 and site-1. The workers of site-2 connect to the replicas."""
+STANDBY = "standby"
+WORKERS = [*SHARDS, STANDBY]
+"""A primary worker has the name of its shard. The standby is in site-2 and holds the largest shard."""
+
+# Shorter than the defaults, so that a fault of a few seconds makes the leader declare shards missing.
+_TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0.5, straggler_timeout_seconds=2.0)
+
+
+class Cluster:
+    """Create it with `open_cluster`."""
+
+    def __init__(self, directory, replica_count, seed, ports):
+        self.directory = directory
+        self.replicas = [f"replica-{index}" for index in range(replica_count)]
+        self.history = History()
+        self.snapshots = Snapshots(directory, seed)
+        self.worker_links = WorkerLinks(self.history, seed)
+        self.network = Network(self._find_socket_owner, self.worker_links)
+        self.nodes = {}
+        self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + RELAYS}
+        self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas}
+        self._workers = [WorkerNode(shard, shard, get_site(index)) for index, shard in enumerate(SHARDS)]
+        self._workers.append(WorkerNode(STANDBY, SHARDS[0], get_site(2)))
+        create_credentials(
+            directory / "credentials",
+            replicas={name: [PROXY_HOST] for name in self.replicas},
+            relays={name: [PROXY_HOST] for name in RELAYS},
+            workers={worker.name: [worker.shard] for worker in self._workers},
+        )
+        self.operator_token = read_token(directory / "credentials", Role.OPERATOR)
+
+    def get_url(self, name, host=NODE_HOST):
+        """By default, the URL bypasses the proxy: clients reach a replica that other nodes cannot."""
+        return f"http://{host}:{self._http_ports[name]}"
+
+    def get_data_directory(self, replica):
+        return self.directory / "replicas" / replica
+
+    def log_event(self, message):
+        """Add a line to the nodes' log."""
+        timestamp = time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime()) + f".{int(time.time() % 1 * 1000):03}Z"
+        self.append_log(json.dumps({"time": timestamp, "node": "harness", "message": message}).encode() + b"\n")
+
+    def append_log(self, data):
+        with (self.directory / "nodes.log").open("ab") as log:
+            log.write(data)
+
+    def create_nodes(self, log_connection, install_defect):
+        config = self._build_config()
+        for node in (*map(CoordinatorNode, self.replicas), *map(RelayNode, RELAYS), *self._workers):
+            process = self.nodes[node.name] = NodeProcess(node, config, log_connection, install_defect)
+            for service, ports in (("http", self._http_ports), ("etcd", self._etcd_ports)):
+                if node.name in ports:
+                    process.listeners.append(Listener(self.network, node.name, service, ports[node.name]))
+
+    def _build_config(self):
+        coordinators = tuple(
+            CoordinatorConfig(
+                name=name,
+                url=self.get_url(name, PROXY_HOST),
+                listen_host=NODE_HOST,
+                data_directory=self.get_data_directory(name),
+                etcd_peer_url=f"https://{PROXY_HOST}:{port}",
+                etcd_listen_url=f"https://{NODE_HOST}:{port}",
+            )
+            for name, port in self._etcd_ports.items()
+        )
+        relays = tuple(
+            RelayConfig(name=name, site=get_site(index), port=self._http_ports[name], listen_host=NODE_HOST)
+            for index, name in enumerate(RELAYS)
+        )
+        return DeploymentConfig(
+            coordinators=coordinators,
+            relays=relays,
+            security=SecurityConfig(directory=str(self.directory / "credentials"), tls=False),
+            worker=WorkerConfig(state_directory=str(self.directory / "workers"), thread_count=1),
+            snapshots=SnapshotSettings(root=str(self.snapshots.root)),
+            training=TrainingSettings(weight="weight", l2=1e-5),
+            timing=_TIMING,
+            consensus=LOCAL_TIMEOUTS,
+        )
+
+    def _find_socket_owner(self, inode):
+        if not inode:
+            return None
+        for name, node in self.nodes.items():
+            if any(has_socket(process.pid, inode) for process in node.list_processes()):
+                return name
+        return CLIENT if has_socket(os.getpid(), inode) else None
+
+
+@contextlib.asynccontextmanager
+async def open_cluster(directory, replica_count, seed, install_defect=None):
+    """Start every node. Each first calls `install_defect`, if given. All log to `directory`/nodes.log."""
+    loop = asyncio.get_running_loop()
+    async with contextlib.AsyncExitStack() as stack:
+        cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()))
+        # The log goes through a pipe, which a full disk does not affect.
+        log_reader, log_writer = map(stack.enter_context, CONTEXT.Pipe(duplex=False))
+        loop.add_reader(log_reader.fileno(), lambda: cluster.append_log(os.read(log_reader.fileno(), 1 << 16)))
+        stack.callback(loop.remove_reader, log_reader.fileno())
+        stack.push_async_callback(cluster.network.close_connections)
+        cluster.create_nodes(log_writer, install_defect)
+        for node in cluster.nodes.values():
+            stack.push_async_callback(node.kill)
+            await node.start()
+        yield cluster

@@ -1,0 +1,59 @@
+"""What the clients and the workers sent and received during one run."""
+
+import enum
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+
+class Kind(enum.StrEnum):
+    LATEST = enum.auto()
+    PUBLISHED = enum.auto()
+    VERSION = enum.auto()
+    """A read of one numbered version."""
+    ACKNOWLEDGEMENT = enum.auto()
+    """An operator was told that a version is published."""
+
+
+@dataclass(frozen=True, slots=True)
+class Operation:
+    """An answered request. Times are the harness's monotonic seconds."""
+
+    kind: Kind
+    replica: str
+    start_time: float
+    end_time: float
+    version: int
+    """The version received. If the answer was that none exists above some number, that number."""
+    is_found: bool
+
+
+@dataclass
+class History:
+    operations: list[Operation] = field(default_factory=list)
+    bodies: dict[int, set[bytes]] = field(default_factory=lambda: defaultdict(set))
+    """Every distinct model that was received for a version."""
+    unexpected_responses: list[str] = field(default_factory=list)
+    retrains: dict[str, dict] = field(default_factory=dict)
+    """The final status of each retrain, by id."""
+    submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
+    """By (sending node, tag), as sent: before any message fault."""
+    requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
+    """The tasks received, by (receiving node, tag)."""
+    rejection_counts: Counter = field(default_factory=Counter)
+    highest_version: int = 0
+
+    def record_operation(self, operation, body=None):
+        self.operations.append(operation)
+        if operation.is_found:
+            self.highest_version = max(self.highest_version, operation.version)
+        if body is not None:
+            self.bodies[operation.version].add(body)
+
+    def record_submission(self, node_name, message):
+        self.submissions[node_name, tuple(message["tag"])].append(message)
+
+    def record_received(self, node_name, message):
+        if message["type"] == "RoundRequest":
+            self.requests[node_name, tuple(message["tag"])].add(message["task"])
+        elif message["type"] == "Rejection":
+            self.rejection_counts[message["reason"]] += 1

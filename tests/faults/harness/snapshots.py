@@ -1,0 +1,61 @@
+"""Hourly snapshots with Zipf-sized regional shards, sample weights and an uncentred column."""
+
+import numpy as np
+from scipy.special import expit
+
+from tests.support.shards import write_columns
+
+SHARD_COUNT = 12
+SITE_COUNT = 3
+SHARDS = [f"shard-{index:02}" for index in range(SHARD_COUNT)]
+"""They hold 32.2%, 16.1%, 10.7%, 8.1%, ... and 2.7% of the rows."""
+_LARGEST_ROW_COUNT = 12_000
+_FEATURE_COUNT = 8
+_DISTINCT_HOUR_COUNT = 6
+
+
+def get_site(index):
+    return f"site-{index % SITE_COUNT}"
+
+
+class Snapshots:
+    """The hours repeat a few distinct contents through hard links, so that a long run needs little disk space."""
+
+    def __init__(self, directory, seed):
+        self.root = directory / "snapshots"
+        self._content_directory = directory / "contents"
+        self._hour_count = 0
+        for hour in range(_DISTINCT_HOUR_COUNT):
+            for index, shard in enumerate(SHARDS):
+                path = self._content_directory / str(hour) / f"{shard}.parquet"
+                write_columns(path, _build_columns(seed, hour, index))
+        self.root.mkdir()
+
+    def create_snapshot(self):
+        """Return the name of a new snapshot, which follows all earlier ones."""
+        snapshot = f"hour-{self._hour_count}"
+        self._hour_count += 1
+        (self.root / snapshot).mkdir()
+        for path in self.get_paths(snapshot).values():
+            (self.root / snapshot / path.name).hardlink_to(path)
+        (self.root / snapshot / "_SUCCESS").touch()
+        return snapshot
+
+    def get_paths(self, snapshot):
+        """Return each shard's file. Snapshots of equal content have equal paths."""
+        hour = int(snapshot.removeprefix("hour-")) % _DISTINCT_HOUR_COUNT
+        return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
+
+
+def _build_columns(seed, hour, shard_index):
+    site_generator = np.random.default_rng((seed, shard_index % SITE_COUNT))
+    means, scales = site_generator.normal(0, 0.7, _FEATURE_COUNT), site_generator.lognormal(0, 0.6, _FEATURE_COUNT)
+    generator = np.random.default_rng((seed, hour, shard_index))
+    row_count = _LARGEST_ROW_COUNT // (shard_index + 1)
+    features = means + scales * generator.standard_normal((row_count, _FEATURE_COUNT))
+    coefficients = 0.3 * np.cos(np.arange(_FEATURE_COUNT) + 0.05 * hour)
+    labels = generator.random(row_count) < expit(features @ coefficients - 2)
+    features[:, 0] = 1000 + 0.05 * features[:, 0]
+    columns = {f"x{index}": column for index, column in enumerate(features.T.astype(np.float32))}
+    weights = generator.uniform(0.5, 1.5, row_count).astype(np.float32)
+    return columns | {"label": labels.astype(np.int8), "weight": weights}

@@ -1,0 +1,59 @@
+"""Breakpoints at the stages of a commit. A leader that reaches its armed stage stops itself with SIGSTOP."""
+
+import asyncio
+import enum
+import signal
+
+from detnewton.coordinator.runner import RetrainRunner
+from detnewton.history import appender
+from detnewton.history.log import VersionLog
+from detnewton.transport.hub import Hub
+
+_IN_FLIGHT_SECONDS = 0.001
+
+
+class Stage(enum.IntEnum):
+    REQUEST_SENT = enum.auto()
+    ROUND_CLOSED = enum.auto()
+    STEP_COMPUTED = enum.auto()
+    BLOBS_IN_FLIGHT = enum.auto()
+    BLOBS_STORED = enum.auto()
+    TRANSACTION_IN_FLIGHT = enum.auto()
+    TRANSACTION_APPLIED = enum.auto()
+    COMMIT_CONFIRMED = enum.auto()
+
+
+def install_breakpoints(control):
+    def stop_at(stage):
+        if control.armed_stage == stage:
+            control.armed_stage = 0
+            signal.raise_signal(signal.SIGSTOP)
+
+    def stop_soon(stage):
+        if control.armed_stage == stage:
+            asyncio.get_running_loop().call_later(_IN_FLIGHT_SECONDS, stop_at, stage)
+
+    def wrap_coroutine(owner, name, *, before=None, during=None, after=None):
+        original = getattr(owner, name)
+
+        async def run_with_breakpoints(*arguments, **keywords):
+            stop_at(before)
+            stop_soon(during)
+            result = await original(*arguments, **keywords)
+            stop_at(after)
+            return result
+
+        setattr(owner, name, run_with_breakpoints)
+
+    set_request = Hub.set_request
+
+    def set_request_with_breakpoint(hub, request, *arguments):
+        set_request(hub, request, *arguments)
+        if request is not None:
+            stop_soon(Stage.REQUEST_SENT)
+
+    Hub.set_request = set_request_with_breakpoint
+    wrap_coroutine(RetrainRunner, "_commit_round", before=Stage.ROUND_CLOSED, after=Stage.COMMIT_CONFIRMED)
+    wrap_coroutine(VersionLog, "append_commit", before=Stage.STEP_COMPUTED)
+    wrap_coroutine(appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED)
+    wrap_coroutine(appender.Appender, "_transact", during=Stage.TRANSACTION_IN_FLIGHT, after=Stage.TRANSACTION_APPLIED)

@@ -1,0 +1,188 @@
+"""One run of a cluster under load: its start, its liveness checks, and the collection of its final state."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+from http import HTTPStatus
+
+import uvloop
+
+from tests.faults.harness import faults
+from tests.faults.harness.checker import Findings, check_history
+from tests.faults.harness.clients import Clients
+from tests.faults.harness.cluster import WORKERS, open_cluster
+from tests.faults.harness.history import History
+from tests.faults.harness.schedule import run_episode
+from tests.faults.harness.waiting import LivenessError, wait_until
+from tests.support.commands import run_command
+
+_POLL_INTERVAL_SECONDS = 0.05
+_CONCURRENT_READ_COUNT = 64
+
+
+@dataclass(frozen=True)
+class Result:
+    findings: Findings
+    history: History
+    injected: list
+    """(kind, role, stage) of each scheduled fault. The stage is None for one injected at an arbitrary moment."""
+
+
+class Trial:
+    def __init__(self, cluster, clients):
+        self.cluster = cluster
+        self.clients = clients
+        self.history = cluster.history
+        self.injected = []
+        self._tasks = []
+        self._retraining = None
+        self._is_stopping = False
+
+    def start_readers(self):
+        for replica in self.cluster.replicas:
+            self._start_task(self.clients.read_continuously(replica))
+            for channel in ("latest", "published"):
+                self._start_task(self.clients.follow_channel(replica, channel))
+
+    def start_retrains(self):
+        self._retraining = self._start_task(self.clients.retrain_continuously(lambda: self._is_stopping))
+
+    async def wait_until_healthy(self):
+        """Wait until every replica is ready and every worker is connected to the leader."""
+        problems = []
+
+        async def is_healthy():
+            for node in self.cluster.nodes.values():
+                if node.exit_code is not None:
+                    raise LivenessError(f"{node.name} exited by itself with status {node.exit_code}")
+            answers = await asyncio.gather(*(self.clients.send_request(n, "/readyz") for n in self.cluster.replicas))
+            problems[:] = [answer for answer in answers if answer[0] != HTTPStatus.OK]
+            status = None if problems else await self.clients.fetch_json(self.cluster.replicas[0], "/v1/status")
+            return status and status["leader"] and len(status["workers"]) == len(WORKERS)
+
+        try:
+            await wait_until(is_healthy, "all replicas are ready and all workers connected", _POLL_INTERVAL_SECONDS)
+        except LivenessError as error:
+            raise LivenessError(f"{error}: {problems}") from None
+
+    async def wait_for_retrains(self, count=1):
+        expected_count = len(self.history.retrains) + count
+        await wait_until(lambda: len(self.history.retrains) >= expected_count, f"{count} more retrains finish")
+
+    async def wait_for_versions(self, count=1):
+        expected_version = self.history.highest_version + count
+        await wait_until(
+            lambda: self.history.highest_version >= expected_version, f"version {expected_version} is read"
+        )
+
+    async def wait_for_status(self, retrain_id, predicate):
+        async def read_matching_status():
+            status = await self.clients.fetch_json(self.cluster.replicas[0], f"/v1/retrains/{retrain_id}")
+            return status if status and predicate(status) else None
+
+        return await wait_until(read_matching_status, f"retrain {retrain_id} has the expected status")
+
+    @contextlib.asynccontextmanager
+    async def stop_leader_at(self, stage, replicas=None):
+        """Yield the name of the first of `replicas` to reach `stage`, which is stopped there during the block."""
+        nodes = [self.cluster.nodes[name] for name in replicas or self.cluster.replicas]
+        for node in nodes:
+            node.control.armed_stage = stage
+        leader = await wait_until(
+            lambda: next((node for node in nodes if not node.control.armed_stage and node.is_stopped()), None),
+            f"a leader reaches the stage {stage.name}",
+        )
+        for node in nodes:
+            node.control.armed_stage = 0
+        yield leader.name
+        if not leader.is_paused:
+            leader.resume()
+
+    async def run_episodes(self, episodes):
+        self.start_retrains()
+        await self.wait_for_retrains()
+        for index, episode in enumerate(episodes):
+            # Each replica's old disk is renewed in turn, so their ages range from one episode to many.
+            for name in [self.cluster.replicas[index % len(self.cluster.replicas)]] if index else self.cluster.replicas:
+                await faults.save_disk(self.cluster, name)
+            await self.wait_for_versions(2)
+            await run_episode(self, episode)
+            await self.wait_until_healthy()
+            await self.wait_for_retrains()
+            self.cluster.log_event(f"episode {index} has ended")
+
+    async def read_final_models(self):
+        """Finish the last retrain, and return every replica's answer for every version."""
+        self._is_stopping = True
+        await wait_until(lambda: not self._retraining or self._retraining.done(), "the last retrain finishes")
+        await self.wait_until_healthy()
+        for replica in self.cluster.replicas:
+            await self.clients.read_model(replica, "latest")
+        await self.stop_clients()
+        return {replica: await self._read_all_models(replica) for replica in self.cluster.replicas}
+
+    async def stop_clients(self):
+        for task in self._tasks:
+            task.cancel()
+        for task in self._tasks:
+            with contextlib.suppress(asyncio.CancelledError):
+                await task
+
+    async def _read_all_models(self, replica):
+        semaphore = asyncio.Semaphore(_CONCURRENT_READ_COUNT)
+
+        async def read_answer(version):
+            status, body = await self.clients.send_request(replica, f"/v1/models/{version}")
+            return status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND) and [body if status == HTTPStatus.OK else None]
+
+        async def read_model(version):
+            async with semaphore:
+                description = f"{replica} answers for version {version}"
+                [body] = await wait_until(lambda: read_answer(version), description, _POLL_INTERVAL_SECONDS)
+                return version, body
+
+        return dict(await asyncio.gather(*map(read_model, range(1, self.history.highest_version + 1))))
+
+    def _start_task(self, coroutine):
+        self._tasks.append(asyncio.create_task(coroutine))
+        return self._tasks[-1]
+
+
+def run_trial(directory, scenario, *, replica_count=3, seed=0, install_defect=None, awaits_recovery=True):
+    """Await `scenario(trial)` on a new cluster with readers on every replica, then check the recorded history.
+
+    Without `awaits_recovery`, the cluster is stopped as the scenario leaves it: a broken build may never recover.
+    """
+    findings, final_models = Findings(), {}
+
+    async def run_cluster():
+        async with (
+            open_cluster(directory, replica_count, seed, install_defect) as cluster,
+            contextlib.aclosing(Clients(cluster, seed)) as clients,
+        ):
+            trial = Trial(cluster, clients)
+            try:
+                await trial.wait_until_healthy()
+                trial.start_readers()
+                await scenario(trial)
+                if awaits_recovery:
+                    final_models.update(await trial.read_final_models())
+            except* LivenessError as errors:
+                cluster.log_event(f"liveness violation: {errors.exceptions}")
+                findings.require(False, "liveness", "; ".join(map(str, errors.exceptions)))
+            finally:
+                await trial.stop_clients()
+        return trial
+
+    trial = uvloop.run(run_cluster())
+    audit = run_command("audit", "--state-directory", directory)
+    findings.require(audit.returncode == 0, "audit", audit.stderr.strip())
+    check_history(trial.cluster, final_models, findings)
+    return Result(findings, trial.history, trial.injected)
+
+
+def run_passing_trial(directory, scenario, **options):
+    """Run a trial, and assert that it has no violation."""
+    result = run_trial(directory, scenario, **options)
+    assert not result.findings.violations, f"{result.findings.describe_violations()}\nSee {directory / 'nodes.log'}"
+    return result

@@ -1,0 +1,159 @@
+"""Records the WebSocket messages of workers and relays, and duplicates, delays, reorders and replays submissions."""
+
+import asyncio
+import contextlib
+import enum
+import random
+import struct
+from collections import Counter, defaultdict
+
+import msgspec
+
+from tests.faults.harness.decoding import decode_plain
+
+UPGRADE_PREFIX = b"GET /v1/connect"
+_BINARY_FRAME = 0x82
+_TEXT_FRAME = 0x81
+_MAX_DELAY_SECONDS = 1.0
+
+
+class MessageFault(enum.StrEnum):
+    DUPLICATE = enum.auto()
+    DELAY = enum.auto()
+    REORDER = enum.auto()
+    """A submission is held until the sender's next one, which may belong to another round, retrain or leader."""
+    REPLAY = enum.auto()
+    """Earlier submissions of the sender precede the current one."""
+
+
+class WorkerLinks:
+    def __init__(self, history, seed):
+        self.probabilities = {}
+        """By `MessageFault`."""
+        self.fault_counts = Counter()
+        self._history = history
+        self._random = random.Random(seed)
+        self._sent = defaultdict(list)
+        self._held = defaultdict(list)
+
+    def open_link(self, source, write_upstream, write_downstream):
+        return _Link(self, self._history, source, write_upstream, write_downstream)
+
+    def clear_fault(self, fault):
+        del self.probabilities[fault]
+        if fault is MessageFault.REORDER:
+            for source in list(self._held):
+                for link, data in self._held.pop(source):
+                    link.send_upstream(data)
+
+    def deliver_submission(self, link, data, tag):
+        faults = {fault for fault, probability in self.probabilities.items() if self._random.random() < probability}
+        self.fault_counts.update(faults)
+        messages = [data] * (1 + (MessageFault.DUPLICATE in faults))
+        if MessageFault.REPLAY in faults:
+            messages[:0] = self._choose_earlier_submissions(link.source, tag)
+        self._sent[link.source].append((tag, data))
+        if MessageFault.REORDER in faults:
+            self._held[link.source] += [(link, message) for message in messages]
+            return
+        messages += [message for _, message in self._held.pop(link.source, [])]
+        if MessageFault.DELAY in faults:
+            delay_seconds = self._random.uniform(0, _MAX_DELAY_SECONDS)
+            asyncio.get_running_loop().call_later(delay_seconds, link.send_upstream, *messages)
+        else:
+            link.send_upstream(*messages)
+
+    def _choose_earlier_submissions(self, source, tag):
+        """Return the previous one, the last with the same round number, the last of another epoch, and any one."""
+        sent = self._sent[source]
+        if not sent:
+            return []
+        same_round = next((item for item in reversed(sent) if item[0][1] == tag[1]), sent[-1])
+        other_epoch = next((item for item in reversed(sent) if item[0][2] != tag[2]), sent[-1])
+        return [data for _, data in (sent[-1], same_round, other_epoch, self._random.choice(sent))]
+
+
+class _Link:
+    def __init__(self, links, history, source, write_upstream, write_downstream):
+        self.source = source
+        self._links = links
+        self._history = history
+        self._write_upstream = write_upstream
+        self._write_downstream = write_downstream
+        self._upstream, self._downstream = _FrameParser(), _FrameParser()
+        self._is_open = True
+        self._responses = b""
+        """The HTTP responses so far, or None after the upgrade. A refused upgrade is repeated on the connection."""
+
+    def close(self):
+        self._is_open = False
+
+    def send_upstream(self, *messages):
+        with contextlib.suppress(RuntimeError):
+            if self._is_open:
+                self._write_upstream(b"".join(map(_encode_frame, messages)))
+
+    def forward_upstream(self, data):
+        if self._responses is not None:
+            self._write_upstream(data)
+            return
+        for raw_bytes, messages in self._upstream.parse_frames(data):
+            if not messages:
+                self._write_upstream(raw_bytes)
+            for encoded in messages:
+                message = decode_plain(encoded)
+                if message["type"] == "Submission":
+                    self._history.record_submission(self.source, message)
+                    self._links.deliver_submission(self, encoded, message["tag"])
+                else:
+                    self.send_upstream(encoded)
+
+    def forward_downstream(self, data):
+        frames = data
+        if self._responses is not None:
+            responses = self._responses + data
+            _, is_upgraded, frames = responses.partition(b"HTTP/1.1 101")[2].partition(b"\r\n\r\n")
+            self._responses = None if is_upgraded else responses
+        for _, messages in self._downstream.parse_frames(frames):
+            for encoded in messages:
+                self._history.record_received(self.source, decode_plain(encoded))
+        self._write_downstream(data)
+
+
+class _FrameParser:
+    """Splits one direction of a connection into WebSocket frames (RFC 6455, section 5.2)."""
+
+    def __init__(self):
+        self._buffer = b""
+
+    def parse_frames(self, data):
+        """Yield the bytes of each complete frame, with the encoded messages that it holds."""
+        self._buffer += data
+        while frame := self._take_frame():
+            raw_bytes, payload = frame
+            assert raw_bytes[0] != _TEXT_FRAME, "the workload's messages must fit in one frame"
+            yield raw_bytes, _split_batch(payload) if raw_bytes[0] == _BINARY_FRAME else []
+
+    def _take_frame(self):
+        buffer = self._buffer
+        if len(buffer) < 2:
+            return None
+        length_bytes = {126: 2, 127: 8}.get(buffer[1] & 0x7F, 0)
+        length = int.from_bytes(buffer[2 : 2 + length_bytes]) if length_bytes else buffer[1] & 0x7F
+        start = 2 + length_bytes + 4 * (buffer[1] >> 7)
+        if len(buffer) < start + length:
+            return None
+        self._buffer = buffer[start + length :]
+        mask = (buffer[2 + length_bytes : start] * length)[:length]
+        payload = int.from_bytes(buffer[start : start + length]) ^ int.from_bytes(mask)
+        return buffer[: start + length], payload.to_bytes(length)
+
+
+def _split_batch(payload):
+    is_array = payload[0] >> 4 == 0x9 or payload[0] == 0xDC
+    return list(map(bytes, msgspec.msgpack.decode(payload, type=list[msgspec.Raw]))) if is_array else [payload]
+
+
+def _encode_frame(payload):
+    """Return a client's binary frame whose mask is 0."""
+    return struct.pack("!BBQI", _BINARY_FRAME, 0x80 | 127, len(payload), 0) + payload

@@ -1,0 +1,82 @@
+"""The long fault run: several clusters in parallel, each with its own seeded schedule. Exits 1 on any violation."""
+
+import argparse
+import itertools
+import multiprocessing
+import os
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+from tests.faults.harness.schedule import STAGED_FAULTS, draw_episodes
+from tests.faults.harness.stages import Stage
+from tests.faults.harness.trial import run_trial
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
+    parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count")
+    parser.add_argument("--only", type=int, nargs="+", metavar="INDEX", help="run only these of the clusters")
+    parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters that run at a time")
+    parser.add_argument("--output-directory", type=Path, help="where the files of a failed cluster are kept")
+    return parser.parse_args()
+
+
+def run_cluster(directory, seed, replica_count, part_index, part_count):
+    """Run this cluster's part of the staged faults, and the episodes between them."""
+    staged_count = -(-len(Stage) * len(STAGED_FAULTS) // part_count)
+    episodes = draw_episodes(seed, replica_count, part_index, part_count)
+    episodes = itertools.islice(episodes, staged_count + -(-staged_count // 2))
+    result = run_trial(
+        directory, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed * 100 + part_index
+    )
+    if not result.findings.violations:
+        shutil.rmtree(directory)
+    return result.findings, result.injected, result.history.rejection_counts
+
+
+def print_counts(title, counts):
+    print(f"{title}: " + ", ".join(f"{name} {count}" for name, count in sorted(counts.items())))
+
+
+def print_summary(results):
+    all_findings, injected_lists, rejection_counts = zip(*results, strict=True)
+    injected = list(itertools.chain(*injected_lists))
+    print(f"\n{len(injected)} faults, {sum(map(len, (f.violations for f in all_findings)))} violated properties")
+    print_counts("faults", Counter(kind for kind, _, _ in injected))
+    print_counts("targets", Counter(role for _, role, _ in injected))
+    print_counts("stages", Counter(stage.name.lower() for _, _, stage in injected if stage))
+    print_counts("checked", sum((findings.counts for findings in all_findings), Counter()))
+    print_counts("rejections", sum(rejection_counts, Counter()))
+    print(f"largest step error: {max(findings.largest_step_error for findings in all_findings):.2g}")
+    print(f"largest gap: {max(findings.largest_gap for findings in all_findings):.2g}")
+
+
+def main():
+    arguments = parse_arguments()
+    root = arguments.output_directory or Path(tempfile.mkdtemp(prefix="detnewton-faults-"))
+    results = []
+    with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as executor:
+        directories = {}
+        for index, replica_count in itertools.product(arguments.only or range(arguments.clusters), arguments.replicas):
+            directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-cluster-{index}"
+            future = executor.submit(run_cluster, directory, arguments.seed, replica_count, index, arguments.clusters)
+            directories[future] = directory
+        for future in as_completed(directories):
+            results.append(future.result())
+            findings, injected, _ = results[-1]
+            outcome = f"FAILED\n{findings.describe_violations()}" if findings.violations else "passed"
+            print(f"{directories[future]}: {len(injected)} faults, {outcome}", flush=True)
+    print_summary(results)
+    return int(any(findings.violations for findings, _, _ in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

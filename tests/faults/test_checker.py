@@ -1,0 +1,29 @@
+"""The checker can fail. Each scenario here also runs on the unmodified product, in test_promises.py."""
+
+import pytest
+
+from tests.faults.harness import defects, scenarios
+from tests.faults.harness.trial import run_trial
+
+BROKEN_BUILDS = [
+    (defects.remove_duplicate_check, scenarios.repeat_submissions, "P1", "more than once"),
+    (defects.remove_tag_check, scenarios.repeat_submissions, "P1", "did not send with the tag"),
+    (defects.remove_fence, scenarios.resume_old_leader_before_successor_commits, "P1", "deposed leader"),
+    (defects.acknowledge_before_majority, scenarios.lose_leader_disk_after_isolated_commit, "P2", "is lost"),
+    (defects.commit_at_89_percent, scenarios.stop_worker_of_11_percent, "P3", "committed at coverage 0.89"),
+    (defects.serve_stale_reads, scenarios.isolate_follower, "P4", "started after version"),
+    (defects.round_step_to_float32, scenarios.run_two_retrains, "P5", "has the error"),
+]
+
+
+@pytest.mark.parametrize(
+    ("install_defect", "scenario", "promise", "expected_text"),
+    BROKEN_BUILDS,
+    ids=[install_defect.__name__ for install_defect, *_ in BROKEN_BUILDS],
+)
+def test_checker_catches_broken_build(tmp_path, install_defect, scenario, promise, expected_text):
+    findings = run_trial(tmp_path, scenario, install_defect=install_defect, awaits_recovery=False).findings
+    assert any(expected_text in message for message in findings.violations[promise]), findings.describe_violations()
+    if install_defect in (defects.remove_duplicate_check, defects.commit_at_89_percent, defects.round_step_to_float32):
+        # These defects leave their evidence in the records, under valid checksums.
+        assert promise in findings.violations["audit"][0]

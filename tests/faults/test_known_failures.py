@@ -1,0 +1,144 @@
+"""Failures that users of similar systems have reported. Every trial is also checked against all promises."""
+
+import asyncio
+import contextlib
+import json
+import time
+
+from detnewton import Client
+from tests.faults.harness import faults, scenarios
+from tests.faults.harness.archive import Archive
+from tests.faults.harness.cluster import CLIENT, WORKERS
+from tests.faults.harness.network import PROXY_HOST
+from tests.faults.harness.snapshots import SHARDS
+from tests.faults.harness.stages import Stage
+from tests.faults.harness.trial import run_passing_trial
+from tests.faults.harness.waiting import wait_until
+from tests.faults.harness.worker_links import MessageFault
+
+
+def create_client(cluster, first_replica):
+    """Return the product's client. It connects through the proxies, and tries `first_replica` first."""
+    names = sorted(cluster.replicas, key=lambda name: name != first_replica)
+    return Client([cluster.get_url(name, PROXY_HOST) for name in names], cluster.operator_token)
+
+
+async def wait_until_unready(trial, replica):
+    """Return the reason that the replica's readiness check gives."""
+
+    async def read_reason():
+        status, body = await trial.clients.send_request(replica, "/readyz")
+        return status == 503 and json.loads(body)["reason"]
+
+    return await wait_until(read_reason, f"{replica} fails its readiness check", 0.05)
+
+
+def test_round_in_which_every_worker_fails_is_delayed_and_saves_nothing(tmp_path):
+    async def kill_every_worker(trial):
+        async with contextlib.AsyncExitStack() as stack:
+            async with faults.disturb_submissions(trial.cluster, MessageFault.REORDER, 1.0):
+                retrain_id = await trial.clients.submit_retrain()
+                await wait_until(lambda: len(trial.history.submissions) >= len(WORKERS), "the submissions are held")
+                await stack.enter_async_context(faults.kill_nodes(trial.cluster, WORKERS))
+                status = await trial.wait_for_status(retrain_id, lambda status: "12 shards have no" in status["reason"])
+                assert (status["state"], status["round_count"], trial.history.highest_version) == ("delayed", 0, 0)
+                progress = status["progress"]
+                assert (progress["round_number"], progress["coverage"], progress["awaited_shards"]) == (1, 0, SHARDS)
+        await trial.clients.wait_for_retrain(retrain_id)
+
+    run_passing_trial(tmp_path, kill_every_worker)
+
+
+def test_worker_that_misses_20_rounds_rejoins_without_a_restart(tmp_path):
+    async def pause_small_worker(trial):
+        trial.start_retrains()
+        await trial.wait_for_retrains()
+        async with faults.pause_node(trial.cluster, SHARDS[-1]):
+            await trial.wait_for_versions(22)
+        await trial.wait_for_retrains(3)
+
+    run_passing_trial(tmp_path, pause_small_worker)
+    summaries = [stored.record["summary"] for stored in Archive(tmp_path).read_rounds()]
+    assert sum(SHARDS[-1] in summary["absent_shards"] for summary in summaries) >= 20
+    assert any(SHARDS[-1] in summary["shards"] for summary in summaries[-3:])
+
+
+def test_leader_that_reaches_only_its_workers_saves_nothing_and_is_unready(tmp_path):
+    async def isolate_leader(trial):
+        trial.start_retrains()
+        async with contextlib.AsyncExitStack() as stack:
+            async with trial.stop_leader_at(Stage.REQUEST_SENT) as leader:
+                await stack.enter_async_context(faults.partition_node(trial.cluster, leader, trial.cluster.replicas))
+            await wait_until_unready(trial, leader)
+            await trial.wait_for_retrains(2)
+            assert (await trial.clients.read_model(leader, "latest"))[0] == 503
+            stored_count = len(list(trial.cluster.get_data_directory(leader).glob("history/versions/*")))
+            assert stored_count <= 1 < trial.history.highest_version
+
+    run_passing_trial(tmp_path, isolate_leader)
+
+
+def test_reader_gets_no_older_version_from_a_replica_that_is_catching_up(tmp_path):
+    async def read_during_recovery(trial):
+        trial.start_retrains()
+        follower = scenarios.list_others(trial, await trial.clients.find_leader())[0]
+        for restart in (faults.restore_old_disk, faults.empty_disk):
+            await faults.save_disk(trial.cluster, follower)
+            await trial.wait_for_versions(5)
+            async with restart(trial.cluster, follower):
+                seen_version = trial.history.highest_version
+
+            async def read_version():
+                status, body = await trial.clients.read_model(follower, "latest")
+                return status == 200 and json.loads(body)["version"]
+
+            assert await wait_until(read_version, f"{follower} serves a model") >= seen_version
+
+    run_passing_trial(tmp_path, read_during_recovery)
+
+
+def test_leader_frozen_before_its_commit_cannot_reuse_a_version(tmp_path):
+    async def freeze_leader(trial):
+        trial.start_retrains()
+        async with contextlib.AsyncExitStack() as stack:
+            async with trial.stop_leader_at(Stage.BLOBS_STORED) as leader:
+                await stack.enter_async_context(faults.pause_machine(trial.cluster, leader))
+            await trial.wait_for_versions(2)
+        await trial.wait_until_healthy()
+        await trial.wait_for_retrains()
+
+    run_passing_trial(tmp_path, freeze_leader)
+
+
+def test_replica_with_a_full_disk_acknowledges_nothing_and_says_why(tmp_path):
+    async def fill_disk_of_needed_follower(trial):
+        cluster = trial.cluster
+        await trial.clients.run_retrain()
+        full, stopped = scenarios.list_others(trial, await trial.clients.find_leader())
+        saved_version = trial.history.highest_version
+        async with faults.fill_disk(cluster, full):
+            await wait_until_unready(trial, full)
+            async with faults.kill_node(cluster, stopped):
+                trial.start_retrains()
+                await scenarios.wait_for_new_version(trial)
+                assert trial.history.highest_version == saved_version
+                assert "full" in await wait_until_unready(trial, full)
+        await trial.wait_for_retrains()
+
+    run_passing_trial(tmp_path, fill_disk_of_needed_follower)
+
+
+def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model_age(tmp_path):
+    async def drop_reader_packets(trial):
+        await trial.clients.run_retrain()
+        replica = trial.cluster.replicas[0]
+        client = create_client(trial.cluster, replica)
+        model = await asyncio.to_thread(client.get_model)
+        reading = asyncio.create_task(asyncio.to_thread(client.wait_for_model, model.version, timeout_seconds=60))
+        start_time = time.monotonic()
+        async with faults.partition_node(trial.cluster, replica, [CLIENT]):
+            status = await trial.clients.run_retrain()
+            assert time.monotonic() - start_time <= client.get_model_age_seconds()
+            assert (await reading).version == status["version"]
+
+    run_passing_trial(tmp_path, drop_reader_packets)
