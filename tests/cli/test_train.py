@@ -8,6 +8,8 @@ import subprocess
 import numpy as np
 import psutil
 import pytest
+from moto.server import ThreadedMotoServer
+from pyarrow import fs
 
 from detnewton import Model
 from tests.support.commands import COMMAND, is_running, run_command
@@ -55,6 +57,24 @@ def test_one_file_is_divided_among_workers_with_named_columns(tmp_path, output_p
     assert model.feature_names == ["x0", "x1", "x2"]
     assert compute_model_gap(model, [path], label="click", weight="importance") <= 1e-8
     assert " of 3 " in result.stderr
+
+
+def test_train_reads_an_object_store(tmp_path, output_path, monkeypatch):
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    paths = write_shards(tmp_path / "data", shard_count=2)
+    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+    server.start()
+    try:
+        query = f"endpoint_override=127.0.0.1:{server.get_host_and_port()[1]}&scheme=http&region=us-east-1"
+        uri = f"s3://key:secret@clicks/hour%200/?{query}&allow_bucket_creation=true"
+        filesystem, directory = fs.FileSystem.from_uri(uri)
+        filesystem.create_dir(directory)
+        fs.copy_files(str(tmp_path / "data"), directory, destination_filesystem=filesystem)
+        model, _ = train_model(uri, output_path)
+    finally:
+        server.stop()
+    assert model.snapshot == "hour 0"
+    assert compute_model_gap(model, paths) <= 1e-8
 
 
 def test_warm_start_from_the_optimum_takes_fewer_rounds(tmp_path, output_path):

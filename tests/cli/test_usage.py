@@ -52,6 +52,8 @@ def test_every_training_setting_is_an_option():
         ("train empty --state-directory data/shard-0.parquet", "cannot use"),
         ("train empty --state-directory empty/state", "is inside the data directory"),
         ("cluster up empty --replicas 1 --state-directory empty", "is inside the data directory"),
+        ("manifest absent", "cannot list"),
+        ("audit --state-directory absent", "absent does not exist"),
         ("cluster up absent", "absent does not exist"),
         ("cluster up empty --replicas 1 --set timing.unknown=1", "unknown"),
         ("status", "no cluster is named"),

@@ -40,6 +40,10 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
         epilog="Exit status: 0 done, 1 failed or not converged, 2 bad usage or input.",
         allow_abbrev=False,
     )
+    if selected_command not in COMMANDS:
+        from importlib.metadata import version
+
+        parser.add_argument("--version", action="version", version=f"detnewton {version('detnewton')}")
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
     for name, summary in COMMANDS.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary, allow_abbrev=False)

@@ -38,6 +38,12 @@ def add_node_options(parser: argparse.ArgumentParser, name_help: str) -> None:
     parser.add_argument("--name", required=True, help=name_help)
 
 
+def parse_existing_directory(text: str) -> Path:
+    if not Path(text).is_dir():
+        raise argparse.ArgumentTypeError(f"the directory {text} does not exist")
+    return Path(text)
+
+
 def parse_count(text: str) -> int:
     if not text.isdecimal():
         raise argparse.ArgumentTypeError(f"expected a non-negative integer, got {text!r}")

@@ -47,15 +47,13 @@ class LocalCluster:
         self._ports = ports
         self._workers: list[WorkerNode] = []
 
-    def start_nodes(
-        self, data_directory: Path, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None
-    ) -> None:
+    def start_nodes(self, data_root: str, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None) -> None:
         """Start the replicas, the relays and a worker for each shard (name -> bytes), without waiting for them."""
         # Imported here and not above, so that the launchers have already started.
         from detnewton.security import authority, credentials
         from detnewton.security.tokens import Role
 
-        self.config = build_config(self._topology, self.state, self._ports, data_directory)
+        self.config = build_config(self._topology, self.state, self._ports, data_root)
         directory = self.state.credential_directory
         (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
             directory,

@@ -1,5 +1,6 @@
 """The three kinds of node. Each runs in the calling process, or gives the command that runs it in a new one."""
 
+import os
 import sys
 from importlib import import_module
 from pathlib import Path
@@ -87,6 +88,7 @@ def _build_command(role: str, **options: object) -> list[str]:
 
 def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
+    _import_aiohttp()
     if for_workers:
         from detnewton.numerics.dense_shard import warm_up_kernels
 
@@ -94,3 +96,15 @@ def preload_libraries(*, for_workers: bool) -> None:
         warm_up_kernels()
     else:
         import_module("detnewton.coordinator.process")
+
+
+def _import_aiohttp() -> None:
+    """Skip the system's CA bundle, which aiohttp parses on import. Nodes trust only their deployment's CA.
+
+    The variable is restored, because pyarrow needs that bundle for object stores.
+    """
+    environment = os.environ.copy()
+    os.environ["SSL_CERT_FILE"] = os.devnull
+    import_module("aiohttp")
+    del os.environ["SSL_CERT_FILE"]
+    os.environ.update(environment)

@@ -29,8 +29,6 @@ NODE_ENVIRONMENT = {
     "UV_THREADPOOL_SIZE": "1",
     # Arrow's default allocator clears several huge pages in every worker, however small its shard.
     "ARROW_DEFAULT_MEMORY_POOL": "system",
-    # Importing aiohttp parses the system's CA bundle. Local nodes trust only the cluster's own CA.
-    "SSL_CERT_FILE": os.devnull,
 }
 
 

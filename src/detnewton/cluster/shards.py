@@ -10,9 +10,9 @@ from detnewton.errors import DetnewtonError
 RECENT_SNAPSHOT_COUNT = 2
 
 
-def measure_shards(snapshot_directory: Path) -> dict[str, int]:
+def measure_shards(snapshot_uri: str) -> dict[str, int]:
     """Return the bytes of each shard's files, sorted by shard."""
-    shard_files = list_shard_files(str(snapshot_directory))
+    shard_files = list_shard_files(snapshot_uri)
     return {shard: sum(file.size for file in files) for shard, files in shard_files.items()}
 
 
@@ -30,7 +30,7 @@ class ShardWatcher:
         sizes: dict[str, int] = {}
         for snapshot in sorted(self._select_snapshots()):
             with contextlib.suppress(DetnewtonError):
-                sizes |= measure_shards(self._data_directory / snapshot)
+                sizes |= measure_shards(str(self._data_directory / snapshot))
         new_shards = sorted(sizes.keys() - self._known_shards)
         self._known_shards.update(new_shards)
         return {shard: sizes[shard] for shard in new_shards}

@@ -6,7 +6,6 @@ import os
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
 from urllib.parse import urlsplit
 
 import msgspec
@@ -77,7 +76,7 @@ def derive_worker_name(shard: str) -> str:
 
 
 def build_config(
-    topology: Topology, state: StateDirectory, ports: PortReservations, data_directory: Path
+    topology: Topology, state: StateDirectory, ports: PortReservations, data_root: str
 ) -> DeploymentConfig:
     config = DeploymentConfig(
         coordinators=_build_coordinators(topology, state, ports),
@@ -87,7 +86,7 @@ def build_config(
             for index in range(topology.site_count * topology.relays_per_site)
         ),
         worker=WorkerConfig(state_directory=None if state.is_temporary else str(state.path / "workers")),
-        snapshots=SnapshotSettings(root=str(data_directory.absolute())),
+        snapshots=SnapshotSettings(root=data_root),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,
     )

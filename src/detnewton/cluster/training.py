@@ -1,6 +1,5 @@
 """One retrain on a local cluster that exists only for it."""
 
-import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -14,13 +13,11 @@ from detnewton.client import UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
-from detnewton.data.names import validate_name
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.model import Model
 from detnewton.protocol.settings import TrainingSettings
 
 HEALTH_CHECK_SECONDS = 0.5
-FALLBACK_SNAPSHOT_NAME = "data"
 
 Result = TypeVar("Result")
 
@@ -35,7 +32,7 @@ class TrainingResult:
 
 
 def train_model(
-    shard_path: Path,
+    location: Path | str,
     settings: TrainingSettings,
     *,
     worker_count: int | None = None,
@@ -44,20 +41,18 @@ def train_model(
     initial_model: Model | None = None,
     on_status: Callable[[RetrainStatus], None] = lambda status: None,
 ) -> TrainingResult:
-    """Train on every row of `shard_path`: a directory with one worker for each shard, or one file.
+    """Train on every row of `location`, the local path or object store URI of a directory or of one file.
 
-    A file is divided among `worker_count` workers, by default one. Bad data raises `InputError`. `on_status` is called
-    at least once after each round. The calling process is not forked, so it may have threads.
+    A directory gets one worker for each shard; a file is divided among `worker_count` workers, by default one. Bad data
+    raises `InputError`. `on_status` is called after each round. The caller is not forked, so it may have threads.
     """
-    _check_shard_path(shard_path, worker_count)
-    check_separation(shard_path, state_directory)
+    if worker_count is not None and not 1 <= worker_count <= MAX_SHARD_COUNT:
+        raise InputError(f"worker_count must be between 1 and {MAX_SHARD_COUNT}, got {worker_count}")
+    check_separation(Path(location), state_directory)
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
     topology = Topology(replica_count=replica_count, training=settings)
     with open_local_cluster(topology, state_directory) as cluster:
-        snapshot_directory = _prepare_snapshot(
-            shard_path.absolute(), worker_count or 1, cluster.state.scratch_directory
-        )
-        retrain_id = _start_retrain(cluster, snapshot_directory, initial_model)
+        retrain_id = _start_retrain(cluster, str(location), worker_count, initial_model)
         status = _follow_retrain(cluster, retrain_id, on_status)
         if status.is_input_error:
             raise InputError(status.reason)
@@ -67,53 +62,26 @@ def train_model(
     return TrainingResult(model, status.reason, status.rounds)
 
 
-def _check_shard_path(shard_path: Path, worker_count: int | None) -> None:
-    if not shard_path.exists():
-        raise InputError(f"{shard_path} does not exist")
-    if worker_count is not None and not 1 <= worker_count <= MAX_SHARD_COUNT:
-        raise InputError(f"worker_count must be between 1 and {MAX_SHARD_COUNT}, got {worker_count}")
-    if worker_count is not None and shard_path.is_dir():
-        raise InputError(f"{shard_path} is a directory, which has one worker for each shard: --workers divides a file")
-
-
-def _prepare_snapshot(shard_path: Path, worker_count: int, scratch_directory: Path) -> Path:
-    """Return a directory of shards whose name is a valid snapshot name."""
-    name = os.path.basename(os.path.normpath(shard_path))
-    try:
-        validate_name("snapshot", name)
-    except InputError:
-        name = FALLBACK_SNAPSHOT_NAME
-    if shard_path.is_dir() and shard_path.name == name:
-        return shard_path
-    snapshot_directory = scratch_directory / name
-    if shard_path.is_dir():
-        snapshot_directory.symlink_to(shard_path)
-    else:
-        from detnewton.data.splitting import split_file
-
-        split_file(str(shard_path), snapshot_directory, worker_count)
-    return snapshot_directory
-
-
-def _start_retrain(cluster: LocalCluster, snapshot_directory: Path, initial_model: Model | None) -> str:
-    # pyarrow is imported here, not at the top, so that the launchers have already started.
+def _start_retrain(cluster: LocalCluster, location: str, worker_count: int | None, initial_model: Model | None) -> str:
+    # The modules that load pyarrow are imported late, so that the launchers and then the nodes start meanwhile.
     from detnewton.cluster.shards import measure_shards
+    from detnewton.cluster.source import prepare_source
 
-    shards = measure_shards(snapshot_directory)
-    if not 1 <= len(shards) <= MAX_SHARD_COUNT:
+    source = prepare_source(location, worker_count, cluster.state.scratch_directory)
+    shard_sizes = measure_shards(source.get_uri())
+    if not 1 <= len(shard_sizes) <= MAX_SHARD_COUNT:
         raise InputError(
-            f"{snapshot_directory} has {len(shards)} shards: expected 1 to {MAX_SHARD_COUNT} "
+            f"the directory {source.snapshot!r} has {len(shard_sizes)} shards: expected 1 to {MAX_SHARD_COUNT} "
             ".parquet, .arrow or .csv files, or directories of them"
         )
-    snapshot = snapshot_directory.name
-    cluster.start_nodes(snapshot_directory.parent, shards, preload_snapshot=snapshot)
+    cluster.start_nodes(source.root, shard_sizes, preload_snapshot=source.snapshot)
 
     from detnewton.data.manifest import build_manifest
 
-    manifest = build_manifest(str(snapshot_directory), cluster.config.training.get_data_settings())
+    manifest = build_manifest(source.get_uri(), cluster.config.training.get_data_settings())
 
     def submit_retrain() -> str:
-        retrain_id = cluster.client.submit_retrain(snapshot, manifest=manifest, initial_model=initial_model)
+        retrain_id = cluster.client.submit_retrain(source.snapshot, manifest=manifest, initial_model=initial_model)
         # An interrupted run may have left a retrain that these workers cannot serve.
         for other in cluster.client.list_retrains(limit=MAX_LIST_LENGTH):
             if other.id != retrain_id and other.state not in FINISHED_STATES:

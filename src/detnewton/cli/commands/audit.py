@@ -1,16 +1,15 @@
 """`detnewton audit`"""
 
 import argparse
-from pathlib import Path
 
-from detnewton.cli.options import add_json_option
+from detnewton.cli.options import add_json_option, parse_existing_directory
 from detnewton.cli.output import print_result
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--state-directory",
-        type=Path,
+        type=parse_existing_directory,
         required=True,
         metavar="DIR",
         help="a local cluster's state directory, a replica's data directory or a backup",

@@ -7,12 +7,18 @@ import tomllib
 from pathlib import Path
 from typing import NoReturn
 
-from detnewton.cli.options import add_action, add_training_options, build_settings, parse_count, parse_positive_integer
+from detnewton.cli.options import (
+    add_action,
+    add_training_options,
+    build_settings,
+    parse_count,
+    parse_existing_directory,
+    parse_positive_integer,
+)
 from detnewton.cli.output import print_progress
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import REPLICA_COUNTS, Topology
-from detnewton.errors import InputError
 from detnewton.protocol.settings import TrainingSettings
 
 POLL_INTERVAL_SECONDS = 0.25
@@ -21,7 +27,12 @@ POLL_INTERVAL_SECONDS = 0.25
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     actions = parser.add_subparsers(required=True, metavar="ACTION")
     up = add_action(actions, "up", "Run a local cluster until SIGINT or SIGTERM", run_cluster)
-    up.add_argument("data_directory", type=Path, metavar="DATA_DIRECTORY", help="holds <snapshot>/<shard>.parquet")
+    up.add_argument(
+        "data_directory",
+        type=parse_existing_directory,
+        metavar="DATA_DIRECTORY",
+        help="holds <snapshot>/<shard>.parquet",
+    )
     up.add_argument(
         "--replicas", type=int, choices=REPLICA_COUNTS, default=3, help="default: 3; more than 1 needs etcd"
     )
@@ -59,8 +70,6 @@ def _parse_override(text: str) -> tuple[str, str, object]:
 
 
 def run_cluster(arguments: argparse.Namespace) -> None:
-    if not arguments.data_directory.is_dir():
-        raise InputError(f"the data directory {arguments.data_directory} does not exist")
     check_separation(arguments.data_directory, arguments.state_directory)
     overrides: dict[str, dict[str, object]] = {}
     for section, key, value in arguments.overrides:
@@ -82,7 +91,7 @@ def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     from detnewton.cluster.shards import ShardWatcher
 
     watcher = ShardWatcher(data_directory)
-    cluster.start_nodes(data_directory, watcher.find_new_shards())
+    cluster.start_nodes(str(data_directory.absolute()), watcher.find_new_shards())
     cluster.wait_until_ready()
     description = cluster.publish_description()
     print_progress(f"ready: {len(description.workers)} workers, replicas at {', '.join(description.get_urls())}")

@@ -19,10 +19,14 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def describe_snapshot(arguments: argparse.Namespace) -> None:
+    from detnewton.data.errors import DataUnavailableError
     from detnewton.data.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
 
     settings = DataSettings(weight=arguments.weight)
-    entries = build_manifest(arguments.snapshot_directory, settings)
+    try:
+        entries = build_manifest(arguments.snapshot_directory, settings)
+    except DataUnavailableError as error:
+        raise InputError(str(error)) from error
     rows = [
         (entry.shard, entry.row_count, f"{entry.weight_sum:g}", entry.fingerprint or "unreadable") for entry in entries
     ]

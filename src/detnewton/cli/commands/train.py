@@ -16,7 +16,7 @@ from detnewton.protocol.settings import TrainingSettings
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "shard_path", type=Path, metavar="SHARD_DIRECTORY", help="one worker runs for each file in it; or a single file"
+        "location", metavar="SHARD_DIRECTORY", help="one worker runs for each file in it; may be a URI or a single file"
     )
     parser.add_argument(
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
@@ -37,7 +37,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 def run_training(arguments: argparse.Namespace) -> None:
     _check_output_path(arguments.output)
     result = train_model(
-        arguments.shard_path,
+        arguments.location,
         build_settings(arguments, TrainingSettings),
         worker_count=arguments.workers,
         replica_count=arguments.replicas,
