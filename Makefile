@@ -1,6 +1,8 @@
 # Every target creates what it needs: a virtual environment in .venv and, unless one is installed, etcd in .tools.
 
 PYTHON ?= python3
+# Twice the cores, because the cluster tests spend much of their time waiting.
+TEST_PROCESSES ?= $(shell expr 2 \* $$(nproc))
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
 RUNTIME := .venv/runtime.stamp
@@ -20,7 +22,7 @@ demo: $(RUNTIME) $(ETCD)
 	$(BIN)/python scripts/demo.py
 
 test: setup
-	$(BIN)/python -m pytest --numprocesses auto --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
+	$(BIN)/python -m pytest --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
 
 faults: setup
 	$(BIN)/python -m tests.faults.long_run $(FAULT_OPTIONS)
