@@ -1,0 +1,51 @@
+# The retrain queue and its storage
+
+## Keeping the store flat without losing idempotence
+
+A manifest of 4,000 shards costs about 110 KiB of etcd per retrain even when compressed (the slope of the database
+before its first compaction, below). Kept, that is 80 MiB a month. But a retrain's id must name the same retrain for
+ever, or a late retry by an outside scheduler would publish an old hour again.
+
+| Option | Assessment |
+|---|---|
+| Keep a small tombstone for each retrain | Grows without bound, though slowly |
+| Refuse snapshots older than the oldest record | Needs a total order on names, and forbids backfills |
+| Delete the inputs when a retrain finishes, keep 100 records, and look older ids up in the version log | Chosen. The log keeps every final round on disk anyway. An id that never reached a final round is forgotten, and may run again, as a failed one may |
+
+`benchmarks/month_of_retrains.py`: 720 retrains, 3 replicas, 8 workers, manifests of 4,000 shards. MiB, largest node:
+
+| Retrains | Replica memory | Worker memory | etcd memory | etcd database | etcd log |
+|---|---|---|---|---|---|
+| 60 | 74.1 | 76.8 | 50.5 | 6.9 | 61 |
+| 120 | 78.7 | 76.8 | 66.1 | 13.6 | 61 |
+| 240 | 79.8 | 77.0 | 98.8 | 25.1 | 61 |
+| 480 | 82.5 | 77.2 | 96.5 | 31.1 | 61 |
+| 720 | 85.2 | 77.2 | 103.7 | 31.1 | 122 |
+
+The database levels off at what is written between two compactions, which at this speed is a few hundred retrains. The
+log is preallocated in 61 MiB files, of which etcd retains two.
+
+The replica's 6 MiB of growth looked like a leak. Two more runs of about 2,500 versions, with 200-shard manifests, found
+none. `tracemalloc` showed one step of 1.9 MiB, the interpreter's table of interned strings growing once, and then no
+growth. `mallinfo2` showed 18.0 to 18.8 MiB in use from version 700 on, while the allocator's free space rose from 1 to
+4.5 MiB. That explains about half of the resident growth. The rest was not attributed.
+
+## Which snapshot is newer
+
+| Option | Problem |
+|---|---|
+| The later submission always wins | A retry of last hour's request kills this hour's retrain |
+| The name that sorts later wins, and older ones are refused | `hour-10` sorts before `hour-9`, `cold` before `warm`, and a backfill is impossible |
+| Compare numbers if the names have the same form, else the later submission wins | Chosen |
+
+An older snapshot queues instead of being refused, since an operator who asks for it usually means it. A queue brings
+head-of-line blocking: a retrain below 90% coverage can stay delayed for ever. It therefore yields after 15 s. The time
+doubles with each attempt, because otherwise two retrains that both load slowly could preempt each other indefinitely.
+
+## A snapshot that does not exist yet
+
+The id depends on the manifest, but the request must return an id at once. Such a retrain gets the id of an empty
+manifest, which becomes an alias later. It supersedes nothing until then, so a mistyped name cannot end a running retrain.
+
+Starting as soon as the directory has a file would be wrong: the first shard written would be the whole denominator, and
+the model would declare full coverage. A waiting retrain therefore needs the marker, unless the shards are configured.
