@@ -137,6 +137,7 @@ def test_client_commands(tmp_path, start_cluster):
 
     rejected = json.loads(run_client("retrain", "hour-1", "--wait", "--json", expected_status=1))
     assert rejected["state"] == "rejected"
+    assert rejected["reason"] in run_client("retrain", "--id", rejected["id"])
     assert json.loads(run_client("model", "override", rejected["id"], "--json"))["snapshot"] == "hour-1"
     reverted = Model.decode_json(run_client("model", "revert", model.version, "--json"))
     assert (reverted.version, reverted.coefficients) == (rejected["version"] + 2, model.coefficients)

@@ -1,6 +1,7 @@
 """A running local cluster."""
 
 import contextlib
+import sys
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
@@ -153,6 +154,8 @@ class LocalCluster:
 @contextlib.contextmanager
 def open_local_cluster(topology: Topology, state_directory: Path | None) -> Iterator[LocalCluster]:
     """Yield a cluster that has no node yet. No process outlives the block, or the calling process."""
+    if sys.platform != "linux":
+        raise DetnewtonError(f"a local cluster needs Linux, not {sys.platform}")
     if topology.replica_count > 1:
         find_etcd()
     with (

@@ -70,4 +70,6 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
 
 def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None:
     version = f" as version {status.version}" if status.state == RetrainState.PUBLISHED else ""
-    print_result(status, f"retrain {status.id}: {status.state}{version}", as_json=arguments.json)
+    # With --wait, the reason of a failure is the error message.
+    reason = f" ({status.reason})" if status.reason and not arguments.wait else ""
+    print_result(status, f"retrain {status.id}: {status.state}{version}{reason}", as_json=arguments.json)
