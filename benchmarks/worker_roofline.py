@@ -77,6 +77,7 @@ def compare_rates(name, unit, amount, operation, limit, repeat_count):
             values.append(amount / (time.perf_counter() - start))
     rate, limit_rate = statistics.median(rates[operation]), statistics.median(rates[limit])
     record = {"name": name, "unit": unit, "median": rate, "worst": min(rates[operation]), "limit": limit_rate}
+    record |= {"best": max(rates[operation]), "best_limit": max(rates[limit]), "load": os.getloadavg()[0]}
     print_record(**record, share_of_limit=rate / limit_rate, seconds=amount / rate)
 
 

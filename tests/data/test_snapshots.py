@@ -38,6 +38,12 @@ def test_two_entries_cannot_have_one_shard_name(tmp_path):
         list_shards(str(tmp_path))
 
 
+def test_file_name_must_be_utf8(tmp_path):
+    create_files(tmp_path, os.fsdecode(b"caf\xe9.parquet"))
+    with pytest.raises(InputError, match=r"caf\\xe9\.parquet' is not UTF-8"):
+        list_shards(str(tmp_path))
+
+
 @pytest.mark.parametrize("name", ["", ".", "..", "../other", "/other", "a/b", "a\\b", "a\0", "_hidden", "x" * 300])
 def test_name_must_be_one_visible_path_component(tmp_path, name):
     with pytest.raises(InputError, match="invalid snapshot name"):

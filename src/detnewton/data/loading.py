@@ -36,7 +36,7 @@ def load_shard(
     with translate_read_errors(f"shard {shard!r}"):
         fingerprint = compute_fingerprint(files)
         tables, feature_names = _open_tables(files, settings)
-        loader = _ShardLoader(settings, feature_names, thread_count)
+        loader = _ShardLoader(settings, feature_names)
         tasks = (task for table in tables for task in loader.plan_tasks(table))
         for _ in map_in_threads(_store_columns, tasks, thread_count):
             pass
@@ -106,11 +106,10 @@ def _store_columns(task: _ColumnTask) -> None:
 class _ShardLoader:
     """Creates the blocks in row order, as their tasks are requested."""
 
-    def __init__(self, settings: DataSettings, feature_names: list[str], thread_count: int) -> None:
+    def __init__(self, settings: DataSettings, feature_names: list[str]) -> None:
         self.builders: list[RowBlockBuilder] = []
         self._settings = settings
         self._feature_names = feature_names
-        self._thread_count = thread_count
         self._row_count = 0
         self._negative_labels: set[int] = set()
 
@@ -119,7 +118,6 @@ class _ShardLoader:
         with translate_read_errors(f"file {table.path}"):
             for span in table.read_spans(get_role_columns(self._settings) + names):
                 builder = self._create_builder(span)
-                builder.prefault_pages(self._thread_count)
                 self.builders.append(builder)
                 self._row_count += span.row_count
                 step = math.ceil(_TASK_CELL_COUNT / span.row_count)

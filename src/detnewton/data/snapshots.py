@@ -122,7 +122,9 @@ def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
 
 def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
     try:
-        entries = filesystem.get_file_info(fs.FileSelector(path))
+        entries = {entry.base_name: entry for entry in filesystem.get_file_info(fs.FileSelector(path))}
     except OSError as error:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
-    return sorted((entry for entry in entries if not is_hidden(entry.base_name)), key=lambda entry: entry.base_name)
+    except UnicodeError as error:
+        raise InputError(f"cannot list {path!r}: the name {error.object!r} is not UTF-8") from error
+    return [entries[name] for name in sorted(entries) if not is_hidden(name)]

@@ -8,7 +8,6 @@ import numpy as np
 from detnewton.numerics import kernels
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
-from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.simd import LANE_COUNT
 
 _TILE_BYTES = 250 * 1024
@@ -16,12 +15,10 @@ _SIMD_ROW_COUNT = 32
 _MAX_TILE_ROW_COUNT = 512
 _SHIFT_SAMPLE_SIZE = 31
 _CACHE_LINE_BYTES = 64
-_PAGE_BYTES = 4096
 _LARGE_BLOCK_CELL_COUNT = 2**22
 _SMALL_DEVIATION = 16.0
 """A large block drops the rounding errors of columns with no more than this root mean square deviation. Their squares
 are about 1e-13 or less, which any practical `l2` dominates."""
-_PREFAULT_TASK_BYTES = 32 * 2**20
 
 
 class InvalidValueError(ValueError):
@@ -113,16 +110,6 @@ class RowBlockBuilder:
         self._weight_sum = float(self._block.weights.sum())
         self._errors: dict[int, np.ndarray] = {}
         self._statistics = np.zeros((feature_count, kernels.STATISTIC_COUNT, LANE_COUNT))
-
-    def prefault_pages(self, thread_count: int) -> None:
-        """Touch the tiles' memory from disjoint ranges. Call it before any column is stored.
-
-        Every column spans every page, so threads that store columns would otherwise take the same faults in lockstep.
-        """
-        tiles = self._block.tiles
-        page_starts = tiles.reshape(-1)[:: _PAGE_BYTES // tiles.itemsize]
-        parts = np.array_split(page_starts, math.ceil(tiles.nbytes / _PREFAULT_TASK_BYTES))
-        list(map_in_threads(lambda part: np.copyto(part, 0), parts, min(thread_count, len(parts))))
 
     def store_column(self, column: int, values: np.ndarray) -> None:
         """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
