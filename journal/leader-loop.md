@@ -31,7 +31,7 @@ Retrain time with the leader lost after round 1 (3 replicas, 8 shards of 100,000
 | SIGKILL of the replica and its etcd member | 0.79 s | 1.99 s | 2.48 s |
 | SIGSTOP of both | 2.92 s | 3.15 s | 3.39 s |
 
-The logs show 45 to 220 ms from the election to the next saved round. The rest is failure detection.
+In the failovers whose logs were read, the next round was saved 40 to 250 ms after the election. The rest is failure detection.
 
 ## The next request overlaps the commit
 

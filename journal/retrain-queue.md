@@ -2,8 +2,8 @@
 
 ## Keeping the store flat without losing idempotence
 
-A manifest of 4,000 shards costs about 110 KiB of etcd per retrain even when compressed (the slope of the database
-before its first compaction, below). Kept, that is 80 MiB a month. But a retrain's id must name the same retrain for
+A manifest of 4,000 shards costs about 100 KiB of etcd per retrain even when compressed (the slope of the database
+before its first compaction, below). Kept, that is 70 MiB a month. But a retrain's id must name the same retrain for
 ever, or a late retry by an outside scheduler would publish an old hour again.
 
 | Option | Assessment |

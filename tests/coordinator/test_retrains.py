@@ -1,5 +1,7 @@
 """The queue and the leader loop, on real processes."""
 
+import json
+
 import pytest
 
 from tests.coordinator.plain_http import send_request
@@ -125,3 +127,19 @@ def test_expired_record_is_still_published_only_once(start_cluster, tmp_path):
     assert (expired.state, expired.version, expired.gate) == ("published", published.version, published.gate)
     status = client.get_status()
     assert (status.retrain.id, status.queued_retrain_ids, status.latest_version) == (last_id, [], published.version)
+
+
+def test_late_shards_count_in_the_denominator_until_their_files_arrive(start_cluster, tmp_path):
+    paths = write_shards(tmp_path / "data" / "hour-0")
+    shards = json.dumps([path.stem for path in paths])
+    options = (f"--set=snapshots.shards={shards}", "--set=snapshots.max_shard_rows=6000")
+    client = start_cluster(tmp_path / "data", *options, replica_count=1).client
+    (tmp_path / "data" / "hour-1").mkdir()
+    for path in paths[:3]:
+        (tmp_path / "data" / "hour-1" / path.name).hardlink_to(path)
+    retrain_id = client.submit_retrain("hour-1")
+    assert "shard-3" in wait_for_state(client, retrain_id, "delayed", "50.0%").progress.awaited_shards
+    (tmp_path / "data" / "hour-1" / paths[3].name).hardlink_to(paths[3])
+    model = client.get_model(wait_for_state(client, retrain_id, "published").version)
+    assert (model.coverage, model.missing_shards) == (1.0, [])
+    assert compute_model_gap(model, paths) <= 1e-8
