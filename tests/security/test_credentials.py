@@ -16,7 +16,7 @@ from detnewton.security.credentials import (
     load_worker_credentials,
     read_token,
 )
-from detnewton.security.tls import create_mutual_context, create_server_context, validate_token_destination
+from detnewton.security.tls import create_client_context, create_server_context, validate_token_destination
 from detnewton.security.tokens import RelayClaims, Role, WorkerClaims
 
 
@@ -143,6 +143,12 @@ def test_token_is_sent_in_plaintext_only_on_loopback():
     for url in ("http://a.example:1", "http://127.0.0.1.example:1", "http://127.0.0.1@a.example", "ws://localhost"):
         with pytest.raises(InputError):
             validate_token_destination(url)
+
+
+def create_mutual_context(tls):
+    context = create_client_context(tls.ca_certificate_path)
+    context.load_cert_chain(tls.certificate_path, tls.key_path)
+    return context
 
 
 async def exchange_byte(server_context, client_context, server_hostname):

@@ -1,6 +1,7 @@
 """Joins a relay's hub, towards its workers, to its uplink, towards the replicas."""
 
 import asyncio
+import logging
 import time
 
 import msgspec
@@ -16,6 +17,8 @@ from detnewton.transport.hub import Hub
 from detnewton.transport.registry import ConnectedWorker
 from detnewton.transport.runtime import run_in_daemon_thread
 from detnewton.transport.uplink import Link, Uplink
+
+logger = logging.getLogger(__name__)
 
 # Workers hear from the relay often, but a busy worker gets as long to answer as it does from a replica.
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
@@ -113,7 +116,10 @@ class Relay:
         else:
             reason = self._aggregator.add_entry(Entry(contribution, submission.hessian), time.monotonic())
             self._schedule_flush()
-        return [Rejection(reason=reason, shard=shard, worker=worker, tag=submission.tag)] if reason else []
+        if reason is None:
+            return []
+        logger.info("submission rejected", extra={"reason": reason, "shard": shard, "worker": worker})
+        return [Rejection(reason=reason, shard=shard, worker=worker, tag=submission.tag)]
 
     def _remove_announcement(self, shard: str, worker: str) -> None:
         workers = self._announced_workers.get(shard, set())

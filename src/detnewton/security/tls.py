@@ -33,7 +33,10 @@ def create_server_context(tls: TlsFiles | None, listen_host: str) -> ssl.SSLCont
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_2
     context.num_tickets = 0  # Clients do not resume sessions.
-    _load_certificate(context, tls)
+    try:
+        context.load_cert_chain(tls.certificate_path, tls.key_path)
+    except OSError as error:
+        raise InputError(f"cannot load certificate {tls.certificate_path} with key {tls.key_path}: {error}") from error
     return context
 
 
@@ -43,13 +46,6 @@ def create_client_context(ca_certificate_path: Path) -> ssl.SSLContext:
         return ssl.create_default_context(cafile=ca_certificate_path)
     except OSError as error:
         raise InputError(f"cannot load CA certificate {ca_certificate_path}: {error}") from error
-
-
-def create_mutual_context(tls: TlsFiles) -> ssl.SSLContext:
-    """Return a client context that also presents the replica's certificate."""
-    context = create_client_context(tls.ca_certificate_path)
-    _load_certificate(context, tls)
-    return context
 
 
 def validate_token_destination(url: str) -> None:
@@ -62,10 +58,3 @@ def validate_token_destination(url: str) -> None:
         raise InputError(f"invalid URL {url!r}: expected http://HOST:PORT or https://HOST:PORT")
     if parts.scheme == "http" and not is_loopback_host(parts.hostname):
         raise InputError(f"refusing to send a token to {url} without TLS: use https")
-
-
-def _load_certificate(context: ssl.SSLContext, tls: TlsFiles) -> None:
-    try:
-        context.load_cert_chain(tls.certificate_path, tls.key_path)
-    except OSError as error:
-        raise InputError(f"cannot load certificate {tls.certificate_path} with key {tls.key_path}: {error}") from error

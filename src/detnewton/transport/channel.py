@@ -1,6 +1,6 @@
 """One WebSocket connection: a send queue that never blocks its caller, bounded messages, and liveness.
 
-A message is MessagePack: one tagged value, or an array of them. Up to `CHUNK_BYTES` it is one binary frame. A longer
+A message is MessagePack: one tagged value, or an array of them. Up to 128 KiB it is one binary frame. A longer
 one is a text frame with its length in decimal, followed by binary chunks. The receiver can thus refuse a message
 before buffering it, and a long transfer on a slow link shows progress. A heartbeat is an unsolicited pong frame.
 """
@@ -20,11 +20,16 @@ from detnewton.protocol.messages import RejectionReason
 
 MessageT = TypeVar("MessageT")
 
-CHUNK_BYTES = 128 << 10
-MAX_FRAME_BYTES = CHUNK_BYTES + 1024
+_SINGLE_FRAME_BYTES = 128 << 10
+MAX_FRAME_BYTES = _SINGLE_FRAME_BYTES + 1024
+_CHUNK_BYTES = 16_000
+"""Fits in one TLS record, and arrives within the heartbeat timeout even at a few kilobytes per second."""
+_CHUNKS_PER_YIELD = 8
+"""A broadcast to peers that read fast would otherwise block the event loop until it ends."""
 _MAX_BATCH_LENGTH = 128
 _MAX_LENGTH_DIGITS = 12
-_UNREACHABLE_TIMEOUT_SECONDS = 6
+_UNREACHABLE_TIMEOUT_SECONDS = 5
+_BULK_TIMEOUT_SECONDS = 60
 _KEEPALIVE_IDLE_SECONDS = 2
 
 
@@ -64,7 +69,8 @@ class Channel(Generic[MessageT]):
         self._loop = asyncio.get_running_loop()
         self.sent_byte_count = 0
         self.received_byte_count = 0
-        _enable_keepalive(transport)
+        self._bulk_end_time: float | None = None
+        _set_unreachable_timeout(transport, _UNREACHABLE_TIMEOUT_SECONDS)
         self._timer = self._loop.call_later(heartbeat.interval_seconds, self._check_liveness)
         self._sender = self._loop.create_task(self._run_sender())
 
@@ -137,17 +143,27 @@ class Channel(Generic[MessageT]):
             raise FrameError(RejectionReason.OVERSIZED, f"message of {remaining} bytes exceeds the limit {size_limit}")
         chunks = []
         while remaining:
+            self._note_bulk_transfer()
             frame = await self._receive_frame()
             if frame is None:
                 return None
-            expected_size = min(remaining, CHUNK_BYTES)
+            expected_size = min(remaining, _CHUNK_BYTES)
             if frame.type is not WSMsgType.BINARY or len(frame.data) != expected_size:
                 raise FrameError(RejectionReason.MALFORMED, f"expected a binary chunk of {expected_size} bytes")
             chunks.append(frame.data)
             remaining -= expected_size
         return b"".join(chunks)
 
+    def _note_bulk_transfer(self) -> None:
+        """Leave liveness to the heartbeats: bulk transfers congest a link, and TCP then stalls for seconds."""
+        if self._bulk_end_time is None:
+            _set_unreachable_timeout(self._transport, _BULK_TIMEOUT_SECONDS)
+        self._bulk_end_time = self._loop.time() + _BULK_TIMEOUT_SECONDS
+
     def _check_liveness(self) -> None:
+        if self._bulk_end_time is not None and self._loop.time() > self._bulk_end_time:
+            self._bulk_end_time = None
+            _set_unreachable_timeout(self._transport, _UNREACHABLE_TIMEOUT_SECONDS)
         self._silent_interval_count += 1
         if self._silent_interval_count > self._heartbeat.max_silent_intervals:
             self.abort()
@@ -173,26 +189,29 @@ class Channel(Generic[MessageT]):
         size = len(batch[0])
         while self._queue and len(batch) < _MAX_BATCH_LENGTH:
             size += len(next(iter(self._queue.values())))
-            if size > CHUNK_BYTES:
+            if size > _SINGLE_FRAME_BYTES:
                 break
             batch.append(self._queue.popitem(last=False)[1])
         return batch[0] if len(batch) == 1 else encode_value([msgspec.Raw(data) for data in batch])
 
     async def _write_message(self, data: bytes) -> None:
         self.sent_byte_count += len(data)
-        if len(data) <= CHUNK_BYTES:
+        if len(data) <= _SINGLE_FRAME_BYTES:
             await self._websocket.send_bytes(data)
             return
         await self._websocket.send_str(str(len(data)))
-        for start in range(0, len(data), CHUNK_BYTES):
-            await self._websocket.send_bytes(data[start : start + CHUNK_BYTES])
+        for index, start in enumerate(range(0, len(data), _CHUNK_BYTES), 1):
+            self._note_bulk_transfer()
+            await self._websocket.send_bytes(data[start : start + _CHUNK_BYTES])
+            if index % _CHUNKS_PER_YIELD == 0:
+                await asyncio.sleep(0)
 
 
-def _enable_keepalive(transport: asyncio.Transport) -> None:
+def _set_unreachable_timeout(transport: asyncio.Transport, timeout_seconds: int) -> None:
     """Let the kernel close the connection when the peer's kernel stops acknowledging, however busy its process is."""
-    tcp_socket = transport.get_extra_info("socket")
     if sys.platform == "linux" and not transport.is_closing():
+        tcp_socket = transport.get_extra_info("socket")
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * _UNREACHABLE_TIMEOUT_SECONDS)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * timeout_seconds)

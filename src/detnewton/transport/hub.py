@@ -87,9 +87,6 @@ class Hub:
     def get_workers(self) -> list[ConnectedWorker]:
         return self._registry.get_workers()
 
-    def get_relay_names(self) -> list[str]:
-        return sorted({connection.relay for connection in self._registry.connections if connection.relay})
-
     def get_worker_token(self, worker: ConnectedWorker) -> str:
         """Return the token of a directly connected worker, for a relay to present upstream."""
         return self._registry.get_connections(worker.shard, worker.worker)[-1].token
