@@ -13,8 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness.schedule import STAGED_FAULTS, draw_episodes
-from tests.faults.harness.stages import Stage
+from tests.faults.harness.schedule import draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 
@@ -30,10 +29,8 @@ def parse_arguments():
 
 
 def run_cluster(directory, seed, replica_count, part_index, part_count):
-    """Run this cluster's part of the staged faults, and the episodes between them."""
-    staged_count = -(-len(Stage) * len(STAGED_FAULTS) // part_count)
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
-    episodes = itertools.islice(episodes, staged_count + -(-staged_count // 2))
+    episodes = prolong_faults(episodes, f"{seed}/{replica_count}/{part_index}")
     result = run_trial(
         directory, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed * 100 + part_index
     )

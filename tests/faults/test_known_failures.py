@@ -35,15 +35,17 @@ async def wait_until_unready(trial, replica):
 
 def test_round_in_which_every_worker_fails_is_delayed_and_saves_nothing(tmp_path):
     async def kill_every_worker(trial):
-        async with contextlib.AsyncExitStack() as stack:
-            async with faults.disturb_submissions(trial.cluster, MessageFault.REORDER, 1.0):
-                retrain_id = await trial.clients.submit_retrain()
-                await wait_until(lambda: len(trial.history.submissions) >= len(WORKERS), "the submissions are held")
-                await stack.enter_async_context(faults.kill_nodes(trial.cluster, WORKERS))
-                status = await trial.wait_for_status(retrain_id, lambda status: "12 shards have no" in status["reason"])
-                assert (status["state"], status["round_count"], trial.history.highest_version) == ("delayed", 0, 0)
-                progress = status["progress"]
-                assert (progress["round_number"], progress["coverage"], progress["awaited_shards"]) == (1, 0, SHARDS)
+        async with (
+            contextlib.AsyncExitStack() as stack,
+            faults.disturb_submissions(trial.cluster, MessageFault.REORDER, 1.0),
+        ):
+            retrain_id = await trial.clients.submit_retrain()
+            await wait_until(lambda: len(trial.history.submissions) >= len(WORKERS), "the submissions are held")
+            await stack.enter_async_context(faults.kill_nodes(trial.cluster, WORKERS))
+            status = await trial.wait_for_status(retrain_id, lambda status: "12 shards have no" in status["reason"])
+            assert (status["state"], status["round_count"], trial.history.highest_version) == ("delayed", 0, 0)
+            progress = status["progress"]
+            assert (progress["round_number"], progress["coverage"], progress["awaited_shards"]) == (1, 0, SHARDS)
         await trial.clients.wait_for_retrain(retrain_id)
 
     run_passing_trial(tmp_path, kill_every_worker)

@@ -23,8 +23,8 @@ def test_seeded_faults_violate_no_promise(tmp_path, replica_count, seed):
 
 @pytest.mark.parametrize("replica_count", [3, 5])
 def test_schedule_is_reproducible_complete_and_within_the_tolerance(replica_count):
-    episodes = list(itertools.islice(draw_episodes(1, replica_count), 120))
-    assert episodes == list(itertools.islice(draw_episodes(1, replica_count), 120))
+    episodes = list(draw_episodes(1, replica_count))
+    assert episodes == list(draw_episodes(1, replica_count))
     staged = {(episode.stage, (episode.faults[0].kind, episode.faults[0].role)) for episode in episodes}
     assert staged >= set(itertools.product(Stage, STAGED_FAULTS))
     assert {fault.kind for episode in episodes for fault in episode.faults} >= set(REPLICA_FAULTS)

@@ -12,7 +12,7 @@ import aiohttp
 from tests.faults.harness.history import Kind, Operation
 from tests.faults.harness.waiting import wait_until
 
-_READ_TIMEOUT_SECONDS = 15.0
+_READ_TIMEOUT_SECONDS = 30.0
 """Longer than any pause, so that the answer to a request that spans one is recorded."""
 _PROBE_TIMEOUT_SECONDS = 2.0
 _READ_INTERVAL_SECONDS = 0.02
@@ -25,6 +25,7 @@ class Clients:
         self._cluster = cluster
         self._history = cluster.history
         self._random = random.Random(seed)
+        self._failing_replicas = set()
         self._http = aiohttp.ClientSession(headers={"Authorization": f"Bearer {cluster.operator_token}"})
 
     async def aclose(self):
@@ -44,6 +45,8 @@ class Clients:
     async def fetch_json(self, replica, path, body=None):
         """Return the decoded body of a 200 response, otherwise None."""
         status, content = await self.send_request(replica, path, body)
+        if status in (None, HTTPStatus.SERVICE_UNAVAILABLE):
+            self._failing_replicas.add(replica)
         return json.loads(content) if status == HTTPStatus.OK else None
 
     async def read_model(self, replica, selector, after=None):
@@ -53,6 +56,7 @@ class Clients:
         start_time = time.monotonic()
         status, body = await self.send_request(replica, path, timeout_seconds=_READ_TIMEOUT_SECONDS)
         if status == HTTPStatus.OK:
+            self._failing_replicas.discard(replica)
             version = json.loads(body)["version"]
             if (kind is Kind.VERSION and version != selector) or version <= (after or 0):
                 self._history.unexpected_responses.append(f"{replica}: GET {path} returned version {version}")
@@ -121,7 +125,9 @@ class Clients:
         return await wait_until(read_leader, "exactly one replica leads", _READ_INTERVAL_SECONDS)
 
     def _choose_replica(self):
-        return self._random.choice(self._cluster.replicas)
+        """Choose at random, but avoid a replica whose last request failed, so that retrains go on during a fault."""
+        replicas = self._cluster.replicas
+        return self._random.choice([name for name in replicas if name not in self._failing_replicas] or replicas)
 
     def _record_acknowledgement(self, replica, start_time, version):
         operation = Operation(Kind.ACKNOWLEDGEMENT, replica, start_time, time.monotonic(), version, True)

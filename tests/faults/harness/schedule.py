@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from tests.faults.harness import faults
@@ -35,6 +35,8 @@ STAGED_FAULTS = [
 ]
 """A long run injects each of these at each stage."""
 _DURATIONS_SECONDS = (0.05, 0.3, 1.0, 2.0, 3.0, 4.0)
+_LONG_DURATIONS_SECONDS = (12.0, 27.0)
+"""They exceed the timeouts for a silent etcd member and for a silent connection."""
 _MAX_START_SECONDS = 1.0
 
 
@@ -56,17 +58,28 @@ class Episode:
 
 
 def draw_episodes(seed, replica_count, part_index=0, part_count=1):
-    """Yield episodes without end. Runs that differ only in `part_index` divide the staged faults among them."""
+    """Yield an episode for each staged fault at each stage, and others between them. The parts divide the former."""
     generator = random.Random(f"{seed}/{replica_count}/{part_index}")
     staged = list(itertools.product(Stage, STAGED_FAULTS))
     random.Random(seed).shuffle(staged)
     replica_faults = _cycle_shuffled(generator, list(itertools.product(REPLICA_FAULTS, ("leader", "follower"))))
     restarts = _cycle_shuffled(generator, ["restart", *(f"restart with {kind}" for kind in DISK_FAULTS)])
-    for index, (stage, first_fault) in enumerate(itertools.cycle(staged[part_index::part_count])):
+    for index, (stage, first_fault) in enumerate(staged[part_index::part_count]):
         yield _draw_episode(generator, replica_count, stage, first_fault, replica_faults)
         if index % 2 == 0:
             first_fault = (next(restarts), "replicas") if index % 8 == 0 else next(replica_faults)
             yield _draw_episode(generator, replica_count, generator.choice(list(Stage)), first_fault, replica_faults)
+
+
+def prolong_faults(episodes, seed):
+    """Give a long duration to one fault in about every fifth episode."""
+    generator = random.Random(seed)
+    for episode in episodes:
+        if generator.random() < 0.2:
+            index = generator.randrange(len(episode.faults) - 1)
+            duration_seconds = generator.choice(_LONG_DURATIONS_SECONDS)
+            episode.faults[index] = replace(episode.faults[index], duration_seconds=duration_seconds)
+        yield episode
 
 
 def _cycle_shuffled(generator, items):
@@ -147,12 +160,12 @@ def _create_fault(cluster, fault, name, generator):
 
 
 def _create_partition(cluster, name, direction, generator):
-    """A replica loses all nodes, all replicas, one replica, or only one of its two services."""
+    """A replica loses all nodes, all replicas, one replica or all workers, on one or both of its services."""
     partition = partial(faults.partition_node, cluster, name, direction=direction, is_lossy=generator.random() < 0.5)
     if name not in cluster.replicas:
         return partition(cluster.nodes)
     peers = [other for other in cluster.replicas if other != name]
-    others = generator.choice([cluster.nodes, peers, peers, [generator.choice(peers)]])
+    others = generator.choice([cluster.nodes, peers, peers, [generator.choice(peers)], WORKERS + RELAYS])
     return partition(others, services=generator.choice([("http", "etcd"), ("http", "etcd"), ("http",), ("etcd",)]))
 
 
