@@ -67,14 +67,18 @@ def run_in_threads(function, items, thread_count):
         return list(executor.map(function, items))
 
 
+def measure_seconds(function):
+    start = time.perf_counter()
+    function()
+    return time.perf_counter() - start
+
+
 def compare_rates(name, unit, amount, operation, limit, repeat_count):
     """Time `operation` and `limit` alternately; each processes `amount` units."""
     rates = {operation: [], limit: []}
     for _ in range(repeat_count):
         for function, values in rates.items():
-            start = time.perf_counter()
-            function()
-            values.append(amount / (time.perf_counter() - start))
+            values.append(amount / measure_seconds(function))
     rate, limit_rate = statistics.median(rates[operation]), statistics.median(rates[limit])
     record = {"name": name, "unit": unit, "median": rate, "worst": min(rates[operation]), "limit": limit_rate}
     record |= {"best": max(rates[operation]), "best_limit": max(rates[limit]), "load": os.getloadavg()[0]}
@@ -108,17 +112,20 @@ def measure_layout(directory, layout, arguments, point, expected):
     warm_up_kernels()
     thread_count, gigabytes = arguments.threads, arguments.rows * arguments.features * 4 / 1e9
 
+    shards = []
+
     def load():
-        return load_shard(str(directory), "shard", DataSettings(), thread_count)[0]
+        shards.clear()  # As a worker does, just before it loads the next snapshot.
+        shards.append(load_shard(str(directory), "shard", DataSettings(), thread_count)[0])
 
     def decode():
         decode_columns(directory / "shard.parquet", thread_count)
 
-    compare_rates(f"load {layout}", "GB/s", gigabytes, load, decode, arguments.repeats)
-    start = time.perf_counter()
-    compute_shard_fingerprint(str(directory), "shard")
-    fingerprint_seconds = time.perf_counter() - start
-    shard, basis = load(), (np.zeros(arguments.features), np.ones(arguments.features))
+    # A virtual machine may have to fetch a new process's pages from its host, so the first load is reported apart.
+    print_record(name=f"first load {layout}", seconds=measure_seconds(load))
+    compare_rates(f"reload {layout}", "GB/s", gigabytes, load, decode, arguments.repeats)
+    fingerprint_seconds = measure_seconds(lambda: compute_shard_fingerprint(str(directory), "shard"))
+    shard, basis = shards[0], (np.zeros(arguments.features), np.ones(arguments.features))
     losses, gradients = shard.compute_gradients(*basis, point[None])
     hessian = shard.compute_hessian(*basis, point, sampling_rate=1.0, seed=0, use_float64=False)
     np.testing.assert_allclose(losses[0], expected[0], rtol=1e-12)
@@ -132,10 +139,13 @@ def measure_layout(directory, layout, arguments, point, expected):
 
 
 def measure_gradients(shard, basis, point, arguments):
-    memory = np.ones(arguments.rows * arguments.features, np.uint32)
+    memory = np.empty(arguments.rows * arguments.features, np.uint32)
+    parts = np.array_split(memory, arguments.threads)
+    seconds = measure_seconds(lambda: run_in_threads(lambda part: np.copyto(part, 1), parts, arguments.threads))
+    print_record(name="first write to new memory of the shard's size", seconds=seconds)
 
     def read_memory():
-        run_in_threads(np.max, np.array_split(memory, arguments.threads), arguments.threads)
+        run_in_threads(np.max, parts, arguments.threads)
 
     for point_count in (1, 2, 6):
         points = np.outer(np.linspace(1, 0.5, point_count), point)

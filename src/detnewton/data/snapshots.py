@@ -9,8 +9,7 @@ import pyarrow as pa
 from pyarrow import fs
 
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.names import FileFormat, is_hidden, parse_file_name
-from detnewton.data.names import validate_name as validate_name
+from detnewton.data.names import FileFormat, is_hidden, parse_file_name, validate_name
 from detnewton.errors import InputError
 
 _URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")

@@ -5,6 +5,7 @@ are added in slice order, so every result is bitwise independent of the thread c
 """
 
 import math
+import threading
 from collections.abc import Callable, Iterator
 from functools import cache
 
@@ -64,12 +65,13 @@ class DenseShard:
         if self.moments.weight_sum == 0:
             return hessian
         dtype = np.float64 if use_float64 else np.float32
+        reader = _PanelReader(centers, scales, dtype)
 
         def sum_products(block: RowBlock) -> np.ndarray:
             is_sampled = sample_rows(block.first_row, block.row_count, sampling_rate, seed)
             sampled_rows = np.flatnonzero(is_sampled & (block.weights[: block.row_count] > 0))
             total = np.zeros_like(hessian)
-            for rows, panel in _gather_panels(block, sampled_rows, centers, scales, dtype):
+            for rows, panel in reader.gather_panels(block, sampled_rows):
                 exponentials = np.exp(-np.abs(point.astype(dtype) @ panel + block.offsets[rows]))
                 curvatures = block.weights[rows] / self.moments.weight_sum * exponentials / (1 + exponentials) ** 2
                 panel *= np.sqrt(curvatures * (curvatures > _MINIMUM_CURVATURE)).astype(dtype)
@@ -83,10 +85,12 @@ class DenseShard:
     def compute_validation_margins(
         self, centers: np.ndarray, scales: np.ndarray, points: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+        reader = _PanelReader(centers, scales, np.float64)
+
         def score_rows(block: RowBlock) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
             rows, weights = self._select_validation_rows(block)
             rows, weights = rows[weights > 0], weights[weights > 0]
-            products = [points @ panel for _, panel in _gather_panels(block, rows, centers, scales, np.float64)]
+            products = [points @ panel for _, panel in reader.gather_panels(block, rows)]
             margins = np.hstack([np.zeros((len(points), 0)), *products]) + block.offsets[rows]
             return margins, block.labels[rows], weights
 
@@ -124,23 +128,31 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     return np.hstack([sums[:, features] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
 
 
-def _gather_panels(
-    block: RowBlock, rows: np.ndarray, centers: np.ndarray, scales: np.ndarray, dtype: type
-) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-    """Yield (rows, panel): a panel's columns are those rows in the basis, with a final 1. The memory is reused."""
-    multipliers, addends = block.compute_basis_map(centers, scales)
-    dimension = len(multipliers) + 1
-    memory: np.ndarray = np.empty(dimension * min(len(rows), _PANEL_ROW_COUNT), dtype)
-    for start in range(0, len(rows), _PANEL_ROW_COUNT):
-        panel_rows = rows[start : start + _PANEL_ROW_COUNT]
-        panel = memory[: dimension * len(panel_rows)].reshape(dimension, -1)
-        _gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
-        if dtype is np.float64 and len(columns := block.error_columns):
-            errors = np.empty((len(columns), len(panel_rows)))
-            _gather_rows(block.error_tiles, panel_rows, multipliers[columns], np.zeros(len(columns)), errors)
-            panel[columns] += errors
-        panel[-1] = 1
-        yield panel_rows, panel
+class _PanelReader(threading.local):
+    """Copies rows into a panel whose columns are those rows in the basis, with a final 1. Each thread reuses one."""
+
+    def __init__(self, centers: np.ndarray, scales: np.ndarray, dtype: type) -> None:
+        self._basis = centers, scales
+        self._memory: np.ndarray = np.empty(0, dtype)
+
+    def gather_panels(self, block: RowBlock, rows: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Yield (rows, panel). A panel is valid until the next one is requested."""
+        multipliers, addends = block.compute_basis_map(*self._basis)
+        for start in range(0, len(rows), _PANEL_ROW_COUNT):
+            panel_rows = rows[start : start + _PANEL_ROW_COUNT]
+            panel = self._reserve_panel(len(multipliers) + 1, len(panel_rows))
+            _gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
+            if panel.dtype == np.float64 and len(columns := block.error_columns):
+                errors = np.empty((len(columns), len(panel_rows)))
+                _gather_rows(block.error_tiles, panel_rows, multipliers[columns], np.zeros(len(columns)), errors)
+                panel[columns] += errors
+            panel[-1] = 1
+            yield panel_rows, panel
+
+    def _reserve_panel(self, dimension: int, row_count: int) -> np.ndarray:
+        if len(self._memory) < dimension * row_count:
+            self._memory = np.empty(dimension * row_count, self._memory.dtype)
+        return self._memory[: dimension * row_count].reshape(dimension, row_count)
 
 
 def _gather_rows(
