@@ -49,3 +49,10 @@ interface taken down, both ends noticed after 9.2 to 10.5 s, and all workers wer
 That is twice the kernel timeout, which was not foreseen: a heartbeat sent into the dead link starts the timeout again.
 Small chunks raised the hub's CPU time for a direct pooled round of 1,000 workers from a median of 0.68 s to 0.83 s
 (5 rounds each, overlapping ranges).
+
+## Under overload
+
+With 1,000 worker processes behind 4 relays, on 32 cores at a load average of 100 to 200, the only links to a relay
+that closed during 8 retrains were those of the relay that was killed and the one that was stopped. The short timeout
+has a price: those idle workers used 0.6 cores in total for their heartbeats. Slowing the heartbeats between retrains
+was rejected, because a relay that hung while idle would then delay the next retrain by 20 s.

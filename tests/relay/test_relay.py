@@ -1,6 +1,7 @@
 """A real relay between real connections, with and without faults."""
 
 import asyncio
+import gc
 
 import numpy as np
 import pytest
@@ -99,7 +100,7 @@ async def test_connections_are_reported_to_every_replica_also_after_it_reconnect
     await wait_until(lambda: all(replica.get_routes() == {"b": "relay"} for replica in replicas))
 
 
-async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(network):
+async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(network, caplog):
     replica = await network.start_replica()
     first_url, stop_first = network.start_relay("first", [replica.url])
     second_url, _ = network.start_relay("second", [replica.url])
@@ -117,6 +118,9 @@ async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(net
     proxy.cut()
     proxy.heal()
     await wait_until(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
+
+    gc.collect()
+    assert "Unclosed connection" not in caplog.text
 
 
 async def test_relay_cut_off_from_the_replicas_releases_its_workers(network):

@@ -95,6 +95,11 @@ class Channel(Generic[MessageT]):
         self._sender.cancel()
         self._transport.abort()
 
+    async def release(self) -> None:
+        """Abort, and free aiohttp's connection object."""
+        self.abort()
+        await self._websocket.close()
+
     async def close_with(self, data: bytes) -> None:
         """Send one last message and close, waiting at most one heartbeat interval for the peer."""
         self._sender.cancel()

@@ -99,7 +99,7 @@ class Dialer:
         except FrameError as error:
             logger.warning("closing the connection to %s: %s", url, error)
         finally:
-            link.channel.abort()
             self._uplink.remove_link(link)
+            await link.channel.release()
         if time.monotonic() - start_time > _STABLE_CONNECTION_SECONDS:
             backoff.reset()
