@@ -52,8 +52,14 @@ def test_description_has_the_documented_form_and_its_commands_restart_nodes(tmp_
 def test_later_snapshots_with_new_shards_are_served(tmp_path, start_cluster):
     (tmp_path / "data").mkdir()
     cluster = start_cluster(tmp_path / "data", replica_count=1)
-    for hour, shard_count in enumerate([2, 3, 1]):
-        paths = write_shards(tmp_path / f"data/hour-{hour}", shard_count, seed=hour)
+    for hour, row_counts in enumerate([[2000, 2000], [2000, 2000, 100], [2000]]):
+        # The third shard is small enough that a model could be published before its worker has started.
+        paths = [
+            write_columns(
+                tmp_path / f"data/hour-{hour}/shard-{index}.parquet", build_columns(count, seed=(hour, index))
+            )
+            for index, count in enumerate(row_counts)
+        ]
         model = publish_snapshot(cluster, f"hour-{hour}")
         assert model.missing_shards == []
         assert compute_model_gap(model, paths) <= 1e-8

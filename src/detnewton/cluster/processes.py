@@ -94,6 +94,7 @@ class NodeGroup:
         self._log_offset = log_file.tell()
         self._node_count = 0
         self._events: dict[str, NodeEvent] = {}
+        self._exit_messages: dict[str, str] = {}
         self._start_launcher = functools.partial(_LauncherProcess, settings, log_file, lock_descriptor, self._events)
         self.launchers = [self._start_launcher()]
 
@@ -117,9 +118,15 @@ class NodeGroup:
             if (exit_code := launcher.process.poll()) is not None:
                 cause = self._read_fatal_errors().get(LAUNCHER_NAME, "")
                 raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}{cause}")
-        exits = [(name, event.exit_code) for name, event in self._events.copy().items() if event.exit_code is not None]
-        causes = self._read_fatal_errors() if exits else {}
-        return [f"{name} {_describe_exit_code(exit_code)}{causes.get(name, '')}" for name, exit_code in exits]
+        exit_codes = {
+            name: event.exit_code
+            for name, event in self._events.copy().items()
+            if event.exit_code is not None and name not in self._exit_messages
+        }
+        causes = self._read_fatal_errors() if exit_codes else {}
+        for name, code in exit_codes.items():
+            self._exit_messages[name] = f"{name} {_describe_exit_code(code)}{causes.get(name, '')}"
+        return list(self._exit_messages.values())
 
     def _read_fatal_errors(self) -> dict[str, str]:
         causes = {}
