@@ -8,7 +8,7 @@ import time
 from detnewton import Client
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.archive import Archive
-from tests.faults.harness.cluster import CLIENT, WORKERS
+from tests.faults.harness.cluster import CLIENT, RELAYS, WORKERS
 from tests.faults.harness.network import PROXY_HOST
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
@@ -144,3 +144,13 @@ def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model
             assert (await reading).version == status["version"]
 
     run_passing_trial(tmp_path, drop_reader_packets)
+
+
+def test_leader_that_loses_its_workers_hands_over(tmp_path):
+    async def cut_leader_off_from_workers(trial):
+        trial.start_retrains()
+        await trial.wait_for_retrains()
+        async with faults.partition_node(trial.cluster, await trial.clients.find_leader(), WORKERS + RELAYS):
+            await trial.wait_for_retrains(2)
+
+    run_passing_trial(tmp_path, cut_leader_off_from_workers)

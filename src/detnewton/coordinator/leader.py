@@ -98,6 +98,9 @@ class Leader:
     def list_workers(self) -> list[WorkerStatus]:
         return [WorkerStatus(worker=w.worker, shard=w.shard, site=w.site) for w in self.hub.get_workers()]
 
+    def count_connected_shards(self) -> int:
+        return len({worker.shard for worker in self.hub.get_workers()})
+
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""
         if self.term is None:

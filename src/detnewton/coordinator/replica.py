@@ -13,6 +13,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.service import Consensus
 from detnewton.coordinator.errors import ApiError
+from detnewton.coordinator.handover import resign_when_isolated
 from detnewton.coordinator.leader import Leader, LiveState
 from detnewton.coordinator.records import KEY_PREFIX
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS
@@ -22,6 +23,7 @@ from detnewton.observability.metrics import CoordinatorMetrics
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
+SHARD_COUNT_PATH = "/peer/v1/coordinator/shard-count"
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 
 
@@ -46,6 +48,7 @@ class Replica:
             self.log = log
             tasks.create_task(self._watch_state())
             tasks.create_task(self.leader.run(log))
+            tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_shard_count))
 
     async def _watch_state(self) -> None:
         async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
@@ -90,6 +93,10 @@ class Replica:
             return self.leader.get_live_state(includes_workers)
         body = await self._fetch_from_peer(leader.name, LIVE_STATE_PATH + ("?workers=1" if includes_workers else ""))
         return None if body is None else msgspec.json.decode(body, type=LiveState)
+
+    async def _fetch_best_peer_shard_count(self) -> int:
+        requests = (self._fetch_from_peer(name, SHARD_COUNT_PATH) for name in self.consensus.peer_urls)
+        return max((int(body) for body in await asyncio.gather(*requests) if body is not None), default=0)
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
         try:

@@ -12,7 +12,7 @@ from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.http import models, monitoring, retrains
 from detnewton.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.coordinator.http.forwarding import WriteHandler, run_on_leader
-from detnewton.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, Replica
+from detnewton.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, SHARD_COUNT_PATH, Replica
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.dashboard.routes import get_dashboard_routes
 from detnewton.errors import InputError
@@ -70,6 +70,7 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
     application.add_routes(web.route(r.method, r.path, _bind_route(replica, credentials, r)) for r in ROUTES)
     application.router.add_get(LIVE_STATE_PATH, _bind_peer_route(replica, monitoring.get_live_state))
     application.router.add_get(HEALTH_PATH, _bind_peer_route(replica, monitoring.get_liveness))
+    application.router.add_get(SHARD_COUNT_PATH, _bind_peer_route(replica, monitoring.get_shard_count))
     application.add_routes([*replica.consensus.routes, *replica.history.get_routes(), *get_dashboard_routes()])
     replica.leader.hub.add_routes(application)
     return application

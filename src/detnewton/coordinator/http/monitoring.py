@@ -59,3 +59,9 @@ async def get_metrics(call: Call) -> web.Response:
         disk_size_bytes=disk.total,
     )
     return web.Response(body=replica.metrics.render_text(state), headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+
+async def get_shard_count(call: Call) -> web.Response:
+    """Answer with the number of shards that this replica could train on if it led: 0 unless it is ready."""
+    replica = call.replica
+    return create_json_response(replica.leader.count_connected_shards() if replica.get_health().is_ready else 0)
