@@ -124,7 +124,8 @@ def _verify_step(record: RoundRecord, parent: Parent, result: Checkpoint) -> Non
 def _compare_values(path: str, recorded: object, recomputed: object, tolerance: float) -> None:
     """Compare structures recursively. Numbers and vectors may differ by `tolerance`, relative to their norm."""
     if isinstance(recorded, msgspec.Struct) and isinstance(recomputed, msgspec.Struct):
-        for field in recorded.__struct_fields__:
+        # A reason is text for people, with rounded numbers in it.
+        for field in (name for name in recorded.__struct_fields__ if name != "reason"):
             values = getattr(recorded, field), getattr(recomputed, field)
             _compare_values(f"{path}.{field}", *values, _FIELD_TOLERANCES.get(field, tolerance))
     elif isinstance(recorded, dict) and isinstance(recomputed, dict) and recorded.keys() == recomputed.keys():

@@ -10,7 +10,7 @@ from detnewton.protocol.reports import RoundKind
 
 LONG_STEP_GAP = 5e-3
 """Above this estimated gap, the Hessian changes too much over one step for the quadratic model to hold."""
-_LONG_STEP_LADDER = (1.15, 0.85, 1.5, 0.5)
+_LONG_STEP_LADDER = (1.05, 0.9, 1.2, 0.6, 1.5)
 _COLD_STEP_LADDER = (0.8, 1.0, 0.6, 0.3)
 _BACKTRACKING_LADDER = (1.0, 0.3, 0.05)
 _OUTLIER_LADDER = (1.0, 4.0, 16.0)
@@ -37,6 +37,9 @@ def build_ladder(checkpoint: Checkpoint, step: np.ndarray) -> list[np.ndarray]:
     """Return the steps to evaluate next, the most likely first."""
     point = checkpoint.history[-1]
     decrement = compute_dot(point.gradient, step)
+    if not point.is_anchor and abs(decrement) < 1e-13 * point.loss:
+        # Only the absent shards keep this point from being verified, and a further step would be rounding noise.
+        return [np.zeros_like(step)]
     if decrement > 2 * point.loss:
         # The quadratic model predicts a negative loss.
         step, decrement = step * (2 * point.loss / decrement), 2 * point.loss

@@ -15,7 +15,7 @@ from detnewton.protocol.settings import Curvature
 from detnewton.protocol.task import Scalar
 
 _LOCAL_PAIR_COUNT = 3
-_MAX_LOCAL_CURVATURE = 0.02
+_MAX_LOCAL_CURVATURE = 0.005
 _FIXED_EXPONENTS = {Curvature.MEAN: 0.0, Curvature.CORRECTED_MEAN: 0.0, Curvature.RAW_DETERMINANT: 1.0}
 
 
@@ -64,7 +64,7 @@ def compute_step(
     if reference_solver is not None:
         target = average_rows(weights, responses.stack_targets(index))
         step, blend = _apply_control_variate(step, target, gradient, pairs, reference_solver)
-    return correct_step(step, gradient, get_local_pairs(checkpoint.history) or pairs[-1:]), blend
+    return correct_step(step, gradient, get_local_pairs(checkpoint.history)), blend
 
 
 def get_local_pairs(history: list[Point]) -> list[SecantPair]:
