@@ -124,6 +124,6 @@ def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
         entries = {entry.base_name: entry for entry in filesystem.get_file_info(fs.FileSelector(path))}
     except OSError as error:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
-    except UnicodeError as error:
+    except (UnicodeDecodeError, UnicodeEncodeError) as error:
         raise InputError(f"cannot list {path!r}: the name {error.object!r} is not UTF-8") from error
     return [entries[name] for name in sorted(entries) if not is_hidden(name)]

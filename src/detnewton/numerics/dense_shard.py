@@ -31,7 +31,7 @@ class DenseShard:
     """Implements `ShardData`, where the methods are documented."""
 
     def __init__(self, builders: list[RowBlockBuilder], feature_count: int, thread_count: int) -> None:
-        _limit_blas_threads()
+        limit_blas_threads()
         blocks = list(map_in_threads(RowBlockBuilder.finish_block, builders, min(thread_count, len(builders))))
         self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
         self.row_count = sum(block.row_count for block in blocks)
@@ -198,6 +198,6 @@ def warm_up_kernels() -> None:
 
 
 @cache
-def _limit_blas_threads() -> None:
+def limit_blas_threads() -> None:
     """Make BLAS single-threaded for the whole process: slices are the unit of parallelism."""
     threadpool_limits(1, user_api="blas")
