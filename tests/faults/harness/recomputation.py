@@ -129,9 +129,9 @@ class Recomputation:
         if self._matrix is not None:
             target = weights @ np.array([reply.targets[index] for reply in self._points.replies])
             step = self._blend_with_reference(step, target, gradient, pairs)
-        limit = Decimal("0.02") * history[-1].loss
+        limit = Decimal("0.005") * history[-1].loss
         local_pairs = list(itertools.takewhile(lambda pair: pair[0] @ pair[1] < limit, pairs[::-1][:3]))[::-1]
-        return _correct_in_span(step, gradient, local_pairs or pairs[-1:])
+        return _correct_in_span(step, gradient, local_pairs)
 
     def _solve(self, target):
         return solve_system(self._matrix, target)
@@ -169,12 +169,14 @@ class Recomputation:
         """Return the first step of the next round's ladder."""
         point = self._points.history[-1]
         decrement = point.gradient @ step
+        if point.missing_shards and abs(decrement) < Decimal("1e-13") * point.loss:
+            return 0 * step
         if decrement > 2 * point.loss:
             step, decrement = step * 2 * point.loss / decrement, 2 * point.loss
         if decrement <= point.loss / 100:
             return step
         if not _is_equal(point.coordinates, convert_vector(self._parent["cold_start"])):
-            return Decimal("1.15") * step
+            return Decimal("1.05") * step
         size, step = Decimal("0.8"), Decimal("0.8") * step
         asymmetry = 1 - 2 * Decimal(self._parent["click_rate"])
         step[-1] += size**2 * min(2, decrement / (2 * self._click_variance)) * asymmetry
