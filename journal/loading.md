@@ -1,0 +1,81 @@
+# Loading a shard
+
+**Problem.** Loading is the largest cost of a retrain. The obvious loader (record batches, transposed to row-major) had
+been measured at 0.28 GB/s. The target was 1 GB/s per core or the decoder's limit, within 1.25x the shard's memory.
+
+Rates are GB/s of float32 cells, with a warm page cache. The machine was shared and often oversubscribed (load average
+up to 170 on 32 cores), and repeats differed by 2x or more.
+
+## Design
+
+Arrow decodes one column chunk at a time. One kernel converts it, computes its moments, checks it and writes it into the
+tiles, while it is still in the cache. Reading all columns in batches would keep a page and a dictionary for each of 400
+columns in every thread; I did not build that. Tasks are ranges of columns, so one huge row group still uses all threads.
+Peak memory at 2.5M x 400 is 1.07 to 1.12 times the shard.
+
+## Attempts
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Explicit vectors with minimum and maximum fused in, instead of auto-vectorised loops and two NumPy passes (one core, from memory; one run each) | 1.5 | 3.5 to 6.4 | Yes |
+| Non-temporal stores (store kernel, 125,000-row groups) | 6.2 | 7.8 | Yes |
+| The same, 1M-row groups | 4.1 | 5.2 | Yes |
+| Prefetching the store's target instead | 6.2 | 6.7 | No |
+| Memory-mapping the Parquet file (whole load, two threads, median of 5) | 1.43 | 1.38 | No |
+| Four times as many cells in each read | 1.43 | 1.46 | No |
+| Four times as many cells in each task | 1.43 | 1.30 | No |
+| Touching a block's pages from disjoint ranges first (seconds for 1.6 GB of new memory, two threads) | 1.9 to 3.8 s | 2.6 to 4.0 s | No |
+
+The last was a wrong guess. Every column touches every page, so I expected threads to duplicate each other's page faults.
+The extra barrier gained nothing.
+
+## What limits it
+
+On a quiet machine and one core, with memory that had just been freed, the loader reached 0.92 GB/s on pyarrow's default
+encoding, where decoding alone reached 1.9. A profile gave about 37% to Arrow's decoders and copies, 17% to the store
+kernel, 14% to zeroing pages and 10% to reading the file.
+
+New memory can cost far more than all of that. This virtual machine returns free pages to its host, and touching them
+again ran at 0.2 to 0.35 GB/s on one core, against 19 GB/s for pages freed a moment earlier. Small pages first looked
+seven times faster than huge ones, but a longer run gave 0.4 to 4 GB/s on two threads against 0.5 to 0.7, probably
+depending on how many small free fragments were still resident. Huge pages stay.
+
+`benchmarks/worker_roofline.py`, 2.5M x 400, two threads, load average 40 to 140, median of 3:
+
+| Layout | First load | Reload | Reload with the allocator keeping freed memory | Decoding alone |
+|---|---|---|---|---|
+| pyarrow defaults | 9.4 s | 5.7 s | 3.0 s | 1.6 s |
+| Defaults, 125,000-row groups | 13.1 s | 6.4 s | not run | 2.5 s |
+| Plain, snappy, 125,000-row groups | 6.2 s | 5.2 s | 2.8 s | 1.5 s |
+| Plain, snappy, one row group | 6.1 s | 2.9 s | not run | 1.3 s |
+
+Merely writing to 4 GB of new memory took 4.6 and 6.5 s in those runs. The fourth column is with `MALLOC_MMAP_MAX_=0` and
+a huge `MALLOC_TRIM_THRESHOLD_`, in a separate run at a lower load, so it overstates the gain somewhat.
+**The target is missed:** 0.3 to 0.7 GB/s per core under this load, and about half the decoder's rate at best.
+
+Two options remain. A worker could reuse the previous snapshot's tiles, which should approach the fourth column on such
+hosts. A Parquet page decoder of our own could fuse dictionary decoding with the store; the profile suggests a gain of
+about 30%, which does not justify a second implementation of the format.
+
+## Fingerprints
+
+A footer is not enough: two files with permuted labels have equal footers. XXH3 hashes 17 GB/s (SHA-256 1.3, CRC-32 3.0),
+but reading and hashing a whole 1.5 GB file took 0.28 s, and a coordinator without a stored manifest would read 3.2 TB.
+Files above 64 MiB are therefore sampled, in 2 ms.
+
+## Manifests
+
+For 1,000 small local files, threads made it slower: 1.0 s with one, 1.3 to 2.1 s with 4 to 16. Such files now use one
+thread. Opening `ParquetReader` instead of `ParquetFile`, and skipping the schema when only the row count is needed,
+brought that to 0.7 s (2.3 s with a weight column).
+
+## One file for N workers
+
+Arrow cannot seek within a row group or a CSV file, so the file is decoded once and written as N Arrow files. That took
+0.26 s for 1M x 400 on 32 cores, and each worker then loaded its sixteenth in 0.07 s.
+
+## Bad files
+
+Changing one random byte in each of 12,000 copies of three small files found one gap: a corrupt Arrow dictionary raised
+an index error instead of an input error. Of 49 spreadsheet-style rewrites of a CSV file, none was misread. Title rows,
+whitespace-only lines, decimal commas and thousands separators are refused with an error, not guessed at.
