@@ -42,3 +42,8 @@ def create_session(token: str, ca_certificate_path: Path | None, urls: Iterable[
 def create_peer_session(credentials: NodeCredentials, urls: Iterable[str]) -> aiohttp.ClientSession:
     """Return a replica's or a relay's session for requests to the replicas at `urls`."""
     return create_session(credentials.token, credentials.tls.ca_certificate_path if credentials.tls else None, urls)
+
+
+def describe_request_error(error: Exception) -> str:
+    """Use this instead of `repr`, which for aiohttp's response errors includes the request's bearer token."""
+    return f"{type(error).__name__}: {error}".removesuffix(": ")

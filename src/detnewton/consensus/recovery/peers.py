@@ -10,6 +10,7 @@ import msgspec
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.consensus.recovery.messages import Caller, Report
 from detnewton.errors import DetnewtonError
+from detnewton.security.http import describe_request_error
 
 logger = logging.getLogger(__name__)
 
@@ -70,7 +71,7 @@ class Peers:
                     raise PeerError(f"{name} refused {method}: {await reply.text()}")
                 return msgspec.json.decode(await reply.read(), type=response_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise PeerError(f"{name} did not answer {method}: {error!r}") from error
+            raise PeerError(f"{name} did not answer {method}: {describe_request_error(error)}") from error
 
     async def _fetch_report(self, name: str) -> Report | None:
         try:

@@ -14,6 +14,7 @@ from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.http.call import Call, create_json_response
 from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.security.http import describe_request_error
 
 WriteHandler = Callable[[Call, Term], Awaitable[web.Response]]
 
@@ -65,7 +66,8 @@ async def _forward_request(call: Call, leader: Leader) -> web.Response:
         ) as response:
             body = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:
-        raise _LeaderUnavailableError(f"the leader {leader.name} does not answer: {error!r}") from error
+        cause = describe_request_error(error)
+        raise _LeaderUnavailableError(f"the leader {leader.name} does not answer: {cause}") from error
     if response.status == HTTPStatus.SERVICE_UNAVAILABLE:
         raise _LeaderUnavailableError(body.decode(errors="replace"))
     return create_json_response(body, response.status)
