@@ -39,8 +39,8 @@ below 1e-8:
   on small shards, but it is pooling under another name.
 - **Few large shards** were limited by something else: with 20 workers, unequal weights carry the label noise of local
   gradients into the first step (gap 2e-4 after it). The weights add first-order noise that a plain mean over a
-  partition does not have. Round 2 now evaluates the plain mean as a second candidate: 5 warm rounds became 4 in 5 of 6
-  runs with 8 and 40 workers. For the same reason the effective-share floor is 0.5 for few workers, and falls to 0.125
+  partition does not have. Round 2 now evaluates the plain mean as a second candidate: warm starts then took 4 rounds in
+  5 of 6 runs with 8 and 40 workers. For the same reason the effective-share floor is 0.5 for few workers, and falls to 0.125
   at 1,000, where the noise averages out.
 
 ## Cold starts
@@ -63,4 +63,6 @@ gap estimate in round 5), each change alone:
 
 I had assumed that a secant always helps. Over a long step it measures the average Hessian, not the current one. With
 no long pairs, a limit of 0.005 and the finer ladder together, 11 of the 12 seeds took 6 rounds; the one with the
-strongest signal still takes 7. Seeds 101 to 105 were now tuned on, so the reported figures use 201 to 205.
+strongest signal still takes 7. Seeds 201 to 205 then gave 7 rounds in 1 of 10 runs, with a bound just above
+the tolerance in round 6. The bound's factor had been fixed at its worst case of 0.62, and now follows the measured
+margin change from 0.55. Both sets of seeds were thus tuned on, and the reported figures use 301 to 305.

@@ -5,7 +5,7 @@
 On regional shards the workers' Hessians estimate different matrices, so the system pools them once and carries the sum.
 The first version averaged the steps of `reference + own change` with determinant weights and added the control
 variate `inverse(reference) (gradient - mean target)`. On 20 unlike shards of 40,000 x 100 it took 3 to 7 warm rounds
-and **pooled in 11 of 16 steady-state hours** (four layouts, two seeds, two hours; none of them on label-sorted data).
+and **pooled in 8 of 16 steady-state hours** (four layouts, two seeds, two hours; none of them on label-sorted data).
 The gap estimates came in pairs: 6e-6, 3e-6, 1e-7, 6e-8.
 
 ## Two causes

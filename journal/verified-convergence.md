@@ -14,7 +14,7 @@
 | Mean of the workers' own decrements | Chosen. `v' inverse(H) v` is jointly convex and the targets average to the gradient, so it is an upper bound, in the same round, for one scalar |
 
 The chosen bound is loose by about features / rows times the previous step's length squared. On large shards the
-final bounds were 2e-10 to 6e-9 in the round that first met the tolerance.
+final bounds were 3e-10 to 6e-9 in the round that first met the tolerance.
 
 With a reference, each worker reports one eigenvalue against its own part. For a worker that is absent or has lost its
 part, the leader subtracts that part's recorded leverage, so a few restarts do not force a pooled round.

@@ -1,7 +1,8 @@
 """Verified convergence: an exact gradient g, and a proven lower bound on the Hessian H at the same point.
 
-By duality, objective - optimum <= 0.62 * g @ inverse(H) @ g, provided that the Newton step moves no row's margin
-by more than 0.5. That is checked for each column's most extreme value, whose curvature vanishes over a longer move.
+By duality, objective - optimum <= c * g @ inverse(H) @ g, where c grows from 0.5 to 0.62 as the Newton step's largest
+change of a margin grows from 0 to 0.5. That change is bounded for each column's most extreme value, whose curvature
+vanishes over a longer move.
 A subsampled Hessian times its sampling rate is a lower bound on the full one.
 """
 
@@ -17,7 +18,6 @@ from detnewton.protocol.task import RETAINED_SHARE, CandidateScalar, Reference, 
 
 GAP_TOLERANCE = 1e-8
 MAX_MARGIN_CHANGE = 0.5
-_DECREMENT_FACTOR = 0.62
 
 
 def needs_float64(responses: Responses) -> bool:
@@ -77,20 +77,19 @@ def verify_convergence(checkpoint: Checkpoint, point: Point, reference_solver: C
     """Return an upper bound on the gap at `point`, if one within GAP_TOLERANCE is proven."""
     if not point.is_anchor:
         return None
-    solver = reference_solver if point.curvature_floor > 0 else None
-    if solver is not None:
-        decrement = abs(compute_dot(point.gradient, solver.solve_refined(point.gradient))) / point.curvature_floor
+    if reference_solver is not None and point.curvature_floor > 0:
+        step = reference_solver.solve_refined(point.gradient)
+        decrement = abs(compute_dot(point.gradient, step)) / point.curvature_floor
+        sensitivity = reference_solver.compute_sensitivities(checkpoint.column_ranges).max() / point.curvature_floor
     elif (bound := point.local_bound) is not None:
         residual = point.gradient - bound.covered_gradient
         residual_decrement = compute_dot(residual, residual) / max(bound.smallest_eigenvalue, 1e-200)
         decrement = (math.sqrt(bound.decrement) + math.sqrt(residual_decrement)) ** 2
+        sensitivity = bound.margin_sensitivity
     else:
         return None
-    excess = _DECREMENT_FACTOR * decrement
-    if excess >= GAP_TOLERANCE * (point.loss - excess):
+    margin_change = math.sqrt(decrement * sensitivity)
+    excess = (0.55 + 0.15 * margin_change) * decrement
+    if margin_change > MAX_MARGIN_CHANGE or excess >= GAP_TOLERANCE * (point.loss - excess):
         return None
-    if solver is not None:
-        sensitivity = solver.compute_sensitivities(checkpoint.column_ranges).max() / point.curvature_floor
-    else:
-        sensitivity = point.local_bound.margin_sensitivity if point.local_bound else math.inf
-    return excess / (point.loss - excess) if decrement * sensitivity <= MAX_MARGIN_CHANGE**2 else None
+    return excess / (point.loss - excess)
