@@ -61,6 +61,8 @@ class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown
     """The snapshot's shards. If omitted, the coordinator derives them from the files or the configuration."""
     initial_model: Model | None = None
     """Replaces the published model as the warm start. It is not part of the retrain id."""
+    allow_older: bool = False
+    """Accept the snapshot although a newer one is published or queued, and let its model replace the newer one."""
 
 
 class RetrainCreated(msgspec.Struct, frozen=True):

@@ -27,12 +27,13 @@ from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSett
 PUBLISHED = Outcome(state=RetrainState.PUBLISHED, reason="converged")
 
 
-def build_input(snapshot, l2=1e-6, shard_count=2):
+def build_input(snapshot, l2=1e-6, shard_count=2, allows_older=False):
     manifest = [
         ManifestEntry(shard=f"shard-{index}", row_count=10, weight_sum=10.0, fingerprint=f"{snapshot}/{index}")
         for index in range(shard_count)
     ]
-    return RetrainInput(spec=RetrainSpec(snapshot=snapshot, manifest=manifest, settings=TrainingSettings(l2=l2)))
+    spec = RetrainSpec(snapshot=snapshot, manifest=manifest, settings=TrainingSettings(l2=l2))
+    return RetrainInput(spec=spec, allows_older=allows_older)
 
 
 @pytest.fixture
@@ -90,7 +91,7 @@ def test_failed_retrain_starts_a_new_attempt_above_the_head(queue):
 
 def test_newer_snapshot_supersedes_every_unfinished_older_one(queue):
     older_ids = [submit_retrain(queue, "hour-9", l2=l2) for l2 in (1.0, 2.0)]
-    older_ids.append(submit_retrain(queue, "hour-8", shard_count=0))
+    older_ids.append(submit_retrain(queue, "hour-8", shard_count=0, allows_older=True))
     newer_id = submit_retrain(queue, "hour-10")
     assert queue.list_unfinished() == [queue.records[newer_id]]
     for older_id in older_ids:
@@ -99,8 +100,28 @@ def test_newer_snapshot_supersedes_every_unfinished_older_one(queue):
 
 
 def test_older_snapshot_and_other_settings_queue_behind(queue):
-    ids = [submit_retrain(queue, "hour-2"), submit_retrain(queue, "hour-2", l2=1.0), submit_retrain(queue, "hour-1")]
+    ids = [submit_retrain(queue, "hour-2"), submit_retrain(queue, "hour-2", l2=1.0)]
+    ids.append(submit_retrain(queue, "hour-1", allows_older=True))
     assert queue.control.runnable_ids == ids
+
+
+@pytest.mark.parametrize("is_published", [False, True])
+@pytest.mark.parametrize(("older", "newer"), [("hour-9", "hour-10"), ("monday", "tuesday")])
+def test_retry_of_a_superseded_retrain_is_refused(queue, older, newer, is_published):
+    submit_retrain(queue, older)
+    newer_id = submit_retrain(queue, newer)
+    if is_published:
+        queue.finish(newer_id, PUBLISHED, 1.0)
+    queue.take_writes()
+    with pytest.raises(ApiError, match=f"'{older}' is older than '{newer}'"):
+        queue.submit(build_input(older), 2.0, 5, published_snapshot=newer if is_published else None)
+    assert queue.take_writes() == {}
+
+
+def test_superseded_retrain_can_be_retried_if_its_successor_has_failed(queue):
+    older_id = submit_retrain(queue, "hour-1")
+    queue.fail(submit_retrain(queue, "hour-2"), "cancelled", 1.0)
+    assert queue.submit(build_input("hour-1"), 2.0, 5, published_snapshot="hour-0") == queue.get_active().id == older_id
 
 
 def test_changed_files_supersede_the_same_snapshot(queue):
@@ -163,7 +184,7 @@ def test_store_matches_the_queue_after_any_sequence(operations):
     queue, store = RetrainQueue(ControlState(), {}), {CONTROL_KEY: encode_stored(ControlState())}
     for kind, hour, l2 in operations:
         if kind in "sw":
-            submit_retrain(queue, f"hour-{hour}", l2=float(l2), shard_count=2 if kind == "s" else 0)
+            submit_retrain(queue, f"hour-{hour}", l2=float(l2), shard_count=2 if kind == "s" else 0, allows_older=True)
         elif (active := queue.get_active()) is None:
             continue
         elif kind == "p":

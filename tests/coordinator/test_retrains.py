@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from detnewton.errors import DetnewtonError
 from tests.coordinator.plain_http import send_request
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
@@ -52,7 +53,7 @@ def test_delayed_retrain_lets_a_queued_one_run(start_cluster, tmp_path):
     write_shards(tmp_path / "data" / "hour-1")
     client = start_cluster(tmp_path / "data", replica_count=1).client
     delayed_id = client.submit_retrain("hour-2", manifest=[{"shard": "absent", "row_count": 1, "weight_sum": 1}])
-    queued_id = client.submit_retrain("hour-1")
+    queued_id = client.submit_retrain("hour-1", allow_older=True)
     assert client.get_status().queued_retrain_ids == [queued_id]
     wait_for_state(client, queued_id, "published")
     assert wait_for_state(client, delayed_id, "delayed").attempt == 2
@@ -143,3 +144,33 @@ def test_late_shards_count_in_the_denominator_until_their_files_arrive(start_clu
     model = client.get_model(wait_for_state(client, retrain_id, "published").version)
     assert (model.coverage, model.missing_shards) == (1.0, [])
     assert compute_model_gap(model, paths) <= 1e-8
+
+
+def test_older_snapshot_replaces_a_newer_model_only_on_request(start_cluster, tmp_path):
+    for hour in (1, 2, 3):
+        write_shards(tmp_path / "data" / f"hour-{hour}", shard_count=1)
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    first = client.wait_for_retrain(client.submit_retrain("hour-1"))
+    client.wait_for_retrain(client.submit_retrain("hour-3"))
+    assert client.submit_retrain("hour-1") == first.id
+    with pytest.raises(DetnewtonError, match="'hour-2' is older than 'hour-3'"):
+        client.submit_retrain("hour-2")
+    assert client.get_model().snapshot == "hour-3"
+    wait_for_state(client, client.submit_retrain("hour-2", allow_older=True), "published")
+    assert client.get_model().snapshot == "hour-2"
+
+
+def test_snapshot_with_late_files_waits_for_its_marker(start_cluster, tmp_path):
+    paths = write_shards(tmp_path / "data" / "hour-0")
+    client = start_cluster(tmp_path / "data", "--set=snapshots.require_marker=true", replica_count=1).client
+    directory = tmp_path / "data" / "hour-1"
+    directory.mkdir()
+    (directory / paths[0].name).hardlink_to(paths[0])
+    retrain_id = client.submit_retrain("hour-1")
+    wait_for_state(client, retrain_id, "pending", "has no _SUCCESS file")
+    for path in paths[1:3]:  # The last shard has been removed, although its worker is connected.
+        (directory / path.name).hardlink_to(path)
+    (directory / "_SUCCESS").touch()
+    model = client.get_model(wait_for_state(client, retrain_id, "published").version)
+    assert (model.coverage, model.missing_shards) == (1.0, [])
+    assert compute_model_gap(model, paths[:3]) <= 1e-8

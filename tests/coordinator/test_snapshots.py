@@ -6,6 +6,7 @@ from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.coordinator.schedule import compute_due_time, format_snapshot
 from detnewton.coordinator.snapshots import find_manifest, find_newest_snapshot
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.protocol.settings import DataSettings
 from tests.support.shards import write_shards
 
@@ -54,3 +55,18 @@ def test_pattern_names_the_previous_hour_in_utc(minute, expected):
     settings = ScheduleSettings(offset_seconds=120, snapshot_pattern="%Y-%m-%dT%H", snapshot_lag_seconds=3600)
     due_at = compute_due_time(settings, calendar.timegm((2027, 1, 7, 0, minute, 0)))
     assert format_snapshot(settings, due_at) == expected
+
+
+def test_files_alone_are_the_denominator_only_with_a_marker_or_a_manifest(tmp_path):
+    directory = tmp_path / "hour-1"
+    write_shards(directory, shard_count=2, row_count=50)
+    config, expected = SnapshotSettings(root=str(tmp_path)), [("shard-0", 50, False), ("shard-1", 50, False)]
+    with pytest.raises(DataUnavailableError, match="has no _SUCCESS file"):
+        list_sizes(config)
+    assert list_sizes(SnapshotSettings(root=str(tmp_path), require_marker=False)) == expected
+    (directory / "_SUCCESS").touch()
+    assert list_sizes(config) == expected
+    (directory / "_SUCCESS").rename(directory / "_DONE")
+    assert list_sizes(config, marker="_DONE") == expected
+    write_manifest(str(directory), DataSettings(), build_manifest(str(directory), DataSettings()))
+    assert list_sizes(config) == expected

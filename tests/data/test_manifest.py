@@ -7,7 +7,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.loading import load_shard
-from detnewton.data.manifest import build_manifest, load_manifest, read_manifest, write_manifest
+from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
 from detnewton.errors import InputError
 from detnewton.protocol.settings import DataSettings, ManifestEntry
 
@@ -62,10 +62,10 @@ def test_snapshot_without_shards_is_refused(tmp_path):
 def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
     write_shard(tmp_path / "a.parquet", [1])
     assert read_manifest(str(tmp_path), WEIGHTED) is None
-    entries = [*load_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
+    entries = [*build_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
     write_manifest(str(tmp_path), WEIGHTED, entries)
 
-    assert load_manifest(str(tmp_path), WEIGHTED) == entries
+    assert read_manifest(str(tmp_path), WEIGHTED) == entries
     assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
 
 

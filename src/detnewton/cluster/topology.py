@@ -86,7 +86,7 @@ def build_config(
             for index in range(topology.site_count * topology.relays_per_site)
         ),
         worker=WorkerConfig(state_directory=None if state.is_temporary else str(state.path / "workers")),
-        snapshots=SnapshotSettings(root=data_root),
+        snapshots=SnapshotSettings(root=data_root, require_marker=False),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,
     )

@@ -46,6 +46,8 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     """Upper bound on a shard's row count, used until a shard that has no manifest entry announces itself."""
     max_shard_weight: Annotated[float, Meta(gt=0)] | None = None
     """The same bound for the sum of a shard's sample weights; `max_shard_rows` for unweighted data."""
+    require_marker: bool = True
+    """Without `shards` or a manifest, take the files present for the whole snapshot only once it has a marker."""
 
     def validate_schedule(self, schedule: "ScheduleSettings") -> None:
         """Raise `ValueError` if `schedule` could never find a snapshot."""

@@ -47,7 +47,7 @@ async def submit_retrain(
             retrain = await _attach_manifest(config, retrain)
         except waits_on as error:
             waiting_reason = f"waiting for the snapshot: {error}"
-            if config.root is not None and not retrain.marker and not config.shards:
+            if config.root is not None and not (retrain.marker or config.shards or config.require_marker):
                 # Nothing else would show that the snapshot is complete, and its first file would count as all of it.
                 retrain = replace(retrain, marker=DEFAULT_MARKER)
     async with term.lock_queue():
@@ -63,7 +63,8 @@ async def _enqueue(term: Term, retrain: RetrainInput, waiting_reason: str = "") 
         expired = await rebuild_expired_record(term.log, retrain_id)
         if expired is not None and expired.state != RetrainState.FAILED:
             return retrain_id
-    return term.queue.submit(retrain, time.time(), await term.read_head_version(), waiting_reason)
+    head_version = await term.read_head_version()
+    return term.queue.submit(retrain, time.time(), head_version, waiting_reason, term.log.get_published_snapshot())
 
 
 async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None:

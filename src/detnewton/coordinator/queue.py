@@ -59,13 +59,22 @@ class RetrainQueue:
     def list_unfinished(self) -> list[RetrainRecord]:
         return [self.records[retrain_id] for retrain_id in self.control.runnable_ids + self.control.waiting_ids]
 
-    def submit(self, retrain: RetrainInput, now: float, head_version: int, waiting_reason: str = "") -> str:
+    def submit(
+        self,
+        retrain: RetrainInput,
+        now: float,
+        head_version: int,
+        waiting_reason: str = "",
+        published_snapshot: str | None = None,
+    ) -> str:
         """Queue a retrain, unless one with its id exists and has not failed, and return the id."""
         spec = retrain.spec
         retrain_id = spec.compute_id()
         previous = self.records.get(retrain_id)
         if previous and previous.state != RetrainState.FAILED and previous.resolved_id is None:
             return retrain_id
+        if not retrain.allows_older:
+            self._check_order(spec.snapshot, published_snapshot)
         record = RetrainRecord(
             id=retrain_id,
             snapshot=spec.snapshot,
@@ -86,6 +95,7 @@ class RetrainQueue:
         self._put_record(record)
         self._writes[INPUT_PREFIX + retrain_id] = encoded_input
         for other in superseded:
+            self._put_record(replace(other, superseding_snapshot=spec.snapshot))
             self.fail(other.id, f"superseded by retrain {retrain_id} of snapshot {spec.snapshot!r}", now)
         if len(self.control.waiting_ids) > MAX_WAITING_COUNT:
             self.fail(self.control.waiting_ids[0], f"{MAX_WAITING_COUNT} later retrains also wait for a snapshot", now)
@@ -93,6 +103,18 @@ class RetrainQueue:
         if spec.manifest and not is_older(spec.snapshot, schedule.preloaded_snapshot or ""):
             schedule.preloaded_snapshot = None
         return retrain_id
+
+    def _check_order(self, snapshot: str, published_snapshot: str | None) -> None:
+        """Refuse a snapshot whose model would replace a newer one, as a scheduler's late retry would request."""
+        successors = {record.superseding_snapshot for record in self.records.values() if record.snapshot == snapshot}
+        queued_snapshots = [self.records[retrain_id].snapshot for retrain_id in self.control.runnable_ids]
+        for other in filter(None, [*queued_snapshots, published_snapshot]):
+            if other != snapshot and (is_older(snapshot, other) or other in successors):
+                raise ApiError(
+                    ErrorCode.CONFLICT,
+                    f"snapshot {snapshot!r} is older than {other!r}, which is published or queued; "
+                    "to replace the newer model anyway, set allow_older (--allow-older)",
+                )
 
     def _supersedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
         if record.snapshot != other.snapshot:

@@ -29,6 +29,8 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     initial_model: Model | None = None
     marker: str = ""
     """A file that the snapshot must contain before its manifest is built."""
+    allows_older: bool = False
+    """The retrain may run although a newer snapshot is published or queued."""
 
 
 class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -53,6 +55,7 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     gate: GateReport | None = None
     resolved_id: str | None = None
     """Set if this id was issued before the manifest was known: the id of the retrain that it became."""
+    superseding_snapshot: str | None = None
 
     @property
     def is_finished(self) -> bool:

@@ -108,7 +108,8 @@ class Scheduler:
             state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
 
         spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=self._config.training)
-        retrain = RetrainInput(spec=spec, marker=settings.marker)
+        # Due times order the schedule's snapshots, whose names may wrap around, as those of the pattern `%H` do.
+        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=True)
         retrain_id = await operations.submit_retrain(
             self._term, self._config.snapshots, retrain, waits_on=Exception, on_submit=record_firing
         )

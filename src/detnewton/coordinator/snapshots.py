@@ -21,19 +21,29 @@ def find_manifest(config: SnapshotSettings, snapshot: str, settings: DataSetting
             "the snapshot's shards are unknown: send a manifest with the request, "
             "or configure snapshots.root or snapshots.shards"
         )
-    entries = [] if config.root is None else _load_entries(config.root, snapshot, settings, marker)
+    entries = [] if config.root is None else _load_entries(config, config.root, snapshot, settings, marker)
     listed_shards = {entry.shard for entry in entries}
     late_shards = [shard for shard in config.shards if shard not in listed_shards]
     return entries + _create_upper_bounds(config, late_shards, settings)
 
 
-def _load_entries(root: str, snapshot: str, settings: DataSettings, marker: str) -> list[ManifestEntry]:
-    from detnewton.data.manifest import load_manifest
+def _load_entries(
+    config: SnapshotSettings, root: str, snapshot: str, settings: DataSettings, marker: str
+) -> list[ManifestEntry]:
+    from detnewton.data.manifest import build_manifest, read_manifest
     from detnewton.data.snapshots import get_snapshot_uri
 
     if not is_complete(root, snapshot, marker):
         raise DataUnavailableError(f"snapshot {snapshot!r} has no {marker} file yet")
-    return load_manifest(get_snapshot_uri(root, snapshot), settings)
+    snapshot_uri = get_snapshot_uri(root, snapshot)
+    if entries := read_manifest(snapshot_uri, settings):
+        return entries
+    if config.require_marker and not (marker or config.shards or is_complete(root, snapshot, DEFAULT_MARKER)):
+        raise DataUnavailableError(
+            f"snapshot {snapshot!r} has no {DEFAULT_MARKER} file yet, so shards may be missing; "
+            "write it after the last shard, or configure snapshots.shards"
+        )
+    return build_manifest(snapshot_uri, settings)
 
 
 def _create_upper_bounds(config: SnapshotSettings, shards: list[str], settings: DataSettings) -> list[ManifestEntry]:

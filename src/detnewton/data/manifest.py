@@ -45,11 +45,6 @@ class _Measurement:
     weight_sum: float | None
 
 
-def load_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry]:
-    """Return the snapshot's stored manifest or, if it has none, one built from its files."""
-    return read_manifest(snapshot_uri, settings) or build_manifest(snapshot_uri, settings)
-
-
 def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry]:
     """Measure every shard. An unreadable one raises no error: it gets estimated upper bounds."""
     shards = list_shard_files(snapshot_uri)

@@ -107,6 +107,11 @@ class VersionLog:
             await self._follower.confirm_head()
         return self._follower.head.version + 1
 
+    def get_published_snapshot(self) -> str | None:
+        """Return the published model's snapshot without a store read. It is current after `get_next_version`."""
+        published = self._follower.published
+        return published.decode_model().snapshot if published else None
+
     async def append_commit(self, commit: Commit, fence: Condition, writes: Writes | None = None) -> Entry:
         """Save `commit` and `writes` in one transaction, if `fence` holds and the version follows the head.
 

@@ -35,6 +35,9 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
     )
+    parser.add_argument(
+        "--allow-older", action="store_true", help="let this snapshot's model replace that of a newer snapshot"
+    )
     add_training_options(parser)
     add_connection_options(parser)
     add_json_option(parser)
@@ -65,7 +68,7 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
     fields = get_given_options(arguments, TrainingSettings)
     if arguments.initial_model:
         fields["initial_model"] = Model.load(arguments.initial_model)
-    return client.submit_retrain(arguments.snapshot, **fields)
+    return client.submit_retrain(arguments.snapshot, allow_older=arguments.allow_older, **fields)
 
 
 def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None:

@@ -30,7 +30,7 @@ async def create_retrain(call: Call, term: Term) -> web.Response:
     _validate_manifest(body.manifest or [])
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     spec = RetrainSpec(snapshot=body.snapshot, manifest=body.manifest or [], settings=settings)
-    retrain = RetrainInput(spec=spec, initial_model=body.initial_model)
+    retrain = RetrainInput(spec=spec, initial_model=body.initial_model, allows_older=body.allow_older)
     retrain_id = await operations.submit_retrain(term, call.replica.config.snapshots, retrain)
     return create_json_response(RetrainCreated(retrain_id))
 
