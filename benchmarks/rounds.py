@@ -29,7 +29,7 @@ SUITES = {
         for layout, sizes in UNLIKE_SPLITS
     ],
     "unlike-400": [
-        SyntheticSpec(shard_count=10, rows_per_shard=640_000, feature_count=400, layout=layout, sizes=sizes)
+        SyntheticSpec(shard_count=5, rows_per_shard=640_000, feature_count=400, layout=layout, sizes=sizes)
         for layout, sizes in UNLIKE_SPLITS
     ],
 }
@@ -74,7 +74,7 @@ def main():
     parser.add_argument("suites", nargs="+", choices=SUITES)
     parser.add_argument("--seeds", type=int, nargs="+", default=range(301, 306))
     parser.add_argument("--warm-hours", type=int, default=2)
-    parser.add_argument("--processes", type=int, default=1, help="unlike-400 needs 22 GB in each")
+    parser.add_argument("--processes", type=int, default=1, help="unlike-400 needs 11 GB in each")
     parser.add_argument("--threads", type=int, default=10)
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as executor:
