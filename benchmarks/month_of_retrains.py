@@ -20,9 +20,9 @@ from scipy.special import expit
 
 from detnewton import Model
 from detnewton.cluster.local import LocalCluster, open_local_cluster
+from detnewton.cluster.shards import measure_shards
 from detnewton.cluster.topology import Topology
 from detnewton.data.manifest import build_manifest
-from detnewton.data.snapshots import list_shards
 from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import SyntheticSpec
 from detnewton.protocol.settings import DataSettings, ManifestEntry
@@ -92,7 +92,7 @@ def run_month(data_directory: Path, retrain_count: int, replica_count: int, shar
         write_snapshot(spec, data_directory / f"hour-{hour}")
     overrides = {"timing": {"disconnect_grace_seconds": 0.0}, "training": {"gate": False}}
     with open_local_cluster(Topology(replica_count=replica_count, overrides=overrides), None) as cluster:
-        cluster.start_nodes(data_directory, list_shards(str(data_directory / "hour-0")))
+        cluster.start_nodes(str(data_directory), measure_shards(str(data_directory / "hour-0")))
         cluster.wait_until_ready()
         print("retrains  version  median s  worst s", *(f"{name:>15}" for name in measure_sizes(cluster)), "  (MiB)")
         durations = []
