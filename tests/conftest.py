@@ -5,6 +5,7 @@ import os
 from pathlib import Path
 
 import pytest
+import uvloop
 
 UNPACKED_ETCD = Path(__file__).parent.parent / ".tools" / "bin" / "etcd"
 
@@ -29,3 +30,8 @@ def start_cluster(tmp_path):
             return cluster
 
         yield start_cluster
+
+
+def pytest_asyncio_loop_factories():
+    """Run asynchronous tests on the event loop that the nodes use."""
+    return {"uvloop": uvloop.new_event_loop}

@@ -39,5 +39,5 @@ def test_every_alert_has_a_unit_test_and_a_runbook_section():
 def test_systemd_accepts_the_unit(tmp_path, role):
     text = (DEPLOY_DIRECTORY / "systemd" / f"detnewton-{role}@.service").read_text()
     path = tmp_path / f"detnewton-{role}@.service"
-    path.write_text(text.replace("/opt/detnewton/bin/detnewton", sys.executable))
+    path.write_text(text.replace("/opt/detnewton/bin/detnewton", f'"{sys.executable}"'))
     assert path.name.partition("@")[0] not in run_checker("systemd-analyze", "verify", path)
