@@ -64,9 +64,10 @@ def test_p3_round_is_delayed_below_90_percent(tmp_path):
         async with faults.kill_nodes(trial.cluster, [SHARDS[4], SHARDS[9]]):
             status = await trial.clients.run_retrain()
         assert all(0.9 <= item["coverage"] < 0.91 for item in status["rounds"])
+        model = await trial.clients.fetch_json(trial.cluster.replicas[0], f"/v1/models/{status['version']}")
+        assert model["missing_shards"] == [SHARDS[4], SHARDS[9]]
 
-    result = run_passing_trial(tmp_path, check_both_sides_of_the_limit)
-    assert result.findings.counts["published models with missing shards"] == 1
+    run_passing_trial(tmp_path, check_both_sides_of_the_limit)
 
 
 def test_p4_readers_never_go_back_on_any_replica(tmp_path):

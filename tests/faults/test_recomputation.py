@@ -1,5 +1,7 @@
 """P5 for every kind of round, against the naive recomputation. Column x0 has mean 1,000 and deviation about 0.05."""
 
+import asyncio
+import contextlib
 import math
 
 from tests.faults.harness import faults
@@ -7,6 +9,7 @@ from tests.faults.harness.archive import Archive
 from tests.faults.harness.checker import STEP_TOLERANCE
 from tests.faults.harness.recomputation import compute_errors
 from tests.faults.harness.snapshots import SHARDS
+from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_trial
 from tests.support.commands import run_command
 
@@ -19,11 +22,12 @@ async def retrain_with_every_curvature(trial):
     for curvature in CURVATURES:
         settings = {"curvature": curvature, "max_rounds": ROUND_LIMIT}
         await trial.clients.run_retrain(**settings, warm_start=False)
-        retrain_id = await trial.clients.submit_retrain(**settings, warm_start=False)
-        await trial.wait_for_versions()
-        async with faults.pause_node(trial.cluster, SHARDS[-1]):
-            await trial.wait_for_versions(2)
-        await trial.clients.wait_for_retrain(retrain_id)
+        retrain = asyncio.create_task(trial.clients.run_retrain(**settings, warm_start=False))
+        async with contextlib.AsyncExitStack() as stack:
+            async with trial.stop_leader_at(Stage.ROUND_CLOSED):
+                await stack.enter_async_context(faults.pause_node(trial.cluster, SHARDS[-1]))
+            await trial.wait_for_versions(3)
+        await retrain
     await trial.clients.run_retrain(standard_errors=True)
     async with faults.pause_node(trial.cluster, SHARDS[-1]):
         await trial.clients.run_retrain()

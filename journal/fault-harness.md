@@ -1,0 +1,51 @@
+# The fault harness
+
+The promises concern what clients and workers observe, so the harness had to see all of their traffic, put a fault at
+an exact point of a commit, and run in CI without root. Times are from a 32-core virtual machine shared with other jobs
+(load average 50 to 150).
+
+## Partitions
+
+| Option | Assessment |
+|---|---|
+| A network namespace for each node | Not built. It has real packet loss and keepalive, but needs user namespaces, which some CI hosts forbid. Nodes would listen beyond loopback, so the recorder would also have to terminate TLS |
+| A proxy for each pair of nodes, with a configuration file for each node | Not built. etcd stores one peer URL for each member. A replica also adopts the URL that a peer announces once the known one stops answering, so it would route around the partition |
+| One proxy for each port, which asks the kernel who connected | Chosen. `sock_diag` gives the socket's inode, and `/proc/PID/fd` its owner |
+
+The proxy closes its port while its node is dead. Otherwise followers would never get a refused connection, and the
+fast failover path would go untested. It holds bytes instead of dropping packets, so a one-way partition delivers
+requests and withholds their answers, which real packet loss rarely allows. The cost is that keepalive never fires.
+
+## Stages of a commit
+
+Holding traffic in the proxy cannot reach the stages around the transaction, which goes over a Unix socket. So the
+launcher wraps five functions, and the leader sends itself SIGSTOP at the armed stage. The harness injects the fault
+into whichever process it likes and then continues the leader. One mechanism thus serves every pair of stage and target.
+
+Nodes are forked from a server that has done the imports. A replica listens about 0.3 s after its restart even under
+this load, so restarts race with failure detection more than they would in a deployment.
+
+## Disks
+
+A small tmpfs would be a truly full disk, but needs a mount. `RLIMIT_FSIZE` of 0 makes the kernel fail every write of
+the replica and of etcd, with EFBIG instead of ENOSPC. The launcher reports no free space meanwhile, and the logs go
+through a pipe, which the limit does not affect.
+
+## The second recomputation
+
+The product's audit calls the function that computed the step, so it repeats that function's rounding errors. The
+checker's version uses 60-digit decimals, determinants instead of their logarithms, Gaussian elimination and the
+two-loop recursion. That difference is what found the P5 violation in `fault-findings.md`. The price is that the
+formulas exist twice, and the second copy had to follow the first through two revisions.
+
+## Mistakes in the harness
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The build without a fence passed | The condition on the previous version kept the log consistent: the deposed leader's commit won, and its successor resigned. No client could tell | The checker also reads the workers' traffic. A round that a later leader has opened must not be committed under an earlier epoch |
+| "The worker did not receive the request", only behind relays | A relay that is not ready refuses the upgrade, and the client repeats it on the same connection. The proxy parsed the second HTTP request as frames | Frames are parsed only after status 101 |
+| Paused nodes died of SIGHUP | The shell that had started the run exited, which orphaned a process group with stopped members | Each node has its own session |
+| Step errors of 0.8 to 1 in 5 of 8 clusters | The recomputation missed that a round stops waiting once its last slow shard is excluded, and so took the wrong branch | It applies that rule |
+| Few commits during a fault: 11 s for 14 versions with one follower paused | The operator chose replicas at random, and spent its time in timeouts | It avoids a replica whose last request failed |
+| The build without a tag check stalled, and so committed nothing to catch | It answered stale submissions with rejections that carried the current tag | The broken build keeps the original tag in its rejections |
+| No fault outlasted a timeout | Faults lasted at most 4 s; a silent member is replaced after 10 s and a silent connection closed after 25 s | The long run has faults of 12 s and 27 s |
