@@ -1,0 +1,95 @@
+"""Retrains, publications, the release gate and the schedule."""
+
+import json
+from collections import Counter
+
+from acceptance.rules.history import Checks, History, Json
+
+
+def is_requested_copy(history: History, entry: Json) -> bool:
+    """Return whether a revert or an override that may have been applied asked for this republished version."""
+    source = history.models[entry["source_version"]]
+    return any(
+        exchange.start < entry["committed_at"]
+        and (exchange.body == {"version": source["version"]} or source["retrain_id"] in exchange.path)
+        for exchange in history.select("POST", "/v1/.*/(revert|override)", (200, 503, None))
+    )
+
+
+def check_publications(history: History) -> Checks:
+    """The published channel holds only converged models of good hours, and exact copies that an operator asked for."""
+    for exchange in history.select("GET", "/v1/models/published"):
+        yield history.entries.get(exchange.answer["version"], {}).get("is_published", False), exchange
+    for version, entry in history.entries.items():
+        model = history.models[version]
+        if entry["source_version"] is not None:
+            source = history.models[entry["source_version"]]
+            yield {**source, "version": version} == model and is_requested_copy(history, entry), entry
+        elif entry["is_published"]:
+            is_good_hour = history.record.snapshots[model["snapshot"]].label_defect is None
+            yield model["converged"] and is_good_hour, entry
+
+
+def check_single_publication(history: History) -> Checks:
+    """A published retrain has exactly one published round, and any other has none unless it was overridden."""
+    publications = [entry for entry in history.entries.values() if entry["is_published"]]
+    counts = Counter(entry["retrain_id"] for entry in publications if entry["source_version"] is None)
+    for retrain_id, status in history.retrains.items():
+        is_overridden = history.select("POST", f"/v1/retrains/{retrain_id}/override", (200, 503, None))
+        expected_count = int(status["state"] == "published" and not is_overridden)
+        yield (
+            counts[retrain_id] == expected_count,
+            f"{retrain_id} is {status['state']}, published {counts[retrain_id]}x",
+        )
+
+
+def check_outcomes(history: History) -> Checks:
+    """An accepted retrain is never forgotten, and a published one stays published as the same version."""
+    accepted_at: dict[str, float] = {}
+    for exchange in history.submissions:
+        accepted_at.setdefault(exchange.answer["id"], exchange.end)
+    for exchange in history.select("GET", r"/v1/retrains/\w+", (404,)):
+        yield exchange.start < accepted_at.get(exchange.path.rpartition("/")[2], float("inf")), exchange
+    outcomes: dict[str, tuple[float, int]] = {}
+    for exchange, status in history.statuses:
+        if status["id"] in outcomes and outcomes[status["id"]][0] < exchange.start:
+            yield (status["state"], status["version"]) == ("published", outcomes[status["id"]][1]), exchange
+        elif status["state"] == "published":
+            outcomes.setdefault(status["id"], (exchange.end, status["version"]))
+
+
+def check_idempotency(history: History) -> Checks:
+    """Equal requests on unchanged files get one id, and different requests get different ids."""
+    ids: dict[str, str] = {}
+    requests: dict[str, str] = {}
+    for exchange in history.submissions:
+        request, retrain_id = json.dumps(exchange.body, sort_keys=True), exchange.answer["id"]
+        yield requests.setdefault(retrain_id, request) == request, exchange
+        if not history.record.unusable_shards[exchange.body["snapshot"]]:
+            yield ids.setdefault(request, retrain_id) == retrain_id, exchange
+
+
+def check_schedule(history: History) -> Checks:
+    """Each due time fires at most once and within its own interval, exactly once if undisturbed, and not if paused."""
+    faults = [fault for fault in history.record.faults if fault.role == "replica"]
+    ready_times = [exchange.end for exchange in history.select("GET", "/readyz")]
+    for window in history.record.schedule_windows:
+        for name, due_time in window.due_times.items():
+            next_due_time = due_time + window.interval_seconds
+            if not window.start < due_time < next_due_time < window.end:
+                continue
+            statuses = [status for status in history.retrains.values() if status["snapshot"] == name]
+            is_disturbed = any(
+                fault.start < next_due_time and not any(fault.end < time < due_time for time in ready_times)
+                for fault in faults
+            )
+            allowed_counts = ({0, 1} if is_disturbed else {1}) if window.is_enabled else {0}
+            yield len(statuses) in allowed_counts, f"{name} fired {len(statuses)} times, expected {allowed_counts}"
+            for status in statuses:
+                outcome = "rejected" if history.record.snapshots[name].label_defect else "published"
+                has_outcome = status["state"] == outcome or "supersed" in status["reason"]
+                is_on_time = due_time <= status["submitted_at"] < next_due_time
+                yield (
+                    has_outcome and is_on_time,
+                    (name, due_time, status["submitted_at"], status["state"], status["reason"]),
+                )

@@ -1,0 +1,18 @@
+"""The scenarios by name. Each runs in its own directory, and only adds to its session's record."""
+
+from collections.abc import Callable
+from functools import partial
+
+from acceptance.scenarios import api, commands, gate, random_faults, recovery, schedule, shards
+from acceptance.session import Session
+
+SCENARIOS: dict[str, Callable[[Session], None]] = {
+    "faults-5": partial(random_faults.run_faults, options=["--replicas=5", "--standbys=1"], shard_count=8),
+    "faults-3": partial(random_faults.run_faults, options=["--replicas=3", "--relays=1", "--tls"], shard_count=14),
+    "shards": shards.run_shards,
+    "schedule": schedule.run_schedule,
+    "gate": gate.run_gate,
+    "recovery": recovery.run_recovery,
+    "commands": commands.run_commands,
+    "api": api.run_api,
+}
