@@ -22,11 +22,13 @@ from urllib.parse import urlsplit
 import msgspec
 
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusTimeouts
-from detnewton.consensus.etcd.gateway import open_gateway
 from tests.consensus.replica_set import ReplicaSet, RequestError
+from tests.support.waiting import wait_until
 
 FAULTS = ("terminate", "kill", "pause", "freeze")
 """`pause` stops only the coordinator. `freeze` stops its etcd member too, like a machine that vanishes."""
+ROLES = ("leader", "raft-leader", "both")
+"""What the failing replica leads. It is both only in the first seconds after an election, before they are separated."""
 
 
 async def forward_with_delay(reader, writer, delay_seconds):
@@ -68,18 +70,6 @@ def delay_etcd_links(replicas, round_trip_seconds):
         threading.Thread(target=asyncio.run, args=(proxy,), daemon=True).start()
 
 
-async def move_raft_leader(replicas, target):
-    async with contextlib.AsyncExitStack() as stack:
-        gateways = {
-            name: await stack.enter_async_context(open_gateway(replicas.directory / name / "consensus"))
-            for name in replicas.names
-        }
-        statuses = {name: await gateway.get_status() for name, gateway in gateways.items()}
-        [current] = [name for name, status in statuses.items() if status.leader == status.header.member_id]
-        body = {"targetID": str(statuses[target].header.member_id)}
-        await gateways[current].call_method("maintenance/transfer-leadership", body, dict)
-
-
 def measure_read_gap(replicas, name, expected_version, stopped):
     success_times = [time.monotonic()]
     while not (stopped.is_set() and len(success_times) > 2):
@@ -90,13 +80,18 @@ def measure_read_gap(replicas, name, expected_version, stopped):
     return max(later - earlier for earlier, later in pairwise(success_times))
 
 
-def run_trial(replicas, fault, is_raft_leader, version):
+def run_trial(replicas, fault, role, version):
     former, former_state = replicas.wait_for_leader("abc")
-    others = replicas.names.replace(former, "")
-    asyncio.run(move_raft_leader(replicas, former if is_raft_leader else others[0]))
+    replicas.move_raft_leader(former)
+    victim = former
+    if role != "both":
+        replicas.call_replica(former, "separate_leaders")
+        raft_leader = replicas.wait_for_raft_leader(replicas.names.replace(former, ""))
+        victim = former if role == "leader" else raft_leader
+    others = replicas.names.replace(victim, "")
     replicas.write_version(former, version)
     time.sleep(1 + random.random())
-    process, [member] = replicas.get_process(former), replicas.get_members(former)
+    process, [member] = replicas.get_process(victim), replicas.get_members(victim)
     stopped = threading.Event()
     with ThreadPoolExecutor() as executor:
         gaps = [executor.submit(measure_read_gap, replicas, name, version, stopped) for name in others]
@@ -104,15 +99,20 @@ def run_trial(replicas, fault, is_raft_leader, version):
         {"terminate": process.terminate, "kill": process.kill}.get(fault, process.suspend)()
         if fault == "freeze":
             member.suspend()
-        successor, state = replicas.wait_for_leader(others)
-        assert replicas.retry_call(successor, "write_value", key="other", value="", fence=state["fence"])
+        successor, state = wait_until(lambda: try_fenced_write(replicas, others))
         failover_seconds = time.monotonic() - start_time
         stopped.set()
-    assert not replicas.retry_call(successor, "write_value", key="other", value="", fence=former_state["fence"])
-    replicas.kill_replicas(former)
-    replicas.start_replicas(former)
+    if state["epoch"] != former_state["epoch"]:
+        assert not replicas.retry_call(successor, "write_value", key="other", value="", fence=former_state["fence"])
+    replicas.kill_replicas(victim)
+    replicas.start_replicas(victim)
     replicas.wait_until_ready("abc")
     return failover_seconds, max(gap.result() for gap in gaps)
+
+
+def try_fenced_write(replicas, names):
+    name, state = replicas.wait_for_leader(names)
+    return replicas.retry_call(name, "write_value", key="other", value="", fence=state["fence"]) and (name, state)
 
 
 def format_distribution(values):
@@ -126,6 +126,7 @@ def run_benchmark():
     )
     parser.add_argument("--trials", type=int, default=10)
     parser.add_argument("--fault", choices=FAULTS, action="append")
+    parser.add_argument("--role", choices=ROLES, action="append")
     parser.add_argument("--raft-election", type=float, help="etcd's election timeout in seconds")
     arguments = parser.parse_args()
     timeouts = ConsensusTimeouts() if arguments.round_trip_ms else LOCAL_TIMEOUTS
@@ -136,11 +137,11 @@ def run_benchmark():
         replicas.start_replicas("abc")
         replicas.wait_until_ready("abc")
         for fault in arguments.fault or FAULTS:
-            for is_raft_leader in (False, True):
-                trials = [run_trial(replicas, fault, is_raft_leader, version) for version in range(arguments.trials)]
+            for role in arguments.role or ROLES:
+                trials = [run_trial(replicas, fault, role, version) for version in range(arguments.trials)]
                 failover, read_gap = map(format_distribution, zip(*trials, strict=True))
                 print(
-                    f"{fault:9} raft leader: {is_raft_leader!s:5} failover {failover} s, read gap {read_gap} s",
+                    f"{fault:9} {role:11} failover {failover} s, read gap {read_gap} s",
                     flush=True,
                 )
 

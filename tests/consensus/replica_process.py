@@ -26,7 +26,7 @@ from detnewton.security.credentials import CredentialLayout
 class Replica:
     def __init__(self, consensus):
         self.consensus = consensus
-        self.leadership = None
+        self.leadership = self.separation = None
         self.resignation = asyncio.Event()
 
     async def campaign_forever(self):
@@ -36,6 +36,8 @@ class Replica:
                 waiters = [asyncio.ensure_future(event.wait()) for event in (self.leadership.lost, self.resignation)]
                 await asyncio.wait(waiters, return_when=asyncio.FIRST_COMPLETED)
                 self.leadership = None
+                if self.separation:
+                    self.separation.cancel()
 
     async def get_state(self):
         epoch, fence = (self.leadership.epoch, self.leadership.fence.value.decode()) if self.leadership else (0, "")
@@ -54,6 +56,11 @@ class Replica:
 
     async def resign_leadership(self):
         self.resignation.set()
+
+    async def separate_leaders(self):
+        if self.separation:
+            self.separation.cancel()
+        self.separation = asyncio.create_task(self.consensus.separate_leaders(asyncio.Lock))
 
     async def force_recovery(self):
         self.consensus.force_recovery()

@@ -1,5 +1,6 @@
 """Replica processes with real etcd members, and the faults that tests inject into them."""
 
+import asyncio
 import contextlib
 import http.client
 import json
@@ -15,6 +16,7 @@ import psutil
 
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
+from detnewton.consensus.etcd.gateway import open_gateway
 from detnewton.security.authority import create_credentials
 from tests.support.commands import is_running
 from tests.support.waiting import wait_until
@@ -105,6 +107,24 @@ class ReplicaSet(contextlib.ExitStack):
             return leaders[0] if len(leaders) == 1 else None
 
         return wait_until(find_leader)
+
+    def call_member(self, name, method, **body):
+        async def call_gateway():
+            async with open_gateway(self.directory / name / "consensus") as gateway:
+                return await gateway.call_method(method, body, dict)
+
+        return asyncio.run(call_gateway())
+
+    def wait_for_raft_leader(self, names):
+        def is_raft_leader(name):
+            status = self.call_member(name, "maintenance/status")
+            return status.get("leader") == status["header"]["member_id"]
+
+        return wait_until(lambda: next(filter(is_raft_leader, names), None))
+
+    def move_raft_leader(self, target):
+        member_id = self.call_member(target, "maintenance/status")["header"]["member_id"]
+        self.call_member(self.wait_for_raft_leader(self.names), "maintenance/transfer-leadership", targetID=member_id)
 
     def write_version(self, name, version):
         assert self.retry_call(name, "write_value", key="version", value=str(version))

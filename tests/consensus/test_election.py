@@ -62,3 +62,14 @@ def test_leader_without_a_quorum_steps_down_and_answers_nothing(start_replica_se
         process.resume()
     assert replicas.wait_for_leader("abc")[1]["epoch"] > state["epoch"]
     assert replicas.read_version(leader) == 1
+
+
+def test_leader_moves_the_raft_leadership_to_another_replica_and_keeps_its_fence(start_replica_set):
+    replicas = start_replica_set(timeouts=ConsensusTimeouts(raft_election=2, leader_lease=5, read=10))
+    leader, state = replicas.wait_for_leader("abc")
+    replicas.move_raft_leader(leader)
+
+    replicas.call_replica(leader, "separate_leaders")
+
+    replicas.wait_for_raft_leader(replicas.names.replace(leader, ""))
+    assert replicas.retry_call(leader, "write_value", key="version", value="2", fence=state["fence"])

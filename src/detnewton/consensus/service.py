@@ -1,5 +1,6 @@
 """The entry point of the package: one replica's store, election and etcd member."""
 
+import asyncio
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -19,6 +20,7 @@ from detnewton.consensus.recovery.peers import Peers
 from detnewton.consensus.recovery.routes import build_routes
 from detnewton.consensus.recovery.state import MemberState
 from detnewton.consensus.recovery.supervisor import BeforeVoting, Supervisor
+from detnewton.consensus.separation import LeaderSeparator, WriteLock
 from detnewton.consensus.sqlite_store import open_sqlite_store
 from detnewton.consensus.store import Store
 from detnewton.consensus.tasks import run_in_background
@@ -35,6 +37,7 @@ class Consensus:
     peer_urls: Mapping[str, str] = field(default_factory=dict)
     """The other replicas' URLs by name. The mapping changes when a replica moves."""
     _member_state: MemberState | None = None
+    _separator: LeaderSeparator | None = None
 
     @property
     def problem(self) -> str | None:
@@ -44,6 +47,10 @@ class Consensus:
     async def wait_until_ready(self) -> None:
         if self._member_state:
             await self._member_state.is_ready.wait()
+
+    async def separate_leaders(self, lock_writes: WriteLock) -> None:
+        """Keep etcd's leadership on another replica until cancelled. The leader runs this during its term."""
+        await (self._separator.keep_separate(lock_writes) if self._separator else asyncio.Event().wait())
 
     def force_recovery(self) -> None:
         """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
@@ -102,8 +109,9 @@ async def _open_replicated(
             routes = build_routes(supervisor.state.get_report, Admissions(store, peers), peers, config.timeouts.write)
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
+            separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)
             async with run_in_background(supervisor.supervise_member()):
                 try:
-                    yield Consensus(store, election, routes, peers.urls, supervisor.state)
+                    yield Consensus(store, election, routes, peers.urls, supervisor.state, separator)
                 finally:
                     await supervisor.runner.transfer_leadership()

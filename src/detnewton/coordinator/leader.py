@@ -140,6 +140,7 @@ class Leader:
                 leadership.wait_until_lost(),
                 term.raise_when_ended(),
                 self._raise_when_unhealthy(),
+                self._consensus.separate_leaders(term.lock_queue),
                 self._run_queue(term),
                 resolve_waiting_retrains(term, self._config.snapshots),
                 Scheduler(term, self._config).run(),

@@ -64,8 +64,7 @@ class MemberRunner:
 
     async def transfer_leadership(self) -> None:
         """Call before a clean shutdown. Does nothing unless the member leads Raft."""
-        status = self._state.voter_status
-        if self._process and self._state.problem is None and status and status.leader == status.header.member_id:
+        if self._process and self._state.is_raft_leader:
             await self._process.stop_gracefully(self._timeouts.raft_election)
 
     async def _run_process(self, start: Start, initial_cluster: InitialCluster | None) -> NoReturn:

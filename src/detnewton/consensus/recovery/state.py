@@ -26,6 +26,11 @@ class MemberState:
         self._store = store
         self.set_problem("starting")
 
+    @property
+    def is_raft_leader(self) -> bool:
+        status = self.voter_status
+        return self.problem is None and status is not None and status.leader == status.header.member_id
+
     def get_report(self) -> Report:
         return self.report
 
