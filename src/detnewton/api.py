@@ -208,6 +208,8 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     is_ready: bool
     reason: str
     is_leader: bool
+    has_live_leader: bool = False
+    """This replica leads, or has just seen the leader renew its lease."""
     latest_version: int | None
 
 

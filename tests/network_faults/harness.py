@@ -7,7 +7,9 @@ import time
 import numpy as np
 import pytest
 from aiohttp import web
+from msgspec.json import encode
 
+from detnewton.api import Health
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
@@ -149,6 +151,16 @@ class Network(contextlib.AsyncExitStack):
         replica = replica_type(self.replica_credentials.verifier, **hub_options)
         application = web.Application()
         replica.hub.add_routes(application)
+        replica.health = {"is_leader": False, "has_live_leader": False}
+        replica.probe_count = 0
+
+        async def report_health(_request):
+            replica.probe_count += 1
+            return web.Response(
+                body=encode(Health(replica="", is_ready=True, reason="", latest_version=None, **replica.health))
+            )
+
+        application.router.add_get("/healthz", report_health)
         runner = web.AppRunner(application)
         await runner.setup()
         self.push_async_callback(runner.cleanup)

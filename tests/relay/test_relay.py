@@ -136,6 +136,25 @@ async def test_relay_cut_off_from_the_replicas_releases_its_workers(network):
     assert (await network.open_session("").get(relay_url + "/readyz")).status == 503
 
 
+async def test_relay_cut_off_from_only_the_leader_releases_its_workers_but_not_in_an_election(network):
+    leader, *followers = [await network.start_replica() for _ in range(3)]
+    proxy = await network.enter_async_context(TcpProxy(leader.url))
+    follower_urls = [follower.url for follower in followers]
+    relay_url, _ = network.start_relay("relay", [proxy.url, *follower_urls])
+    network.start_scripted_worker("w", [leader.url, *follower_urls], [relay_url])
+    await wait_until(lambda: leader.get_routes() == followers[0].get_routes() == {"w": "relay"})
+
+    proxy.cut()
+    await wait_until(lambda: followers[0].probe_count >= 7)
+    assert (leader.get_routes(), followers[0].get_routes()) == ({}, {"w": "relay"})
+
+    followers[0].health["has_live_leader"] = True
+    await wait_until(lambda: leader.get_routes() == {"w": None})
+
+    followers[0].health["is_leader"] = True
+    await wait_until(lambda: followers[0].get_routes() == {"w": "relay"})
+
+
 @pytest.mark.parametrize("curvature", [Curvature.POOLED, Curvature.AUTO])
 async def test_each_shard_counts_once_with_standbys_and_a_connection_cut_in_every_round(network, tmp_path, curvature):
     paths = write_shards(tmp_path / "hour-0", shard_count=6)

@@ -34,7 +34,7 @@ def encode_submission(*identities, hessian=None):
     return encode_value(Submission(tag=TAG, contributions=contributions, hessian=hessian))
 
 
-async def test_other_tokens_cannot_connect(network):
+async def test_other_tokens_cannot_connect(network, caplog):
     replica = await network.start_replica()
     tokens = ["", "wrong", network.replica_credentials.token]
     tokens += [read_token(network.security.directory, role) for role in (Role.OPERATOR, Role.READER)]
@@ -43,6 +43,8 @@ async def test_other_tokens_cannot_connect(network):
         assert (response.status, (await response.json())["error"]) == (401, "unauthenticated")
     assert replica.hub.refusal_counts == {RejectionReason.UNAUTHORIZED: len(tokens)}
     assert replica.events == []
+    assert "the token sent from 127.0.0.1 is missing, invalid or revoked" in caplog.text
+    assert not any(token in caplog.text for token in tokens[2:])
 
 
 @pytest.mark.parametrize(

@@ -81,6 +81,11 @@ class Election:
         leader = _decode_leader(self._entry)
         return None if leader is None or leader.has_resigned else leader
 
+    @property
+    def has_live_leader(self) -> bool:
+        """Whether a leader has renewed its lease within the last half of a lease period."""
+        return self.leader is not None and time.monotonic() - self._entry_time < self._timeouts.leader_lease / 2
+
     async def read_leader(self) -> Leader | None:
         """Raises `StoreUnavailableError` if the result cannot be confirmed."""
         previous = self._entry

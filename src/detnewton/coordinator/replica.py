@@ -67,6 +67,7 @@ class Replica:
             is_ready=not reason,
             reason=reason,
             is_leader=self.leader.term is not None,
+            has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
         )
 

@@ -10,7 +10,8 @@ from aiohttp.typedefs import Handler
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.errors import DetnewtonError
-from detnewton.relay.service import Relay
+from detnewton.relay.leader_probe import monitor_leader_link
+from detnewton.relay.service import UNAVAILABLE_MESSAGE, Relay
 from detnewton.security.credentials import load_relay_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
@@ -41,6 +42,7 @@ async def serve_relay(config: RelayConfig, security: SecurityConfig, replica_url
             )
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(relay.run())
+                tasks.create_task(monitor_leader_link(relay, session))
                 tasks.create_task(Dialer(session, relay.uplink, config.site).connect_replicas(replica_urls))
         finally:
             await runner.cleanup()
@@ -57,11 +59,7 @@ def _build_application(relay: Relay) -> web.Application:
     @web.middleware
     async def require_availability(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path != "/healthz" and not relay.is_available():
-            body = {
-                "error": "unavailable",
-                "message": "the relay reaches neither the leader nor a majority of replicas",
-            }
-            return web.json_response(body, status=503)
+            return web.json_response({"error": "unavailable", "message": UNAVAILABLE_MESSAGE}, status=503)
         return await handler(request)
 
     async def report_health(_request: web.Request) -> web.Response:

@@ -20,6 +20,8 @@ from detnewton.transport.uplink import Link, Uplink
 
 logger = logging.getLogger(__name__)
 
+UNAVAILABLE_MESSAGE = "the relay does not reach the leading replica"
+
 # Workers hear from the relay often, but a busy worker gets as long to answer as it does from a replica.
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
 
@@ -31,6 +33,7 @@ class Relay:
         self.hub = Hub(verifier, self, accepts_relays=False, heartbeat=_HUB_HEARTBEAT)
         self.uplink = Uplink(self)
         self._replica_count = replica_count
+        self._is_leader_unreachable = False
         self._announced_workers: dict[str, set[str]] = {}
         self._aggregator: RoundAggregator | None = None
         self._flush_timer: asyncio.TimerHandle | None = None
@@ -39,7 +42,20 @@ class Relay:
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
-        return self.uplink.active_link is not None or len(self.uplink.links) > self._replica_count // 2
+        has_majority = len(self.uplink.links) > self._replica_count // 2
+        return self.uplink.active_link is not None or (has_majority and not self._is_leader_unreachable)
+
+    def may_lack_leader_link(self) -> bool:
+        return self.uplink.active_link is None and len(self.uplink.links) < self._replica_count
+
+    def set_leader_unreachable(self, is_unreachable: bool) -> None:
+        self._is_leader_unreachable = is_unreachable
+        self._release_workers_if_unavailable()
+
+    def _release_workers_if_unavailable(self) -> None:
+        if not self.is_available() and (workers := self.hub.get_workers()):
+            logger.warning("disconnecting %d workers: %s", len(workers), UNAVAILABLE_MESSAGE)
+            self.hub.close_connections()
 
     async def run(self) -> None:
         """Form and send Hessian sums, one at a time."""
@@ -59,8 +75,7 @@ class Relay:
             link.channel.send(self._encode_join(worker))
 
     def handle_link_closed(self) -> None:
-        if not self.is_available():
-            self.hub.close_connections()
+        self._release_workers_if_unavailable()
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
         self._announced_workers.clear()

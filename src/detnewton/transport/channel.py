@@ -123,7 +123,7 @@ class Channel(Generic[MessageT]):
         self.received_byte_count += len(data)
         try:
             payload = decode_value(data, self._payload_type)
-        except (ValueError, RecursionError) as error:
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise FrameError(RejectionReason.MALFORMED, f"cannot decode a message: {error!s:.200}") from error
         return payload if isinstance(payload, list) else [payload]
 

@@ -57,7 +57,7 @@ class Dialer:
                 for url in relay_urls:
                     if link := await self._open_link(url, RELAY_HEARTBEAT):
                         fallback.cancel()
-                        await self._serve_link(url, link, backoff)
+                        await self._serve_link(link, backoff)
                         fallback = tasks.create_task(
                             self.connect_replicas(fallback_urls, _DIRECT_FALLBACK_DELAY_SECONDS)
                         )
@@ -67,7 +67,7 @@ class Dialer:
         backoff = Backoff()
         while True:
             if link := await self._open_link(url, Heartbeat()):
-                await self._serve_link(url, link, backoff)
+                await self._serve_link(link, backoff)
             await asyncio.sleep(backoff.draw_delay())
 
     async def _open_link(self, url: str, heartbeat: Heartbeat) -> Link | None:
@@ -78,7 +78,7 @@ class Dialer:
             self._report_failure(url, error)
             return None
         self._failure_start_times.pop(url, None)
-        return Link(channel)
+        return Link(url, channel)
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each outage that outlasts a normal restart."""
@@ -89,15 +89,15 @@ class Dialer:
             cause = "the credential was refused" if is_unauthorized else str(error) or type(error).__name__
             logger.warning("cannot connect to %s, retrying: %s", url, cause)
 
-    async def _serve_link(self, url: str, link: Link, backoff: Backoff) -> None:
+    async def _serve_link(self, link: Link, backoff: Backoff) -> None:
         start_time = time.monotonic()
         self._uplink.add_link(link)
         try:
             while (messages := await link.channel.receive(lambda: MAX_DOWNSTREAM_BYTES)) is not None:
                 self._uplink.handle_messages(link, messages)
-            logger.info("connection to %s closed", url)
+            logger.info("connection to %s closed", link.url)
         except FrameError as error:
-            logger.warning("closing the connection to %s: %s", url, error)
+            logger.warning("closing the connection to %s: %s", link.url, error)
         finally:
             self._uplink.remove_link(link)
             await link.channel.release()

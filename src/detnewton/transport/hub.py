@@ -1,6 +1,7 @@
 """The server side of worker and relay connections. Every replica and every relay mounts one hub."""
 
 import logging
+import time
 from collections import Counter
 from collections.abc import Iterable
 from typing import Protocol
@@ -31,6 +32,8 @@ from detnewton.transport.frames import (
 from detnewton.transport.registry import ConnectedWorker, Connection, Registry
 
 logger = logging.getLogger(__name__)
+
+_WARNING_INTERVAL_SECONDS = 5.0
 
 
 class HubListener(Protocol):
@@ -70,6 +73,7 @@ class Hub:
         self._reference: tuple[str, bytes] | None = None
         self._request_needs_reference = False
         self._largest_dimension = 0
+        self._next_warning_time = 0.0
 
     def add_routes(self, application: web.Application) -> None:
         """Serve connections on `application`, and close them when it shuts down."""
@@ -148,9 +152,16 @@ class Hub:
     def _authenticate(self, request: web.Request) -> Claims:
         claims = self._verifier.verify_token(get_bearer_token(request))
         if claims is None or (isinstance(claims, RelayClaims) and not self._accepts_relays):
-            self.refusal_counts[RejectionReason.UNAUTHORIZED] += 1
+            self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid or revoked")
             raise build_unauthorized_error()
         return claims
+
+    def _record_unauthorized(self, cause: str, count: int = 1) -> None:
+        """Count every refusal, but limit the log's rate: a client with a wrong token retries for ever."""
+        self.refusal_counts[RejectionReason.UNAUTHORIZED] += count
+        if time.monotonic() >= self._next_warning_time:
+            self._next_warning_time = time.monotonic() + _WARNING_INTERVAL_SECONDS
+            logger.warning("refused as unauthorized: %s", cause)
 
     async def _handle_upgrade(self, request: web.Request) -> web.StreamResponse:
         claims = self._authenticate(request)
@@ -218,7 +229,7 @@ class Hub:
         if isinstance(claims, WorkerClaims):
             self._registry.add_worker(connection, claims, message.site[:MAX_SITE_LENGTH])
         else:
-            self.refusal_counts[RejectionReason.UNAUTHORIZED] += 1
+            self._record_unauthorized(f"relay {connection.relay!r} presented an invalid or revoked worker token")
 
     def _check_identities(self, connection: Connection, message: WorkerMessage) -> list[Rejection]:
         """Return the rejections of a message that names a worker for which the connection cannot speak."""
@@ -229,7 +240,8 @@ class Hub:
         authorized = [sender for sender in senders if (sender.shard, sender.worker) in connection.authorized_workers]
         if len(authorized) == len(senders):
             return []
-        self.refusal_counts[RejectionReason.UNAUTHORIZED] += len(senders) - len(authorized)
+        sender_name = connection.relay or min(connection.authorized_workers)[1]
+        self._record_unauthorized(f"{sender_name!r} named another worker or shard", len(senders) - len(authorized))
         rejections = [
             Rejection(reason=RejectionReason.UNAUTHORIZED, shard=sender.shard, worker=sender.worker, tag=tag)
             for sender in senders

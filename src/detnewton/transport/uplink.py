@@ -30,6 +30,7 @@ down within this time, whereas a cluster that was rebuilt with lower epochs must
 class Link:
     """An open connection to one hub, and that hub's current state."""
 
+    url: str
     channel: Channel[DownstreamMessage]
     assignment: Assignment | None = None
     request: RoundRequest | None = None
