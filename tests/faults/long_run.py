@@ -36,7 +36,7 @@ def run_cluster(directory, seed, replica_count, part_index, part_count):
     )
     if not result.findings.violations:
         shutil.rmtree(directory)
-    return result.findings, result.injected, result.history.rejection_counts
+    return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts
 
 
 def print_counts(title, counts):
@@ -44,13 +44,14 @@ def print_counts(title, counts):
 
 
 def print_summary(results):
-    all_findings, injected_lists, rejection_counts = zip(*results, strict=True)
+    all_findings, injected_lists, disturbance_counts, rejection_counts = zip(*results, strict=True)
     injected = list(itertools.chain(*injected_lists))
     print(f"\n{len(injected)} faults, {sum(map(len, (f.violations for f in all_findings)))} violated properties")
     print_counts("faults", Counter(kind for kind, _, _ in injected))
     print_counts("targets", Counter(role for _, role, _ in injected))
     print_counts("stages", Counter(stage.name.lower() for _, _, stage in injected if stage))
     print_counts("checked", sum((findings.counts for findings in all_findings), Counter()))
+    print_counts("disturbed submissions", sum(disturbance_counts, Counter()))
     print_counts("rejections", sum(rejection_counts, Counter()))
     print(f"largest step error: {max(findings.largest_step_error for findings in all_findings):.2g}")
     print(f"largest gap: {max(findings.largest_gap for findings in all_findings):.2g}")
@@ -68,11 +69,11 @@ def main():
             directories[future] = directory
         for future in as_completed(directories):
             results.append(future.result())
-            findings, injected, _ = results[-1]
+            findings, injected, *_ = results[-1]
             outcome = f"FAILED\n{findings.describe_violations()}" if findings.violations else "passed"
             print(f"{directories[future]}: {len(injected)} faults, {outcome}", flush=True)
     print_summary(results)
-    return int(any(findings.violations for findings, _, _ in results))
+    return int(any(findings.violations for findings, *_ in results))
 
 
 if __name__ == "__main__":

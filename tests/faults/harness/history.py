@@ -40,6 +40,8 @@ class History:
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
     rejection_counts: Counter = field(default_factory=Counter)
+    disturbance_counts: Counter = field(default_factory=Counter)
+    """How many submissions each message fault affected."""
     highest_version: int = 0
 
     def record_operation(self, operation, body=None):

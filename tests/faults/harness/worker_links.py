@@ -5,7 +5,7 @@ import contextlib
 import enum
 import random
 import struct
-from collections import Counter, defaultdict
+from collections import defaultdict
 
 import msgspec
 
@@ -30,7 +30,6 @@ class WorkerLinks:
     def __init__(self, history, seed):
         self.probabilities = {}
         """By `MessageFault`."""
-        self.fault_counts = Counter()
         self._history = history
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
@@ -48,7 +47,7 @@ class WorkerLinks:
 
     def deliver_submission(self, link, data, tag):
         faults = {fault for fault, probability in self.probabilities.items() if self._random.random() < probability}
-        self.fault_counts.update(faults)
+        self._history.disturbance_counts.update(faults)
         messages = [data] * (1 + (MessageFault.DUPLICATE in faults))
         if MessageFault.REPLAY in faults:
             messages[:0] = self._choose_earlier_submissions(link.source, tag)
