@@ -45,6 +45,7 @@ $(BIN)/pip:
 
 $(RUNTIME): pyproject.toml requirements.lock | $(BIN)/pip
 	$(PIP) install --constraint requirements.lock --editable .
+	$(BIN)/python -c 'from detnewton.numerics.native import load_kernels; load_kernels()'
 	touch $@
 
 $(DEVELOPMENT): $(RUNTIME)

@@ -245,9 +245,9 @@ def test_invalid_value_is_refused_even_in_a_row_without_weight(value, row):
 def test_forked_child_computes_without_compiling():
     program = """
 import os, numpy as np
-from detnewton.numerics import compiler, dense_shard
+from detnewton.numerics import dense_shard, native
 dense_shard.warm_up_kernels()
-compiler._compile_function = None
+native.binding = None
 if os.fork() == 0:
     for dtype in (np.float32, np.float64):
         shard = dense_shard.build_dense_shard(np.zeros((40_000, 1), dtype), np.ones(40_000), thread_count=2)

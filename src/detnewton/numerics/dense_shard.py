@@ -12,12 +12,11 @@ from functools import cache
 import numpy as np
 from threadpoolctl import threadpool_limits
 
-from detnewton.numerics import kernels
 from detnewton.numerics.moments import combine_moments
+from detnewton.numerics.native import call_kernel, load_kernels
 from detnewton.numerics.parallel import Result, map_in_threads
 from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
 from detnewton.numerics.sampling import sample_rows
-from detnewton.numerics.simd import LANE_COUNT
 
 _SLICE_ROW_COUNT = 16_384
 _PANEL_ROW_COUNT = 4112
@@ -114,16 +113,16 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     multipliers, addends = block.compute_basis_map(centers, scales)
     _, column_count, tile_row_count = block.tiles.shape
     features, errors = slice(len(multipliers)), slice(column_count, column_count + len(block.error_columns))
-    stored_points = np.zeros((len(points), column_count + block.error_tiles.shape[1] + 1))
+    pairs = np.zeros((math.ceil(len(points) / 2), 2, column_count + block.error_tiles.shape[1] + 1))
+    stored_points = pairs.reshape(-1, pairs.shape[2])[: len(points)]
     stored_points[:, features] = points[:, :-1] * multipliers
     stored_points[:, errors] = stored_points[:, block.error_columns]
     stored_points[:, -1] = points[:, -1] + (points[:, :-1] * addends).sum(axis=1)
-    lanes = allocate_aligned((len(points), stored_points.shape[1] + 1, LANE_COUNT), np.float64)
+    pair_sums = np.zeros((len(pairs), 2, pairs.shape[2] + 1))
     scratch = allocate_aligned((2, tile_row_count), np.float64)
-    kernels.accumulate_gradients(
-        block.tiles, block.error_tiles, block.labels, block.weights, block.offsets, stored_points, scratch, lanes
-    )
-    sums = lanes.sum(axis=2)
+    rows = block.tiles, block.error_tiles, block.labels, block.weights, block.offsets
+    call_kernel("accumulate_gradients", *rows, pairs, scratch, pair_sums)
+    sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
     sums[:, block.error_columns] += sums[:, errors]
     return np.hstack([sums[:, features] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
 
@@ -141,10 +140,11 @@ class _PanelReader(threading.local):
         for start in range(0, len(rows), _PANEL_ROW_COUNT):
             panel_rows = rows[start : start + _PANEL_ROW_COUNT]
             panel = self._reserve_panel(len(multipliers) + 1, len(panel_rows))
-            _gather_rows(block.tiles, panel_rows, multipliers, addends, panel)
+            call_kernel("gather_rows", block.tiles, panel_rows, multipliers, addends, panel)
             if panel.dtype == np.float64 and len(columns := block.error_columns):
                 errors = np.empty((len(columns), len(panel_rows)))
-                _gather_rows(block.error_tiles, panel_rows, multipliers[columns], np.zeros(len(columns)), errors)
+                error_map = multipliers[columns], np.zeros(len(columns))
+                call_kernel("gather_rows", block.error_tiles, panel_rows, *error_map, errors)
                 panel[columns] += errors
             panel[-1] = 1
             yield panel_rows, panel
@@ -153,13 +153,6 @@ class _PanelReader(threading.local):
         if len(self._memory) < dimension * row_count:
             self._memory = np.empty(dimension * row_count, self._memory.dtype)
         return self._memory[: dimension * row_count].reshape(dimension, row_count)
-
-
-def _gather_rows(
-    tiles: np.ndarray, rows: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, output: np.ndarray
-) -> None:
-    tile_indexes, rows_in_tile = np.divmod(rows, tiles.shape[2])
-    kernels.gather_rows(tiles, tile_indexes * tiles[0].size + rows_in_tile, multipliers, addends, output)
 
 
 def build_dense_shard(
@@ -189,12 +182,9 @@ def build_dense_shard(
 
 
 def warm_up_kernels() -> None:
-    """Compile every kernel. Processes forked afterwards inherit the machine code."""
-    centers, scales, points = np.zeros(1), np.ones(1), np.zeros((1, 2))
-    for dtype in (np.float32, np.float64):
-        shard = build_dense_shard(np.eye(2, 1, dtype=dtype), np.array([0, 1]))
-        shard.compute_gradients(centers, scales, points)
-        shard.compute_hessian(centers, scales, points[0], sampling_rate=1.0, seed=0, use_float64=dtype is np.float64)
+    """Do a worker's one-time preparation. Processes forked afterwards inherit it."""
+    limit_blas_threads()
+    load_kernels()
 
 
 @cache

@@ -1,231 +1,232 @@
-"""Compiled loops over float32 tiles, written in the language of `simd.py`.
+"""Numba loops over float32 tiles (see `layout.py`). All arithmetic is float64.
 
-`tiles[t, j, i]` is column `j` of row `t * tile_row_count + i`. The column count is a multiple of `COLUMN_GROUP_SIZE`,
-the tile row count is a multiple of `LANE_COUNT`, tiles are aligned to a cache line, and padding is zero. All
-arithmetic is float64, in a fixed order. Sums are left in `LANE_COUNT` parts, which the caller adds.
+The innermost loops are written so that LLVM vectorises them; journal/gradient-kernel.md lists what prevents it. Their
+order of summation depends only on the processor and the array shapes. Indexes are not checked. Call the kernels
+through `native.py`, which caches their machine code if they neither allocate nor raise.
 """
 
 import math
+from collections.abc import Callable
+from typing import TypeVar
 
-from detnewton.numerics.compiler import Kernel
-from detnewton.numerics.simd import (
-    LANE_COUNT,
-    Array,
-    Operand,
-    Value,
-    Variable,
-    emit_fence,
-    emit_if,
-    emit_loop,
-    replace_lane,
-    select_minimum,
-    select_value,
-    shift_into_exponent,
-)
+import numba
+import numpy as np
 
-COLUMN_GROUP_SIZE = 4
-STATISTIC_COUNT = 6
+from detnewton.numerics.intrinsics import prefetch_line
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE
 
-_GATHER_ROW_COUNT = 256
-_GATHER_PREFETCH_COLUMN_COUNT = 4
-_EXP_COEFFICIENTS = [1 / math.factorial(power) for power in range(14)]
-_ATANH_COEFFICIENTS = [1 / power for power in range(1, 35, 2)]
+Function = TypeVar("Function")
+
+_EXP_COEFFICIENTS = tuple(1 / math.factorial(power) for power in range(16))
+_LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
 _MAX_EXP_ARGUMENT = 600.0
+_MAX_INT64 = 2**63 - 1
+_GATHER_PREFETCH_COLUMN_COUNT = 4
+
+_OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
 
-@Kernel
+def _compile(*, reorders_sums: bool = False) -> Callable[[Function], Function]:
+    flags = {"contract", "reassoc"} if reorders_sums else {"contract"}
+    decorator: Callable[[Function], Function] = numba.njit(fastmath=flags, **_OPTIONS)
+    return decorator
+
+
+@_compile()
 def accumulate_gradients(
-    tiles: Array,
-    error_tiles: Array,
-    labels: Array,
-    weights: Array,
-    offsets: Array,
-    points: Array,
-    scratch: Array,
-    sums: Array,
+    tiles: np.ndarray,
+    error_tiles: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray,
+    offsets: np.ndarray,
+    point_pairs: np.ndarray,
+    scratch: np.ndarray,
+    sums: np.ndarray,
 ) -> None:
-    """Add the weighted gradient and loss of each point to `sums`, (point_count, dimension + 1, LANE_COUNT).
+    """Add the weighted gradient and loss of each point to `sums`, (pair_count, 2, dimension + 1).
 
-    `points[p]` holds a coefficient for each column of `tiles`, then of `error_tiles`, then the intercept. `sums[p]`
-    has the same entries, then the loss. `scratch` is (2, tile_row_count). Points are taken in pairs, which share the
-    conversion to float64.
+    The two points of `point_pairs[p]` share the conversion to float64. A point has a coefficient for each column of
+    `tiles`, then of `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
+    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache.
     """
     tile_count, column_count, row_count = tiles.shape
-    point_count, dimension = points.shape
-
-    def emit_points(t: Value, indexes: list[Value]) -> None:
-        parts = _Tile(tiles, t, first_column=0), _Tile(error_tiles, t, first_column=column_count)
-        tile_labels, tile_weights, tile_offsets = (a.advance_start(t * row_count) for a in (labels, weights, offsets))
-        group = [points.advance_start(p * dimension) for p in indexes]
-        buffers = [scratch.advance_start(k * row_count) for k in range(len(indexes))]
-        totals = [sums.advance_start(p * (dimension + 1) * LANE_COUNT) for p in indexes]
-        for i in emit_loop(0, row_count, LANE_COUNT):
-            for point, margins in zip(group, buffers, strict=True):
-                margins.store_vector(i, tile_offsets.load_vector(i) + point[dimension - 1])
-        for part in parts:
-            part.emit_margins(group, buffers)
-        for k in emit_loop(0, len(indexes)):
-            scalar_totals = totals[0].advance_start((k * (dimension + 1) + dimension - 1) * LANE_COUNT)
-            _emit_residuals(scratch.advance_start(k * row_count), tile_labels, tile_weights, row_count, scalar_totals)
-        for part in parts:
-            part.emit_column_products(buffers, totals)
-
-    for t in emit_loop(0, tile_count):
-        for p in emit_loop(0, point_count - 1, 2):
-            emit_points(t, [p, p + 1])
-        with emit_if(point_count // 2 * 2 < point_count):
-            emit_points(t, [point_count - 1])
+    for t in range(tile_count):
+        for p in range(len(point_pairs)):
+            for k in range(2):
+                for i in range(row_count):
+                    scratch[k, i] = offsets[np.uint64(t * row_count + i)] + point_pairs[p, k, -1]
+            for part in range(2):
+                _add_margins(error_tiles[t] if part else tiles[t], part * column_count, point_pairs[p], scratch)
+            for k in range(2):
+                _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p, k])
+            for part in range(2):
+                _add_column_products(error_tiles[t] if part else tiles[t], part * column_count, scratch, sums[p])
 
 
-class _Tile:
-    """The two passes over a tile. Each prefetches half of the next tile, so memory is never idle and is read once."""
-
-    def __init__(self, tiles: Array, index: Value, first_column: Operand) -> None:
-        _, self._column_count, self._row_count = tiles.shape
-        self._cells = tiles.advance_start(index * self._column_count * self._row_count)
-        self._first_column = first_column
-
-    def emit_margins(self, points: list[Array], margins: list[Array]) -> None:
-        for j in emit_loop(0, self._column_count, COLUMN_GROUP_SIZE):
-            coefficients = [[point[j + k + self._first_column] for k in range(COLUMN_GROUP_SIZE)] for point in points]
-            for i in emit_loop(0, self._row_count, LANE_COUNT):
-                columns = self._load_group(j, i, pass_index=0)
-                for group, output in zip(coefficients, margins, strict=True):
-                    total = output.load_vector(i)
-                    for coefficient, column in zip(group, columns, strict=True):
-                        total += coefficient * column
-                    output.store_vector(i, total)
-
-    def emit_column_products(self, residuals: list[Array], sums: list[Array]) -> None:
-        for j in emit_loop(0, self._column_count, COLUMN_GROUP_SIZE):
-            products = [[Variable(0.0) for _ in range(COLUMN_GROUP_SIZE)] for _ in residuals]
-            for i in emit_loop(0, self._row_count, LANE_COUNT):
-                columns = self._load_group(j, i, pass_index=1)
-                for group, residual in zip(products, [array.load_vector(i) for array in residuals], strict=True):
-                    for product, column in zip(group, columns, strict=True):
-                        product.value += residual * column
-            for group, output in zip(products, sums, strict=True):
-                for k, product in enumerate(group):
-                    output.add_vector((j + k + self._first_column) * LANE_COUNT, product.value)
-
-    def _load_group(self, j: Value, i: Value, pass_index: int) -> list[Value]:
-        half_row_count = self._row_count // 2
-        half_start = (2 + pass_index) * self._column_count * half_row_count
-        self._cells.prefetch_line(half_start + j * half_row_count + i * (COLUMN_GROUP_SIZE // 2))
-        return [self._cells.load_vector((j + k) * self._row_count + i) for k in range(COLUMN_GROUP_SIZE)]
+@_compile()
+def _add_margins(tile: np.ndarray, first_column: int, points: np.ndarray, margins: np.ndarray) -> None:
+    """Also prefetch the first three quarters of the next tile, at an even rate."""
+    for group in range(len(tile) // COLUMN_GROUP_SIZE):
+        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        a0, a1, a2, a3 = points[0, k], points[0, k + 1], points[0, k + 2], points[0, k + 3]
+        b0, b1, b2, b3 = points[1, k], points[1, k + 1], points[1, k + 2], points[1, k + 3]
+        for row_group in range(tile.shape[1] // ROW_GROUP_SIZE):
+            first_cell = j * tile.shape[1] + row_group * ROW_GROUP_SIZE * COLUMN_GROUP_SIZE
+            _prefetch_cells(tile, tile.size + first_cell * 3 // 4, ROW_GROUP_SIZE * COLUMN_GROUP_SIZE * 3 // 4)
+            for n in range(ROW_GROUP_SIZE):
+                i = np.uint64(row_group * ROW_GROUP_SIZE + n)
+                x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
+                margins[0, i] = margins[0, i] + a0 * x0 + a1 * x1 + a2 * x2 + a3 * x3
+                margins[1, i] = margins[1, i] + b0 * x0 + b1 * x1 + b2 * x2 + b3 * x3
 
 
-def _emit_residuals(margins: Array, labels: Array, weights: Array, row_count: Value, sums: Array) -> None:
-    """Replace margins by weighted residuals, and add their sum and the loss to `sums`. Nothing overflows or cancels."""
-    residual_sum, loss_sum = Variable(0.0), Variable(0.0)
-    for i in emit_loop(0, row_count, LANE_COUNT):
-        sign, weight = 1.0 - 2.0 * labels.load_vector(i), weights.load_vector(i)
-        margin = sign * margins.load_vector(i)
-        exponential = _compute_negative_exp(abs(margin))
-        residual = sign * weight * select_value(margin > 0.0, 1.0, exponential) / (1.0 + exponential)
-        margins.store_vector(i, residual)
-        residual_sum.value += residual
-        loss_sum.value += weight * (select_value(margin < 0.0, 0.0, margin) + _compute_log1p(exponential))
-    sums.add_vector(0, residual_sum.value)
-    sums.add_vector(LANE_COUNT, loss_sum.value)
+@_compile(reorders_sums=True)
+def _add_column_products(tile: np.ndarray, first_column: int, residuals: np.ndarray, sums: np.ndarray) -> None:
+    """Also prefetch the last quarter of the next tile."""
+    for group in range(len(tile) // COLUMN_GROUP_SIZE):
+        j, k = group * COLUMN_GROUP_SIZE, group * COLUMN_GROUP_SIZE + first_column
+        _prefetch_cells(tile, (7 * tile.size + j * tile.shape[1]) // 4, tile.shape[1])
+        a0 = a1 = a2 = a3 = b0 = b1 = b2 = b3 = 0.0
+        for i in range(tile.shape[1]):
+            x0, x1, x2, x3 = tile[j, i], tile[j + 1, i], tile[j + 2, i], tile[j + 3, i]
+            r, s = residuals[0, i], residuals[1, i]
+            a0, a1, a2, a3 = a0 + r * x0, a1 + r * x1, a2 + r * x2, a3 + r * x3
+            b0, b1, b2, b3 = b0 + s * x0, b1 + s * x1, b2 + s * x2, b3 + s * x3
+        for n in range(COLUMN_GROUP_SIZE):
+            sums[0, np.uint64(k + n)] += (a0, a1, a2, a3)[n]
+            sums[1, np.uint64(k + n)] += (b0, b1, b2, b3)[n]
 
 
-def _compute_negative_exp(x: Value) -> Value:
-    """Return `exp(-x)` for x >= 0, as `2 ** k * exp(r)` with |r| <= ln(2) / 2; 0 beyond `_MAX_EXP_ARGUMENT`."""
-    rounded = _ROUNDING_ADDEND - x * (1 / math.log(2))
+@_compile()
+def _prefetch_cells(tile: np.ndarray, first_cell: int, cell_count: int) -> None:
+    """`first_cell` is a flat index, and may be past the end of `tile`."""
+    start = np.int64(tile.ctypes.data) + first_cell * tile.itemsize
+    for line in range(cell_count * tile.itemsize // CACHE_LINE_BYTES):
+        prefetch_line(start + line * CACHE_LINE_BYTES)
+
+
+@_compile(reorders_sums=True)
+def _replace_margins_by_residuals(
+    margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, first_row: int, sums: np.ndarray
+) -> None:
+    residual_sum = loss_sum = 0.0
+    for i in range(len(margins)):
+        row = np.uint64(first_row + i)
+        residual, loss = _evaluate_row(margins[i], labels[row])
+        margins[i] = weights[row] * residual
+        residual_sum += margins[i]
+        loss_sum += weights[row] * loss
+    sums[-2] += residual_sum
+    sums[-1] += loss_sum
+
+
+@_compile()
+def _evaluate_row(margin: float, label: float) -> tuple[float, float]:
+    """Return the residual and the loss. Nothing overflows or cancels. `math.exp` would prevent vectorisation."""
+    sign = 1.0 - 2.0 * label
+    margin *= sign
+    # exp(-|margin|) = 2 ** k * exp(r), with |r| <= ln(2) / 2.
+    rounded = _ROUNDING_ADDEND - abs(margin) * (1 / math.log(2))
     negative_k = _ROUNDING_ADDEND - rounded
-    r = negative_k * _LN2_HIGH - x + negative_k * _LN2_LOW
-    power = _evaluate_polynomial(_EXP_COEFFICIENTS, r) * shift_into_exponent(rounded)
-    return select_value(x > _MAX_EXP_ARGUMENT, 0.0, power)
+    r = negative_k * _LN2_HIGH - abs(margin) + negative_k * _LN2_LOW
+    power_of_two = float(np.int64(np.float64(rounded).view(np.int64) << 52).view(np.float64))
+    exponential = 0.0 if abs(margin) > _MAX_EXP_ARGUMENT else power_of_two * _evaluate_polynomial(_EXP_COEFFICIENTS, r)
+    # log(1 + exponential) = 2 * atanh(z).
+    z = exponential / (2.0 + exponential)
+    loss = (0.0 if margin < 0 else margin) + z * _evaluate_polynomial(_LOG1P_COEFFICIENTS, z * z)
+    return sign * (1.0 if margin > 0 else exponential) / (1.0 + exponential), loss
 
 
-def _compute_log1p(x: Value) -> Value:
-    """Return `log(1 + x)` for 0 <= x <= 1, as `2 * atanh(x / (2 + x))`."""
-    z = x / (2.0 + x)
-    return 2.0 * z * _evaluate_polynomial(_ATANH_COEFFICIENTS, z * z)
+@_compile()
+def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
+    """Return the sum of `c[n] * x ** n` for 16 coefficients. A loop here would prevent the caller's vectorisation."""
+    high = c[8] + x * (c[9] + x * (c[10] + x * (c[11] + x * (c[12] + x * (c[13] + x * (c[14] + x * c[15]))))))
+    middle = c[4] + x * (c[5] + x * (c[6] + x * (c[7] + x * high)))
+    return c[0] + x * (c[1] + x * (c[2] + x * (c[3] + x * middle)))
 
 
-def _evaluate_polynomial(coefficients: list[float], x: Value) -> Value:
-    result: Value = x * coefficients[-1] + coefficients[-2]
-    for coefficient in reversed(coefficients[:-2]):
-        result = result * x + coefficient
-    return result
+@_compile()
+def gather_rows(
+    tiles: np.ndarray, rows: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, output: np.ndarray
+) -> None:
+    """Set `output[j, k] = multipliers[j] * (column j of row rows[k]) + addends[j]`. `rows` is strictly increasing."""
+    row_count, start = tiles.shape[2], 0
+    while start < len(rows):
+        t, stop = rows[start] // row_count, start + 1
+        while stop < len(rows) and rows[stop] < (t + 1) * row_count:
+            stop += 1
+        first = rows[start] - t * row_count
+        is_contiguous = rows[stop - 1] - rows[start] == stop - 1 - start
+        for j in range(len(multipliers)):
+            column, multiplier, addend = tiles[t, j], multipliers[j], addends[j]
+            _prefetch_cells(tiles[t], (j + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
+            if is_contiguous:
+                for k in range(stop - start):
+                    output[j, np.uint64(start + k)] = column[np.uint64(first + k)] * multiplier + addend
+            else:
+                for k in range(stop - start):
+                    i = np.uint64(rows[np.uint64(start + k)] - t * row_count)
+                    output[j, np.uint64(start + k)] = column[i] * multiplier + addend
+        start = stop
 
 
-@Kernel
-def gather_rows(tiles: Array, row_starts: Array, multipliers: Array, addends: Array, output: Array) -> None:
-    """Set `output[j, k] = multipliers[j] * (column j of row k) + addends[j]`.
-
-    `row_starts[k]` is the flat index of row k's first column in `tiles`, and is strictly increasing.
-    """
-    tile_row_count, (row_count,) = tiles.shape[2], row_starts.shape
-    for start in emit_loop(0, row_count, _GATHER_ROW_COUNT):
-        stop = select_minimum(start + _GATHER_ROW_COUNT, row_count)
-        for j in emit_loop(0, multipliers.shape[0]):
-            multiplier, addend = multipliers[j], addends[j]
-            source, target = tiles.advance_start(j * tile_row_count), output.advance_start(j * row_count)
-            ahead = source.advance_start(_GATHER_PREFETCH_COLUMN_COUNT * tile_row_count)
-            for k in emit_loop(start, stop, LANE_COUNT):
-                is_whole = k + (LANE_COUNT - 1) < stop
-                extent = row_starts[select_minimum(k + LANE_COUNT, stop) - 1] - row_starts[k]
-                extent = select_value(is_whole, extent, LANE_COUNT)
-                with emit_if(extent < LANE_COUNT):
-                    ahead.prefetch_line(row_starts[k])
-                    target.store_vector(k, source.load_vector(row_starts[k]) * multiplier + addend)
-                with emit_if(extent > LANE_COUNT - 1):
-                    for row in emit_loop(k, select_minimum(k + LANE_COUNT, stop)):
-                        ahead.prefetch_line(row_starts[row])
-                        target[row] = source[row_starts[row]] * multiplier + addend
-
-
-@Kernel
+@_compile(reorders_sums=True)
 def store_column(
-    values: Array,
-    shift: Value,
-    multiplier: Value,
-    weights: Array,
-    labels: Array,
-    tiles: Array,
-    column: Value,
-    statistics: Array,
+    values: np.ndarray,
+    shift: float,
+    multiplier: float,
+    weights: np.ndarray,
+    labels: np.ndarray,
+    tiles: np.ndarray,
+    column: int,
+    statistics: np.ndarray,
 ) -> None:
     """Store `(values - shift) * multiplier` as a column of `tiles`.
 
-    `statistics`, (STATISTIC_COUNT, LANE_COUNT), receives the weighted sums of `values - shift`, of its square and of
-    its value on clicked rows; the unweighted sum of its magnitude; and the minimum and maximum of `values` over the
-    rows of positive weight.
+    `statistics` receives the weighted sums of `values - shift`, of its square and of its value on clicked rows; the
+    unweighted sum of its magnitude; and the minimum and maximum of `values` over the rows of positive weight.
     """
-    tile_count, column_count, row_count = tiles.shape
-    results = [Variable(initial) for initial in (0.0, 0.0, 0.0, 0.0, math.inf, -math.inf)]
-    total, square_total, click_total, magnitude, minimum, maximum = results
-    for t in emit_loop(0, tile_count):
-        for i in emit_loop(0, row_count, LANE_COUNT):
-            row = t * row_count + i
-            value, weight = _load_padded_vector(values, row, shift), weights.load_vector(row)
-            deviation = value - shift
-            tiles.stream_vector((t * column_count + column) * row_count + i, deviation * multiplier)
-            weighted = weight * deviation
-            total.value += weighted
-            square_total.value += weighted * deviation
-            click_total.value += weighted * labels.load_vector(row)
-            magnitude.value += abs(deviation)
-            low, high = select_value(weight > 0.0, value, math.inf), select_value(weight > 0.0, value, -math.inf)
-            minimum.value = select_minimum(low, minimum.value)
-            maximum.value = select_value(high > maximum.value, high, maximum.value)
-    emit_fence()
-    for index, result in enumerate(results):
-        statistics.store_vector(index * LANE_COUNT, result.value)
+    row_count = tiles.shape[2]
+    total = square_total = click_total = magnitude = 0.0
+    first_row = 0
+    while first_row < len(values) - 1 and weights[first_row] == 0:
+        first_row += 1
+    minimum = maximum = first_key = _encode_order(values[first_row])
+    for t in range(len(tiles)):
+        _prefetch_cells(tiles[t], 2 * tiles[t].size + column * row_count, row_count)
+        target = tiles[t, column]
+        for i in range(min(row_count, len(values) - t * row_count)):
+            row = np.uint64(t * row_count + i)
+            deviation, target[i] = _transform_value(values[row], shift, multiplier)
+            weighted = weights[row] * deviation
+            total += weighted
+            square_total += weighted * deviation
+            click_total += weighted * labels[row]
+            magnitude += abs(deviation)
+            key = _encode_order(values[row])
+            key = key if weights[row] > 0 else first_key
+            minimum, maximum = min(minimum, key), max(maximum, key)
+    statistics[0], statistics[1], statistics[2], statistics[3] = total, square_total, click_total, magnitude
+    statistics[4] = _decode_order(minimum) if weights[first_row] > 0 else np.inf
+    statistics[5] = _decode_order(maximum) if weights[first_row] > 0 else -np.inf
 
 
-def _load_padded_vector(values: Array, index: Value, padding: Value) -> Value:
-    remaining_count, vector = values.shape[0] - index, Variable(0.0)
-    with emit_if(remaining_count > LANE_COUNT - 1):
-        vector.value = values.load_vector(index)
-    with emit_if(remaining_count < LANE_COUNT):
-        vector.value += padding
-        for lane in emit_loop(0, remaining_count):
-            vector.value = replace_lane(vector.value, lane, values[index + lane])
-    return vector.value
+@_compile()
+def _transform_value(value: float, shift: float, multiplier: float) -> tuple[float, float]:
+    """A separate function, because the caller's permission to reorder must not apply to this subtraction."""
+    return value - shift, (value - shift) * multiplier
+
+
+@_compile()
+def _encode_order(value: float) -> int:
+    """Return an integer that sorts as `value` does. LLVM vectorises the minimum of integers, but not of floats."""
+    bits: int = np.float64(value).view(np.int64)  # type: ignore[assignment]
+    return bits ^ _MAX_INT64 if bits < 0 else bits
+
+
+@_compile()
+def _decode_order(key: int) -> float:
+    return np.int64(key ^ _MAX_INT64 if key < 0 else key).view(np.float64)

@@ -5,16 +5,14 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from detnewton.numerics import kernels
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, STATISTIC_COUNT
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
-from detnewton.numerics.simd import LANE_COUNT
+from detnewton.numerics.native import call_kernel
 
 _TILE_BYTES = 250 * 1024
-_SIMD_ROW_COUNT = 32
-_MAX_TILE_ROW_COUNT = 512
+_MAX_TILE_ROW_COUNT = 256
 _SHIFT_SAMPLE_SIZE = 31
-_CACHE_LINE_BYTES = 64
 _LARGE_BLOCK_CELL_COUNT = 2**22
 _SMALL_DEVIATION = 16.0
 """A large block drops the rounding errors of columns with no more than this root mean square deviation. Their squares
@@ -109,7 +107,7 @@ class RowBlockBuilder:
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
         self._weight_sum = float(self._block.weights.sum())
         self._errors: dict[int, np.ndarray] = {}
-        self._statistics = np.zeros((feature_count, kernels.STATISTIC_COUNT, LANE_COUNT))
+        self._statistics = np.zeros((feature_count, STATISTIC_COUNT))
 
     def store_column(self, column: int, values: np.ndarray) -> None:
         """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
@@ -118,20 +116,20 @@ class RowBlockBuilder:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
         block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
         arguments = block.weights, block.labels, block.tiles, column, self._statistics[column]
-        kernels.store_column(values, shift, 1.0, *arguments)
-        magnitude = sum(self._statistics[column, 3].tolist())
+        call_kernel("store_column", values, shift, 1.0, *arguments)
+        magnitude = float(self._statistics[column, 3])
         if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
             raise InvalidValueError(f"column {column} has a value that is not finite or exceeds {MAX_MAGNITUDE}")
         if magnitude > 1e20 or 1e-290 < magnitude < 1e-10:
             # Keep clear of float32's overflow and subnormal ranges. Scaling by a power of two is exact.
             block.units[column] = unit = math.ldexp(1.0, math.frexp(magnitude)[1] - 32)
-            kernels.store_column(values, shift, 1 / unit, *arguments)
+            call_kernel("store_column", values, shift, 1 / unit, *arguments)
         if values.dtype != np.float32 or shift != 0:
             self._record_errors(column, values)
 
     def _record_errors(self, column: int, values: np.ndarray) -> None:
         block = self._block
-        mean_square = self._statistics[column, 1].sum() / (self._weight_sum or 1.0)
+        mean_square = self._statistics[column, 1] / (self._weight_sum or 1.0)
         if block.tiles.size > _LARGE_BLOCK_CELL_COUNT and mean_square <= _SMALL_DEVIATION**2:
             return
         exact = (values - block.shifts[column]) / block.units[column]
@@ -143,7 +141,7 @@ class RowBlockBuilder:
         """Return the complete block. Call it once, after every column is stored."""
         columns = sorted(self._errors)
         tile_count, _, tile_row_count = self._block.tiles.shape
-        column_count = _round_up(len(columns), kernels.COLUMN_GROUP_SIZE)
+        column_count = _round_up(len(columns), COLUMN_GROUP_SIZE)
         error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
@@ -153,7 +151,7 @@ class RowBlockBuilder:
         """Return the block's moments. Call it after every column is stored."""
         block = self._block
         click_weight_sum = float(block.weights[block.labels > 0].sum())
-        totals, square_totals, click_totals = self._statistics[:, :3].sum(axis=2).T
+        totals, square_totals, click_totals = self._statistics[:, :3].T
         divisor = self._weight_sum or 1.0
         return ColumnMoments(
             weight_sum=self._weight_sum,
@@ -162,8 +160,8 @@ class RowBlockBuilder:
             means=block.shifts + totals / divisor,
             variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
             click_means=block.shifts + click_totals / (click_weight_sum or 1.0),
-            minima=self._statistics[:, 4].min(axis=1),
-            maxima=self._statistics[:, 5].max(axis=1),
+            minima=self._statistics[:, 4],
+            maxima=self._statistics[:, 5],
         )
 
 
@@ -177,10 +175,10 @@ def _choose_shift(sample: list[float]) -> float:
 
 def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
     """Return zeroed tiles of which two fit the L2 cache. NumPy requests huge pages for large arrays."""
-    column_count = _round_up(max(feature_count, 1), kernels.COLUMN_GROUP_SIZE)
+    column_count = _round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
     tile_row_count = min(
-        _round_up(_TILE_BYTES // (4 * column_count), _SIMD_ROW_COUNT),
-        _round_up(row_count, _SIMD_ROW_COUNT),
+        _round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
+        _round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,
     )
     return allocate_aligned((math.ceil(row_count / tile_row_count), column_count, tile_row_count), np.float32)
@@ -189,8 +187,8 @@ def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
 def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
     """Return zeros that start at a cache line boundary."""
     byte_count = np.dtype(dtype).itemsize * math.prod(shape)
-    memory = np.zeros(byte_count + _CACHE_LINE_BYTES, np.uint8)
-    start = -memory.ctypes.data % _CACHE_LINE_BYTES
+    memory = np.zeros(byte_count + CACHE_LINE_BYTES, np.uint8)
+    start = -memory.ctypes.data % CACHE_LINE_BYTES
     return memory[start : start + byte_count].view(dtype).reshape(shape)
 
 

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 from llvmlite import binding, ir
 
-from detnewton.numerics.simd import CURRENT_BUILDER, Array, Value
+from experiments.llvmlite_kernels.simd import CURRENT_BUILDER, Array, Value
 
 _ELEMENT_TYPES = {
     np.dtype(np.float32): ir.FloatType(),

@@ -1,0 +1,81 @@
+"""C entry points of the kernels. Only `native.py` imports this module, and only if its cache has no machine code.
+
+An entry point receives an address and `MAX_AXIS_COUNT` dimensions for each argument. A scalar is a 0-d array.
+"""
+
+from typing import Any
+
+import numba
+import numpy as np
+from llvmlite import binding
+from numba import carray, types
+
+from detnewton.numerics import kernels
+from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
+
+
+def compile_machine_code(machine: Any) -> tuple[bytes, bool]:
+    """Return an object file with a symbol `<name>_<type codes>` for each signature, and whether it needs no Numba."""
+    module = binding.parse_assembly("")
+    for signature in KERNEL_SIGNATURES:
+        entry_point = _compile_entry_point(*signature)
+        part = binding.parse_assembly(entry_point.inspect_llvm())
+        for value in (*part.functions, *part.global_variables):
+            if value.name == entry_point.native_name:
+                value.name = "_".join(signature)
+            elif not value.is_declaration:
+                value.linkage = binding.Linkage.internal
+        module.link_in(part)
+    # Remove the unreachable code that would report a Python exception.
+    passes = binding.create_new_module_pass_manager()
+    passes.add_ipsccp_pass()
+    passes.add_simplify_cfg_pass()
+    passes.add_global_dead_code_eliminate_pass()
+    passes.run(module, binding.create_pass_builder(machine, binding.create_pipeline_tuning_options()))
+    imported_names = [value.name for value in (*module.functions, *module.global_variables) if value.is_declaration]
+    return machine.emit_object(module), all(name.startswith("llvm.") for name in imported_names)
+
+
+def _compile_entry_point(name: str, type_codes: str) -> Any:
+    """Return the Numba cfunc of an entry of `KERNEL_SIGNATURES`."""
+    first_type, last_type = np.dtype(type_codes[0]), np.dtype(type_codes[-1])
+
+    def accumulate_gradients(addresses: Any, dimensions: Any) -> None:
+        shapes = carray(dimensions, (8, MAX_AXIS_COUNT))
+        kernels.accumulate_gradients(
+            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
+            carray(addresses[1], (shapes[1, 0], shapes[1, 1], shapes[1, 2]), np.float32),
+            carray(addresses[2], shapes[2, 0], np.uint8),
+            carray(addresses[3], shapes[3, 0], np.float64),
+            carray(addresses[4], shapes[4, 0], np.float64),
+            carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float64),
+            carray(addresses[6], (shapes[6, 0], shapes[6, 1]), np.float64),
+            carray(addresses[7], (shapes[7, 0], shapes[7, 1], shapes[7, 2]), np.float64),
+        )
+
+    def gather_rows(addresses: Any, dimensions: Any) -> None:
+        shapes = carray(dimensions, (5, MAX_AXIS_COUNT))
+        kernels.gather_rows(
+            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
+            carray(addresses[1], shapes[1, 0], np.int64),
+            carray(addresses[2], shapes[2, 0], np.float64),
+            carray(addresses[3], shapes[3, 0], np.float64),
+            carray(addresses[4], (shapes[4, 0], shapes[4, 1]), last_type),
+        )
+
+    def store_column(addresses: Any, dimensions: Any) -> None:
+        shapes = carray(dimensions, (8, MAX_AXIS_COUNT))
+        kernels.store_column(
+            carray(addresses[0], shapes[0, 0], first_type),
+            carray(addresses[1], 1, np.float64)[0],
+            carray(addresses[2], 1, np.float64)[0],
+            carray(addresses[3], shapes[3, 0], np.float64),
+            carray(addresses[4], shapes[4, 0], np.uint8),
+            carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float32),
+            carray(addresses[6], 1, np.int64)[0],
+            carray(addresses[7], shapes[7, 0], np.float64),
+        )
+
+    functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_column)}
+    signature = types.void(types.CPointer(types.voidptr), types.CPointer(types.int64))
+    return numba.cfunc(signature, error_model="numpy")(functions[name])

@@ -1,0 +1,20 @@
+"""The memory layout that the kernels and their callers share.
+
+`tiles[t, j, i]` is float32 column `j` of row `t * tile_row_count + i`. The column count is a multiple of
+`COLUMN_GROUP_SIZE`, the tile row count is a multiple of `ROW_GROUP_SIZE`, and padding is zero.
+"""
+
+COLUMN_GROUP_SIZE = 4
+ROW_GROUP_SIZE = 32
+CACHE_LINE_BYTES = 64
+STATISTIC_COUNT = 6
+MAX_AXIS_COUNT = 3
+
+KERNEL_SIGNATURES = (
+    ("accumulate_gradients", "ffBddddd"),
+    ("gather_rows", "flddf"),
+    ("gather_rows", "flddd"),
+    ("store_column", "fdddBfld"),
+    ("store_column", "ddddBfld"),
+)
+"""Each kernel's name, and the NumPy type code of each of its arguments."""

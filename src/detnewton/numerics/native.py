@@ -1,0 +1,90 @@
+"""Calls into the Numba kernels, through a cache of their machine code.
+
+Importing Numba and reading its own cache takes about a second. This cache needs only llvmlite's loader, so Numba is
+imported only to fill it. See journal/kernel-compilation.md.
+"""
+
+import contextlib
+import ctypes
+import hashlib
+import os
+import threading
+from functools import cache
+from importlib.metadata import version
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from llvmlite import binding
+
+from detnewton.errors import InputError
+from detnewton.files import write_atomically
+from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
+
+_SOURCE_NAMES = "entry_points.py", "intrinsics.py", "kernels.py", "layout.py", "native.py"
+_ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
+_CHECKSUM_BYTES = 32
+_LOAD_LOCK = threading.Lock()
+
+
+def call_kernel(name: str, *arguments: np.ndarray | float) -> None:
+    """Run the function `name` of `kernels.py` without the GIL. Arrays must be C-contiguous."""
+    arrays = [np.asarray(argument) for argument in arguments]
+    if not all(array.flags.c_contiguous for array in arrays):
+        raise ValueError(f"the arguments of {name} must be C-contiguous")
+    addresses = np.array([array.ctypes.data for array in arrays], np.uintp)
+    dimensions = np.array([array.shape + (0,) * (MAX_AXIS_COUNT - array.ndim) for array in arrays], np.int64)
+    load_kernels()[name, "".join(array.dtype.char for array in arrays)](addresses.ctypes.data, dimensions.ctypes.data)
+
+
+def load_kernels() -> dict[tuple[str, str], Any]:
+    """Return the function of each entry of `KERNEL_SIGNATURES`, compiling them if the cache lacks them."""
+    with _LOAD_LOCK:
+        return _load_engine()[1]
+
+
+@cache
+def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
+    """Return the engine, which owns the machine code, and the functions."""
+    binding.initialize_native_target()
+    binding.initialize_native_asmprinter()
+    processor = {"cpu": binding.get_host_cpu_name(), "features": binding.get_host_cpu_features().flatten()}
+    machine = binding.Target.from_triple(binding.get_process_triple()).create_target_machine(jit=True, **processor)
+    path = _get_cache_path(f"{machine.triple} {processor}")
+    if (machine_code := _read_cache(path)) is None:
+        from detnewton.numerics.entry_points import compile_machine_code
+
+        machine_code, is_self_contained = compile_machine_code(machine)
+        if is_self_contained:
+            _write_cache(path, machine_code)
+    engine = binding.create_mcjit_compiler(binding.parse_assembly(""), machine)
+    engine.add_object_file(binding.ObjectFileRef.from_data(machine_code))
+    engine.finalize_object()
+    return engine, {key: _ENTRY_POINT_TYPE(engine.get_function_address("_".join(key))) for key in KERNEL_SIGNATURES}
+
+
+def _get_cache_path(target: str) -> Path:
+    """Return a path that changes with everything that the machine code depends on."""
+    options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
+    digest = hashlib.sha256(repr((target, version("numba"), version("llvmlite"), options)).encode())
+    for name in _SOURCE_NAMES:
+        digest.update(Path(__file__).with_name(name).read_bytes())
+    directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
+    return Path(directory, "detnewton", f"kernels-{digest.hexdigest()[:32]}.bin")
+
+
+def _read_cache(path: Path) -> bytes | None:
+    """Return None unless the file is intact and only this user can have written it."""
+    with contextlib.suppress(OSError), path.open("rb") as file:
+        status, checksum, machine_code = os.fstat(file.fileno()), file.read(_CHECKSUM_BYTES), file.read()
+        is_private = status.st_uid == os.geteuid() and not status.st_mode & 0o022
+        if is_private and checksum == hashlib.sha256(machine_code).digest():
+            return machine_code
+    return None
+
+
+def _write_cache(path: Path, machine_code: bytes) -> None:
+    """A failure only makes the next process compile again."""
+    with contextlib.suppress(OSError, InputError):
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        write_atomically(path, hashlib.sha256(machine_code).digest() + machine_code, is_durable=False, mode=0o600)

@@ -1,0 +1,44 @@
+"""The cache of the kernels' machine code."""
+
+import os
+import subprocess
+import sys
+
+PROGRAM = """
+import sys, numpy as np
+from detnewton.numerics.dense_shard import build_dense_shard
+shard = build_dense_shard(np.ones((100, 1)), np.ones(100))
+print(shard.compute_gradients(np.zeros(1), np.ones(1), np.zeros((1, 2)))[1].tolist(), "numba" in sys.modules)
+"""
+COMPILED, CACHED = "[[-0.5, -0.5]] True\n", "[[-0.5, -0.5]] False\n"
+
+
+def run_programs(*cache_directories):
+    """Run one process for each directory, concurrently, and return their outputs."""
+    processes = [
+        subprocess.Popen(
+            [sys.executable, "-c", PROGRAM],
+            env=os.environ | {"XDG_CACHE_HOME": str(directory)},
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        for directory in cache_directories
+    ]
+    return [process.communicate()[0] for process in processes]
+
+
+def test_only_an_intact_private_cache_file_replaces_compilation(tmp_path):
+    outputs = run_programs(tmp_path / "intact", tmp_path / "intact")
+    assert COMPILED in outputs
+    assert set(outputs) <= {COMPILED, CACHED}
+    (path,) = (tmp_path / "intact" / "detnewton").iterdir()
+    for name, content, mode in ("truncated", path.read_bytes()[:-100], 0o600), ("shared", path.read_bytes(), 0o666):
+        copy = tmp_path / name / "detnewton" / path.name
+        copy.parent.mkdir(parents=True)
+        copy.write_bytes(content)
+        copy.chmod(mode)
+    (tmp_path / "not-a-directory").touch()
+
+    directories = [tmp_path / name for name in ("intact", "truncated", "shared", "not-a-directory")]
+    assert run_programs(*directories) == [CACHED, COMPILED, COMPILED, COMPILED]
+    assert run_programs(*directories[:3]) == [CACHED] * 3
