@@ -1,6 +1,7 @@
 """The `detnewton` command. Only the module of the requested subcommand is imported."""
 
 import argparse
+import gc
 import os
 import signal
 import sys
@@ -83,4 +84,5 @@ def main(argv: Sequence[str] | None = None) -> int:
 
         print_progress(f"error: {error}")
         return 2 if isinstance(error, InputError) else 1
+    gc.freeze()  # Spares the interpreter's exit a collection of every imported module.
     return 0

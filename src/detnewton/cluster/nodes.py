@@ -2,6 +2,7 @@
 
 import os
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
 from pathlib import Path
 
@@ -88,14 +89,19 @@ def _build_command(role: str, **options: object) -> list[str]:
 
 def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
-    _import_aiohttp()
-    if for_workers:
-        from detnewton.numerics.dense_shard import warm_up_kernels
-
-        import_module("detnewton.worker.process")
-        warm_up_kernels()
-    else:
+    if not for_workers:
+        _import_aiohttp()
         import_module("detnewton.coordinator.process")
+        return
+    from detnewton.numerics.dense_shard import limit_blas_threads, warm_up_kernels
+
+    # This walks the loaded libraries under the loader's lock, which can deadlock with an import in another thread.
+    limit_blas_threads()
+    with ThreadPoolExecutor(1) as executor:
+        compilation = executor.submit(warm_up_kernels)  # It mostly releases the GIL.
+        _import_aiohttp()
+        import_module("detnewton.worker.process")
+        compilation.result()
 
 
 def _import_aiohttp() -> None:
