@@ -71,15 +71,36 @@ class DenseShard:
             sampled_rows = np.flatnonzero(is_sampled & (block.weights[: block.row_count] > 0))
             total = np.zeros_like(hessian)
             for rows, panel in reader.gather_panels(block, sampled_rows):
-                exponentials = np.exp(-np.abs(point.astype(dtype) @ panel + block.offsets[rows]))
-                curvatures = block.weights[rows] / self.moments.weight_sum * exponentials / (1 + exponentials) ** 2
-                panel *= np.sqrt(curvatures * (curvatures > _MINIMUM_CURVATURE)).astype(dtype)
-                total += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
+                total += _multiply_panel(panel, self._convert_to_curvatures(block, rows, point.astype(dtype) @ panel))
             return total
 
         for part in self._map_slices(sum_products):
             hessian += part
         return hessian / min(sampling_rate, 1.0)
+
+    def compute_curvatures(self, centers: np.ndarray, scales: np.ndarray, point: np.ndarray) -> np.ndarray:
+        def compute_slice(block: RowBlock) -> np.ndarray:
+            multipliers, addends = block.compute_basis_map(centers, scales)
+            rows = np.flatnonzero(block.weights)
+            with np.errstate(over="ignore", invalid="ignore"):  # Rows of weight 0 may be far out of scale.
+                products = (point[:-1] * multipliers).astype(np.float32) @ block.tiles[:, : len(multipliers)]
+            margins = products.ravel()[rows] + (point[-1] + point[:-1] @ addends)
+            curvatures = np.zeros(block.row_count)
+            curvatures[rows] = self._convert_to_curvatures(block, rows, margins)
+            return curvatures
+
+        return np.concatenate([np.zeros(0), *self._map_slices(compute_slice)])
+
+    def sum_outer_products(self, centers: np.ndarray, scales: np.ndarray, factors: np.ndarray) -> np.ndarray:
+        reader, zeros = _PanelReader(centers, scales, np.float32), np.zeros((self._dimension, self._dimension))
+
+        def sum_slice(block: RowBlock) -> np.ndarray:
+            block_factors, total = factors[block.first_row : block.first_row + block.row_count], zeros.copy()
+            for rows, panel in reader.gather_panels(block, np.flatnonzero(block_factors)):
+                total += _multiply_panel(panel, block_factors[rows])
+            return total
+
+        return sum(self._map_slices(sum_slice), zeros)
 
     def compute_validation_margins(
         self, centers: np.ndarray, scales: np.ndarray, points: np.ndarray
@@ -96,6 +117,12 @@ class DenseShard:
         empty = (np.zeros((len(points), 0)), np.zeros(0), np.zeros(0))
         margins, labels, weights = map(np.hstack, zip(empty, *self._map_slices(score_rows), strict=True))
         return margins, labels, weights
+
+    def _convert_to_curvatures(self, block: RowBlock, rows: np.ndarray, margins: np.ndarray) -> np.ndarray:
+        """`margins` exclude the offsets."""
+        exponentials = np.exp(-np.abs(margins + block.offsets[rows]))
+        curvatures = block.weights[rows] / self.moments.weight_sum * exponentials / (1 + exponentials) ** 2
+        return np.asarray(curvatures * (curvatures > _MINIMUM_CURVATURE))
 
     def _select_validation_rows(self, block: RowBlock) -> tuple[np.ndarray, np.ndarray]:
         if self.training_row_count < self.row_count:
@@ -125,6 +152,12 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
     sums[:, block.error_columns] += sums[:, errors]
     return np.hstack([sums[:, features] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
+
+
+def _multiply_panel(panel: np.ndarray, factors: np.ndarray) -> np.ndarray:
+    """Return `panel @ diag(factors) @ panel.T`, overwriting `panel`."""
+    panel *= np.sqrt(factors).astype(panel.dtype)
+    return np.asarray(panel @ panel.T)  # NumPy calls syrk for this form, and releases the GIL.
 
 
 class _PanelReader(threading.local):

@@ -36,6 +36,14 @@ class ShardData(Protocol):
         """
         ...
 
+    def compute_curvatures(self, centers: np.ndarray, scales: np.ndarray, point: np.ndarray) -> np.ndarray:
+        """Return each row's factor in the Hessian (row_count,), sample weight included, from float32 margins."""
+        ...
+
+    def sum_outer_products(self, centers: np.ndarray, scales: np.ndarray, factors: np.ndarray) -> np.ndarray:
+        """Return the sum of `factor * row @ row.T` in float32 products. `factors` are >= 0, and zeros cost nothing."""
+        ...
+
     def compute_validation_margins(
         self, centers: np.ndarray, scales: np.ndarray, points: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

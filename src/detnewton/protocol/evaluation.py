@@ -4,6 +4,7 @@ import zlib
 
 import numpy as np
 
+from detnewton.numerics.incremental_hessian import IncrementalHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.metrics import compute_statistics
 from detnewton.numerics.shard import ShardData
@@ -23,6 +24,8 @@ from detnewton.protocol.worker_reference import LocalReference, OwnParts, Worker
 __all__ = ["Evaluator", "WorkerState"]
 
 _MINIMUM_SAMPLING_RATE = 0.25
+_MINIMUM_INCREMENTAL_FLOP_COUNT = 1e9
+"""A Hessian that takes fewer operations, about 10 ms, is always computed anew."""
 _MINIMUM_RELATIVE_EIGENVALUE = 0.2
 _CACHED_POINT_COUNT = 16
 _MAX_FLOAT32_ENTRY = 1e30
@@ -42,6 +45,7 @@ class _SortedShard:
         self._scales = task.basis.scales[self._to_file[:-1]]
         self._gradients: dict[bytes, tuple[float, np.ndarray]] = {}
         self._hessian: tuple[tuple[bytes, float, bool], np.ndarray] | None = None
+        self._incremental_hessian = IncrementalHessian(data, self._centers, self._scales)
 
     def compute_gradients(self, points: list[np.ndarray]) -> tuple[np.ndarray, np.ndarray]:
         keys = [point.tobytes() for point in points]
@@ -70,6 +74,10 @@ class _SortedShard:
             )
             self._hessian = key, hessian[np.ix_(self._to_sorted, self._to_sorted)]
         return self._hessian[1]
+
+    def update_hessian(self, point: np.ndarray) -> tuple[np.ndarray, float]:
+        hessian, lower_bound_factor = self._incremental_hessian.compute_hessian(point[self._to_file])
+        return hessian[np.ix_(self._to_sorted, self._to_sorted)], lower_bound_factor
 
     def compute_scores(self, task: RoundTask, weight_sum: float) -> np.ndarray:
         """Return validation statistics, with the validation rows' weights scaled to sum to 1 for this shard."""
@@ -168,7 +176,7 @@ class Evaluator:
         return targets
 
     def _solve_locally(self, task: RoundTask, targets: np.ndarray, scalars: np.ndarray) -> np.ndarray:
-        solver = CholeskySolver(self._compute_hessian(task), task.basis.compute_penalty(task.l2))
+        solver = CholeskySolver(self._estimate_hessian(task, scalars), task.basis.compute_penalty(task.l2))
         scalars[Scalar.LOG_DETERMINANT] = solver.compute_log_determinant()
         scalars[Scalar.TOLERANCE] = solver.compute_tolerances().min()
         # Absent shards make this bound matter, and then it is worth the cost of computing it exactly.
@@ -182,7 +190,7 @@ class Evaluator:
         """The log-determinant is relative to the reference's, which leaves the weights unchanged."""
         if reference.own_part is None:
             return np.asarray(targets @ reference.whitening.T @ reference.whitening)
-        hessian = reference.whiten(self._compute_hessian(task))
+        hessian = reference.whiten(self._estimate_hessian(task, scalars))
         own_part = reference.whitened_own_part * (task.reference_scale / self._weight_sum)
         change_eigenvalues, eigenvectors = np.linalg.eigh(hessian - own_part)
         eigenvalues = np.maximum(1 + change_eigenvalues, _MINIMUM_RELATIVE_EIGENVALUE)
@@ -202,6 +210,14 @@ class Evaluator:
         )
         self._own_parts.add_part(request.tag.request_digest, part)
         return part
+
+    def _estimate_hessian(self, task: RoundTask, scalars: np.ndarray) -> np.ndarray:
+        """Return the Hessian for this shard's own step. A part of the reference never depends on earlier rounds."""
+        is_small = self._row_count * task.basis.dimension**2 < _MINIMUM_INCREMENTAL_FLOP_COUNT
+        if is_small or task.use_float64 or self._get_sampling_rate(task) < 1:
+            return self._compute_hessian(task)
+        hessian, scalars[Scalar.SAMPLING_RATE] = self._get_sorted_shard(task).update_hessian(task.candidates[0])
+        return hessian
 
     def _compute_hessian(self, task: RoundTask) -> np.ndarray:
         shard = self._get_sorted_shard(task)

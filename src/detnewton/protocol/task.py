@@ -79,6 +79,7 @@ class Scalar(enum.IntEnum):
 
     WEIGHT_SUM = 0
     SAMPLING_RATE = 1
+    """The worker's Hessian times this is a lower bound on its true one. Reused curvatures lower it too."""
     LOG_DETERMINANT = 2
     SMALLEST_EIGENVALUE = 3
     """With a reference: of the Hessian less RETAINED_SHARE times its own part, relative to the reference."""
