@@ -83,11 +83,26 @@ async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_re
         clock = types.SimpleNamespace(time=read_clock, strftime=time.strftime, gmtime=time.gmtime)
         monkeypatch.setattr(schedule, "time", clock)
         async with start_replica(schedule=settings) as replica:
-            await wait_until(lambda readings=readings: len(readings) >= 2)  # The second reading follows a step.
+            await wait_until(lambda readings=readings: len(readings) >= 3)  # The third reading follows a step.
             retrains = await read_recent_retrains(replica, 20)
             due_times = replica.leader.term.queue.control.schedule.fired_due_times
     assert due_times == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
     assert sorted((item.snapshot, item.attempt) for item in retrains) == [(f"hour-0{h}", 1) for h in range(5, 10)]
+
+
+async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(start_replica, monkeypatch):
+    settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
+    clock = types.SimpleNamespace(time=lambda: 5.5 * HOUR, strftime=time.strftime, gmtime=time.gmtime)
+    monkeypatch.setattr(schedule, "time", clock)
+
+    def find_manifest_during_outage(*arguments):
+        clock.time = lambda: 8.5 * HOUR
+        return [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
+
+    monkeypatch.setattr(operations, "find_manifest", find_manifest_during_outage)
+    async with start_replica(schedule=settings) as replica:
+        await wait_until(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
+        assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]
 
 
 async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp_path):

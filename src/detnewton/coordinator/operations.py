@@ -35,10 +35,12 @@ async def submit_retrain(
     retrain: RetrainInput,
     *,
     waits_on: type[Exception] = DataUnavailableError,
+    before_submit: Callable[[], None] = lambda: None,
     on_submit: Callable[[str], None] = lambda retrain_id: None,
 ) -> str:
     """Queue a retrain and return its id. If building its manifest raises `waits_on`, it waits for the snapshot.
 
+    `before_submit()` runs after every wait that precedes the transaction, and may raise to refuse the submission.
     `on_submit(retrain_id)` may change the queue in the same transaction.
     """
     waiting_reason = ""
@@ -51,20 +53,27 @@ async def submit_retrain(
                 # Nothing else would show that the snapshot is complete, and its first file would count as all of it.
                 retrain = replace(retrain, marker=DEFAULT_MARKER)
     async with term.lock_queue():
-        retrain_id = await _enqueue(term, retrain, waiting_reason)
+        retrain_id = await _enqueue(term, retrain, waiting_reason, before_submit)
         on_submit(retrain_id)
         await term.save_changes()
     return retrain_id
 
 
-async def _enqueue(term: Term, retrain: RetrainInput, waiting_reason: str = "") -> str:
+async def _enqueue(
+    term: Term,
+    retrain: RetrainInput,
+    waiting_reason: str = "",
+    before_submit: Callable[[], None] = lambda: None,
+) -> str:
     retrain_id = retrain.spec.compute_id()
     if retrain_id not in term.queue.records:
         expired = await rebuild_expired_record(term.log, retrain_id)
         if expired is not None and expired.state != RetrainState.FAILED:
             return retrain_id
     head_version = await term.read_head_version()
-    return term.queue.submit(retrain, time.time(), head_version, waiting_reason, term.log.get_published_snapshot())
+    now = time.time()
+    before_submit()
+    return term.queue.submit(retrain, now, head_version, waiting_reason, term.log.get_published_snapshot())
 
 
 async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None:

@@ -18,6 +18,7 @@ from detnewton.coordinator.records import RetrainInput, ScheduleState
 from detnewton.coordinator.snapshot_order import is_older
 from detnewton.coordinator.snapshots import find_newest_snapshot, is_complete
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.errors import DetnewtonError
 from detnewton.history.entry import Channel
 from detnewton.protocol.settings import RetrainSpec
 from detnewton.transport.runtime import run_in_daemon_thread
@@ -102,6 +103,11 @@ class Scheduler:
         if snapshot is None or await self._is_clock_behind(snapshot, due_at):
             return
 
+        def check_still_due() -> None:
+            # The queue's lock, the store or the data root may have blocked for the whole of an outage.
+            if format_snapshot(settings, compute_due_time(settings, time.time())) not in (None, snapshot):
+                raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because a later due time has passed")
+
         def record_firing(retrain_id: str) -> None:
             state = self._state
             state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
@@ -111,7 +117,12 @@ class Scheduler:
         # Due times order the schedule's snapshots, whose names may wrap around, as those of the pattern `%H` do.
         retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=True)
         retrain_id = await operations.submit_retrain(
-            self._term, self._config.snapshots, retrain, waits_on=Exception, on_submit=record_firing
+            self._term,
+            self._config.snapshots,
+            retrain,
+            waits_on=Exception,
+            before_submit=check_still_due,
+            on_submit=record_firing,
         )
         logger.info("scheduled retrain submitted", extra={"retrain": retrain_id, "snapshot": snapshot})
 
