@@ -166,8 +166,7 @@ class RetrainQueue:
 
     def override(self, record: RetrainRecord, version: int) -> None:
         """Mark the rejected retrain `record` as published in `version`."""
-        reason = f"published by an operator, although the release gate rejected it: {record.reason}"
-        self._retire(replace(record, state=RetrainState.PUBLISHED, version=version, reason=reason))
+        self._retire(apply_override(record, version))
 
     def _put_record(self, record: RetrainRecord) -> None:
         self.records[record.id] = record
@@ -200,6 +199,11 @@ def apply_outcome(record: RetrainRecord, outcome: Outcome, now: float) -> Retrai
         gate=outcome.gate,
         finished_at=now,
     )
+
+
+def apply_override(record: RetrainRecord, version: int) -> RetrainRecord:
+    reason = f"published by an operator, although the release gate rejected it: {record.reason}"
+    return replace(record, state=RetrainState.PUBLISHED, version=version, reason=reason)
 
 
 def summarize_round(summary: RoundSummary, committed_at: float) -> RoundOverview:

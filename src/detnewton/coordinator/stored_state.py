@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from detnewton.api import ErrorCode
 from detnewton.consensus.store import MAX_OPERATION_COUNT, StoreReader
 from detnewton.coordinator.errors import ApiError
-from detnewton.coordinator.queue import RetrainQueue, apply_outcome, summarize_round
+from detnewton.coordinator.queue import RetrainQueue, apply_outcome, apply_override, summarize_round
 from detnewton.coordinator.records import (
     CONTROL_KEY,
     INPUT_PREFIX,
@@ -16,6 +16,7 @@ from detnewton.coordinator.records import (
     decode_stored,
 )
 from detnewton.history.log import VersionLog
+from detnewton.protocol.reports import RetrainState
 
 
 async def read_control(store: StoreReader) -> ControlState:
@@ -69,4 +70,7 @@ async def rebuild_expired_record(log: VersionLog, retrain_id: str) -> RetrainRec
         rounds=[summarize_round(summary, entry.committed_at)],
         version=entry.version,
     )
-    return apply_outcome(record, entry.outcome, entry.committed_at)
+    record = apply_outcome(record, entry.outcome, entry.committed_at)
+    if record.state == RetrainState.REJECTED and (version := await log.read_republished_version(entry.version)):
+        return apply_override(record, version)
+    return record

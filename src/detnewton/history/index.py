@@ -75,10 +75,14 @@ class VersionIndex:
 
     def read_final_version(self, retrain_id: str) -> int:
         """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
-        try:
-            return int(read_checksummed_file(self.get_outcome_path(retrain_id)))
-        except CorruptFileError:
-            return 0
+        return _read_version_file(self.get_outcome_path(retrain_id))
+
+    def read_republished_version(self, source_version: int) -> int:
+        """Return the first version that republishes `source_version`, or 0 if none is recorded."""
+        return _read_version_file(self._get_republication_path(source_version))
+
+    def _get_republication_path(self, source_version: int) -> Path:
+        return self._outcomes_path / f"republished-{source_version}"
 
     def open_for_writing(self) -> None:
         """Create the directory or recover it after a crash. A lost or corrupt state is rebuilt from the entries."""
@@ -118,14 +122,17 @@ class VersionIndex:
         sync_path(self.versions_path)
 
     def record_outcome(self, entry: Entry) -> None:
-        """Make `read_final_version` cover `entry`."""
-        if entry.outcome is None:
-            return
+        """Make `read_final_version` and `read_republished_version` cover `entry`."""
+        source_version = entry.source_version
         with self._lock:
-            if self.read_final_version(entry.retrain_id) < entry.version:
+            if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
                 path = self.get_outcome_path(entry.retrain_id)
-                write_checksummed_file(path, str(entry.version).encode(), self._temporary_directory)
-                sync_path(self._outcomes_path)
+            elif source_version is not None and not 0 < self.read_republished_version(source_version) <= entry.version:
+                path = self._get_republication_path(source_version)
+            else:
+                return
+            write_checksummed_file(path, str(entry.version).encode(), self._temporary_directory)
+            sync_path(self._outcomes_path)
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -176,3 +183,10 @@ class VersionIndex:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
         sync_path(self.path)
         self.state = state
+
+
+def _read_version_file(path: Path) -> int:
+    try:
+        return int(read_checksummed_file(path))
+    except CorruptFileError:
+        return 0

@@ -80,6 +80,11 @@ class VersionLog:
         version = await asyncio.to_thread(self._archive.index.read_final_version, retrain_id)
         return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
 
+    async def read_republished_version(self, source_version: int) -> int | None:
+        """Return the first version that republishes `source_version`, as of the last confirmed head."""
+        version = await asyncio.to_thread(self._archive.index.read_republished_version, source_version)
+        return version if 1 <= version <= self._follower.head.version else None
+
     async def load_resume_state(self, retrain_id: str, after_version: int = 0) -> ResumeState:
         """Return what the leader needs to start `retrain_id`, or to resume it from a round above `after_version`.
 
