@@ -8,7 +8,7 @@ from detnewton.errors import DetnewtonError
 from tests.coordinator.plain_http import send_request
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
-from tests.support.shards import write_shards
+from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until
 
 
@@ -128,6 +128,38 @@ def test_expired_record_is_still_published_only_once(start_cluster, tmp_path):
     assert (expired.state, expired.version, expired.gate) == ("published", published.version, published.gate)
     status = client.get_status()
     assert (status.retrain.id, status.queued_retrain_ids, status.latest_version) == (last_id, [], published.version)
+
+
+def test_override_outlives_the_expired_record(start_cluster, tmp_path):
+    for hour in (0, 1):
+        write_shards(tmp_path / "data" / f"hour-{hour}", shard_count=1, seed=hour)
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    first = client.wait_for_retrain(client.submit_retrain("hour-0"))
+    rejected = client.wait_for_retrain(client.submit_retrain("hour-1", l2=100))
+    assert rejected.state == "rejected"
+    version = client.override_gate(rejected.id).version
+    reverted_version = client.revert_model(first.version).version
+    for hour in range(2, 103):
+        client.submit_retrain(f"hour-{hour}", manifest=[{"shard": "absent", "row_count": 1, "weight_sum": 1}])
+    assert rejected.id not in [retrain.id for retrain in client.list_retrains(limit=200)]
+
+    expired = client.get_retrain(rejected.id)
+
+    assert (expired.state, expired.version) == ("published", version)
+    assert client.override_gate(rejected.id).version == version
+    assert client.get_status().published_version == reverted_version
+
+
+def test_shard_with_other_columns_is_declared_and_not_evaluated(start_cluster, tmp_path):
+    write_shards(tmp_path / "data" / "hour-0", shard_count=2)
+    write_columns(tmp_path / "data" / "hour-0" / "shard-2.parquet", build_columns(row_count=100, feature_count=4))
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+
+    retrain = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0"))
+
+    assert cluster.client.get_model(retrain.version).missing_shards == ["shard-2"]
+    cluster.stop()
+    assert "cannot serve the shard" not in (cluster.state_directory / "nodes.log").read_text()
 
 
 def test_late_shards_count_in_the_denominator_until_their_files_arrive(start_cluster, tmp_path):

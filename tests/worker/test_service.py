@@ -97,7 +97,7 @@ async def test_worker_survives_an_undecodable_request(network, tmp_path):
     network.start_worker("shard-0", tmp_path, [leader.url])
     await assign_snapshot(leader, build_assignment())
 
-    leader.hub.set_request(build_request(task=b"\xc1"))
+    leader.hub.set_request(build_request(dimension=6, task=b"\xc1"))
 
     assert not (await wait_until(lambda: leader.get_messages(ShardFailure)))[0].is_input_error
     assert (await leader.run_retrain(tmp_path / "hour-0"))[-1].model.converged

@@ -128,6 +128,8 @@ class Worker:
         request = self._request
         if request is None or request is self._answered_request:
             return
+        if not self._host.has_dimension(request.dimension):
+            return  # The leader refuses this shard's announcement, and names the column that differs.
         submission = await run_in_daemon_thread(self._host.evaluate_request, request, self._reference_blob)
         if request is self._request:
             self._answered_request = request

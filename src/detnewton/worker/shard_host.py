@@ -62,6 +62,12 @@ class ShardHost:
         logger.info("shard loaded", extra={"snapshot": snapshot, "row_count": summary.row_count, "seconds": seconds})
         return summary
 
+    def has_dimension(self, dimension: int) -> bool:
+        """Return whether the loaded shard has `dimension - 1` features. A shard with no rows has every dimension."""
+        assert self._loaded is not None, "load_snapshot must succeed first"
+        summary = self._loaded.summary
+        return summary.row_count == 0 or len(summary.feature_names) + 1 == dimension
+
     def evaluate_request(self, request: RoundRequest, reference_blob: bytes | None) -> Submission:
         assert self._loaded is not None, "load_snapshot must succeed first"
         return self._loaded.evaluator.evaluate(request, reference_blob)
