@@ -148,3 +148,12 @@ async def test_etcd_watch_continues_after_compaction(etcd_directory, key):
         await store.gateway.call_method("kv/compaction", {"revision": revision, "physical": True}, msgspec.Raw)
         await store.transact([], [Put(key, b"")])
         await anext(watch)
+
+
+async def test_response_may_exceed_the_default_message_limit_of_grpc(store, key):
+    """A starting member reads every value, and the queue can hold many inputs of 1 MB. gRPC's default is 4 MiB."""
+    keys, value = [f"{key}{index}" for index in range(8)], bytes(range(256)) * 4000
+    for name in keys:
+        await store.transact([], [Put(name, value)])
+    assert [entry.value for entry in await store.get_range(key)] == [value] * len(keys)
+    assert [entry.value for entry in await store.get_many(keys)] == [value] * len(keys)
