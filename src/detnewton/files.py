@@ -1,4 +1,4 @@
-"""Atomic file replacement."""
+"""Atomic file replacement, and durable directories."""
 
 import os
 from collections.abc import Iterator
@@ -15,6 +15,14 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    """Create `directory` and its missing ancestors durably."""
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_path(directory.parent)
 
 
 @contextmanager

@@ -141,3 +141,17 @@ def test_damaged_file_is_invalid_input(tmp_path, file_name, content):
 def test_missing_shard_or_snapshot_is_retryable(tmp_path, directory):
     with pytest.raises(DataUnavailableError, match=str(tmp_path)):
         load_shard(str(tmp_path / directory), "shard", DataSettings())
+
+
+def test_corrupt_buffer_length_names_the_shard(tmp_path):
+    """Arrow allocates the stated length before it decompresses, and raises a `MemoryError`."""
+    path = tmp_path / "s.arrow"
+    table = pa.table({"a": [0.5] * 40, "label": [0, 1] * 20})
+    with pa.ipc.new_file(path, table.schema, options=pa.ipc.IpcWriteOptions(compression="lz4")) as writer:
+        writer.write_table(table)
+    lz4_magic = b"\x04\x22\x4d\x18"
+    path.write_bytes(
+        path.read_bytes().replace((320).to_bytes(8, "little") + lz4_magic, (2**60).to_bytes(8, "little") + lz4_magic)
+    )
+    with pytest.raises(DataUnavailableError, match=r"shard 's'.*a length is corrupt"):
+        load_shard(str(tmp_path), "s", DataSettings(), 1)

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from detnewton.errors import InputError
+from detnewton.files import create_directory
 
 DATABASE_NAME = "store.sqlite"
 MEMBER_DIRECTORY_NAME = "etcd"
@@ -15,7 +16,7 @@ MEMBER_DIRECTORY_NAME = "etcd"
 @contextmanager
 def lock_directory(directory: Path) -> Iterator[None]:
     """Create `directory` for its owner only, and refuse a second user until the block ends or the process exits."""
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     directory.chmod(0o700)
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

@@ -19,6 +19,8 @@ def translate_read_errors(context: str) -> Iterator[None]:
         yield
     except (InputError, DataUnavailableError) as error:
         raise type(error)(f"{context}: {error}") from None
+    except MemoryError as error:
+        raise DataUnavailableError(f"{context}: memory is exhausted, or a length is corrupt: {error}") from error
     except (OSError, ValueError, LookupError, NotImplementedError) as error:  # The bases of Arrow's errors.
         if _is_storage_error(error):
             raise DataUnavailableError(f"{context}: {error}") from error

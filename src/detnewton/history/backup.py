@@ -8,9 +8,8 @@ from pathlib import Path
 import msgspec
 
 from detnewton.errors import InputError
-from detnewton.files import sync_path
+from detnewton.files import create_directory, sync_path
 from detnewton.history.entry import EncodedEntry, build_republish_entry
-from detnewton.history.files import create_directory
 from detnewton.history.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.history.offline import iterate_chain, open_indexes, read_blob
 

@@ -9,7 +9,6 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from detnewton.files import sync_path
 from detnewton.history.errors import CorruptFileError, UnsupportedFormatError
 from detnewton.protocol.codec import compute_digest
 
@@ -40,14 +39,6 @@ def decode_document(data: bytes, document_type: type[DocumentT], source: object)
         return msgspec.json.decode(data, type=document_type)
     except msgspec.DecodeError as error:
         raise CorruptFileError(f"{source} is malformed: {error}") from error
-
-
-def create_directory(directory: Path) -> None:
-    """Create `directory` and its missing ancestors durably."""
-    if not directory.is_dir():
-        create_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_path(directory.parent)
 
 
 @contextmanager

@@ -8,14 +8,13 @@ from pathlib import Path
 
 import msgspec
 
-from detnewton.files import sync_path
+from detnewton.files import create_directory, sync_path
 from detnewton.history.blobs import BlobDirectory
 from detnewton.history.entry import EncodedEntry, Entry
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.files import (
     Digest,
     Document,
-    create_directory,
     decode_document,
     read_checksummed_file,
     write_checksummed_file,
