@@ -67,7 +67,7 @@ class FaultInjector:
         return next((node for node in replicas if node.name == leader_name), self.rng.choice(replicas))
 
     def inject_replica_faults(self, kind: str, includes_leader: bool = True) -> None:
-        """Apply the fault `kind` to a minority of the replicas or, for the last three kinds, to more, and heal it."""
+        """Apply the fault `kind` to a minority of the replicas or, as its name says, to more, and heal it."""
         replicas = self.cluster.list_nodes("replica")
         leader = self.find_leader()
         followers = self.rng.sample([node for node in replicas if node is not leader], len(replicas) - 1)
@@ -86,6 +86,8 @@ class FaultInjector:
             "pause_majority": lambda: self.pause_nodes(majority),
             "kill_majority": lambda: self.kill_nodes(majority),
             "restart_all": lambda: self.kill_nodes(replicas, disk_faults),
+            "restart_one_of_four": lambda: self._restart_during_outage(ordered[1], ordered[:1], ordered[2:]),
+            "restart_four": lambda: self._restart_during_outage(ordered[-1], ordered[:-1], []),
         }
         with faults[kind]():
             time.sleep(self.rng.choice([0.1, 0.7, 2.5, 4.0]))
@@ -93,12 +95,12 @@ class FaultInjector:
 
     def inject_data_plane_faults(self, stop_event: threading.Event) -> None:
         """Kill and pause random workers and relays until `stop_event` is set."""
-        while not stop_event.wait(self.rng.uniform(0.5, 3)):
+        while not stop_event.wait(self.rng.uniform(1, 5)):
             relays = self.cluster.list_nodes("relay")
             candidates = relays if relays and self.rng.random() < 0.3 else self.cluster.list_nodes("worker")
             nodes = self.rng.sample(candidates, min(len(candidates), self.rng.choice([1, 1, 2])))
             with self.rng.choice([self.kill_nodes, self.pause_nodes])(nodes):
-                stop_event.wait(self.rng.choice([0.1, 0.8, 2, 8]))
+                stop_event.wait(self.rng.choice([0.1, 0.1, 0.4, 0.8, 2, 8]))
 
     @contextlib.contextmanager
     def _interrupt_recovery(self, replicas: list[Node], disk_faults: dict[str, str]) -> Iterator[None]:
@@ -108,6 +110,14 @@ class FaultInjector:
         time.sleep(self.rng.uniform(0, 1))
         with self.kill_nodes(replicas):
             pass
+
+    @contextlib.contextmanager
+    def _restart_during_outage(self, dead: Node, restarted: list[Node], others: list[Node]) -> Iterator[None]:
+        """With five replicas, four recover while the fifth is dead, although one of them has an old disk."""
+        with self.kill_nodes([dead]):
+            with self.kill_nodes(restarted, {restarted[0].name: "old_disk"}):
+                yield
+            self.client.wait_until_ready(restarted + others)
 
     @contextlib.contextmanager
     def _record_faults(self, kind: str, nodes: list[Node], disk_faults: dict[str, str] | None = None) -> Iterator[None]:

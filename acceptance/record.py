@@ -91,6 +91,7 @@ class ScheduleWindow:
     start: float
     end: float
     due_times: dict[str, float]
+    late_snapshots: list[str] = field(default_factory=list)
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """The rules. Each yields one `(holds, message)` pair for each comparison that it makes on a record."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from acceptance.record import Record
@@ -56,9 +57,9 @@ def check_expectations(record: Record, report: Report) -> None:
             report.add_checks(expected.rule, iter([(holds, f"expected {expected}, got {exchange}")]))
 
 
-def check_record(record: Record) -> Report:
+def check_record(record: Record, rules: Iterable[str] = RULES) -> Report:
     report, history = Report(), History(record)
-    for rule, check in RULES.items():
-        report.add_checks(rule, check(history))
+    for rule in rules:
+        report.add_checks(rule, RULES[rule](history))
     check_expectations(record, report)
     return report

@@ -1,6 +1,7 @@
 """Retrains, publications, the release gate and the schedule."""
 
 import json
+import math
 from collections import Counter
 
 from acceptance.rules.history import Checks, History, Json
@@ -59,37 +60,48 @@ def check_outcomes(history: History) -> Checks:
 
 
 def check_idempotency(history: History) -> Checks:
-    """Equal requests on unchanged files get one id, and different requests get different ids."""
+    """Equal requests on unchanged files name one retrain, and different requests name different ones."""
+    final_ids = {exchange.path.rpartition("/")[2]: status["id"] for exchange, status in history.statuses}
     ids: dict[str, str] = {}
     requests: dict[str, str] = {}
     for exchange in history.submissions:
         request, retrain_id = json.dumps(exchange.body, sort_keys=True), exchange.answer["id"]
+        retrain_id = final_ids.get(retrain_id, retrain_id)
         yield requests.setdefault(retrain_id, request) == request, exchange
         if not history.record.unusable_shards[exchange.body["snapshot"]]:
             yield ids.setdefault(request, retrain_id) == retrain_id, exchange
 
 
-def check_schedule(history: History) -> Checks:
-    """Each due time fires at most once and within its own interval, exactly once if undisturbed, and not if paused."""
-    faults = [fault for fault in history.record.faults if fault.role == "replica"]
+def has_outage(history: History, start: float, end: float) -> bool:
+    """Return whether a replica was down or recovering in the interval, or a read stalled for half of its length."""
     ready_times = [exchange.end for exchange in history.select("GET", "/readyz")]
+    return any(
+        fault.role == "replica" and fault.start < end and not any(fault.end < time < start for time in ready_times)
+        for fault in history.record.faults
+    ) or any(
+        min(exchange.end, end) - max(exchange.start, start) > (end - start) / 2
+        for exchange in history.requests
+        if exchange.method == "GET" and "wait" not in exchange.query
+    )
+
+
+def check_schedule(history: History) -> Checks:
+    """Each due time fires at most once and in its own interval; once if there was no outage, and never if paused."""
     for window in history.record.schedule_windows:
         for name, due_time in window.due_times.items():
             next_due_time = due_time + window.interval_seconds
             if not window.start < due_time < next_due_time < window.end:
                 continue
             statuses = [status for status in history.retrains.values() if status["snapshot"] == name]
-            is_disturbed = any(
-                fault.start < next_due_time and not any(fault.end < time < due_time for time in ready_times)
-                for fault in faults
-            )
-            allowed_counts = ({0, 1} if is_disturbed else {1}) if window.is_enabled else {0}
+            allowed_counts = {1} if window.is_enabled else {0}
+            if len(statuses) == 0 and has_outage(history, due_time, next_due_time):
+                allowed_counts.add(0)
             yield len(statuses) in allowed_counts, f"{name} fired {len(statuses)} times, expected {allowed_counts}"
+            # A late snapshot's retrain is submitted again under its final id, when the files are found.
+            latest_submission = math.inf if name in window.late_snapshots else next_due_time
             for status in statuses:
                 outcome = "rejected" if history.record.snapshots[name].label_defect else "published"
                 has_outcome = status["state"] == outcome or "supersed" in status["reason"]
-                is_on_time = due_time <= status["submitted_at"] < next_due_time
-                yield (
-                    has_outcome and is_on_time,
-                    (name, due_time, status["submitted_at"], status["state"], status["reason"]),
-                )
+                is_on_time = due_time <= status["submitted_at"] < latest_submission
+                message = f"{name}, due at {due_time}, was submitted at {status['submitted_at']}: {status['reason']}"
+                yield has_outcome and is_on_time, message

@@ -52,8 +52,9 @@ def check_absent_shards(history: History) -> Checks:
     record = history.record
     faults = [fault for fault in record.faults if fault.role == "worker"]
     for version, summary in history.rounds.items():
-        previous_commit = history.entries[version - 1]["committed_at"] if version - 1 in history.entries else 0
-        earliest_request = max(previous_commit, history.retrains[summary["retrain_id"]]["submitted_at"])
+        # A request may be sent while the previous round is being saved, but not before.
+        earlier_commit = history.entries.get(version - 2, {}).get("committed_at", 0)
+        earliest_request = max(earlier_commit, history.retrains[summary["retrain_id"]]["submitted_at"])
         commit = history.entries.get(version, {}).get("committed_at", math.inf)
         stopped = [fault.target for fault in faults if fault.start < earliest_request and commit < fault.end]
         for shard in set(stopped):
@@ -94,8 +95,8 @@ def check_reproducibility(history: History) -> Checks:
     """Equal data and settings give the same steps to 1e-9, whatever the arrival order and the leader."""
 
     def list_points(snapshot_name: str) -> list[np.ndarray]:
-        models = [model for _, model in sorted(history.models.items()) if model["snapshot"] == snapshot_name]
-        return [np.array([*model["coefficients"], model["intercept"]]) for model in models]
+        models = [history.models[version] for version in sorted(history.rounds)]
+        return [np.array([*m["coefficients"], m["intercept"]]) for m in models if m["snapshot"] == snapshot_name]
 
     for names in history.record.repeated_snapshots:
         first_points, second_points = map(list_points, names)

@@ -71,17 +71,24 @@ def run_api(session: Session) -> None:
         run_command(session.record, "status", "--json", *location).expect("exit_statuses", 0, is_ready=True)
 
         # A retrain that is submitted before its snapshot exists keeps its first id as an alias.
-        alias = operator.submit_retrain(describe_hour(1).build_request())
+        late_request = describe_hour(1).build_request()
+        alias = operator.submit_retrain(late_request)
         operator.send("GET", f"/v1/retrains/{alias}").expect("queue_rules", state="pending")
         session.injector.inject_replica_faults("kill")
         session.write_snapshot(describe_hour(1))
-        operator.wait_for_state(alias).expect("queue_rules", state="published")
+        resolved = operator.wait_for_state(alias).expect("queue_rules", state="published").answer
 
-        # The store keeps 100 finished retrains. An older one must keep its id, and not be published again.
-        for hour in range(2, 108):
+        # The store keeps 100 finished retrains. An older one must keep its id and state, and not be published again.
+        corrupt_hour = session.write_snapshot(describe_hour(2, label_defect="clicks_missing"))
+        rejected = operator.run_retrain(corrupt_hour.build_request()).expect("gate_rejects", state="rejected").answer
+        override_path = f"/v1/retrains/{rejected['id']}/override"
+        override_version = operator.send("POST", override_path).expect("override_and_revert").answer["version"]
+        operator.send("POST", "/v1/models/revert", {"version": first["version"]}).expect("override_and_revert")
+        for hour in range(3, 108):
             retrain_id = operator.submit_retrain(session.write_snapshot(describe_hour(hour)).build_request())
             if hour % 25 == 0:
                 session.injector.inject_replica_faults("kill")
             operator.wait_for_state(retrain_id).expect("good_hours_published", state="published")
         operator.run_retrain(first_hour.build_request()).expect("queue_rules", id=first["id"], version=first["version"])
-        operator.send("GET", f"/v1/retrains/{alias}").expect("queue_rules", state="published")
+        operator.run_retrain(late_request).expect("queue_rules", id=resolved["id"], version=resolved["version"])
+        operator.send("POST", override_path).expect("override_and_revert", version=override_version)

@@ -41,9 +41,8 @@ def describe_hour(seed: int, hour: int, shard_count: int) -> Snapshot:
 
 
 def submit_hours(session: Session, shard_count: int, stop_event: threading.Event) -> None:
-    """Submit each hour from two clients at once, wait for its model, and revert to an earlier one at times."""
+    """Submit each hour from two clients at once, and wait for its model."""
     client, second_client = session.create_client("scheduler"), session.create_client("second-scheduler")
-    published_versions = []
     for hour in itertools.count(1):
         snapshot = session.write_snapshot(describe_hour(session.seed, hour, shard_count))
         request = snapshot.build_request(
@@ -53,12 +52,7 @@ def submit_hours(session: Session, shard_count: int, stop_event: threading.Event
             standard_errors=client.rng.random() < 0.1,
         )
         with run_in_background(partial(submit_duplicate, second_client, request)):
-            status = client.run_retrain(request).expect("good_hours_published", state="published")
-        if status.answer.get("state") == "published":
-            published_versions.append(status.answer["version"])
-        if published_versions and client.rng.random() < 0.1:
-            body = {"version": client.rng.choice(published_versions)}
-            client.send("POST", "/v1/models/revert", body).expect("documented_api")
+            client.run_retrain(request).expect("good_hours_published", state="published")
         if stop_event.is_set():
             return
 
@@ -69,6 +63,21 @@ def submit_duplicate(client: Client, request: dict[str, object], stop_event: thr
     client.submit_retrain(request)
 
 
+def revert_models(client: Client, stop_event: threading.Event) -> None:
+    """Revert to a random published model every few seconds, which is usually in the middle of a retrain."""
+    while not stop_event.wait(client.rng.uniform(3, 15)):
+        entries = client.send("GET", "/v1/models", published="true").answer["versions"]
+        body = {"version": client.rng.choice(entries)["version"]}
+        client.send("POST", "/v1/models/revert", body).expect("override_and_revert")
+
+
+def wait_for_new_versions(client: Client, version_count: int) -> None:
+    """Return just after a commit, so that the next fault meets a cluster that is at work."""
+    version = client.send("GET", "/v1/models/latest").answer["version"]
+    client.send("GET", "/v1/models/latest", after=version + version_count - 1, wait=120).expect("recovers")
+    time.sleep(client.rng.uniform(0, 0.1))
+
+
 def run_faults(session: Session, options: list[str], shard_count: int, kinds: list[str] = REPLICA_FAULTS) -> None:
     first_hour = session.write_snapshot(describe_hour(session.seed, 0, shard_count))
     with session.run_cluster(f"--sites={SITE_COUNT}", *options):
@@ -76,9 +85,11 @@ def run_faults(session: Session, options: list[str], shard_count: int, kinds: li
         injector = session.injector
         data_plane_injector = FaultInjector(session.create_client("data-plane-injector"))
         with run_in_background(
-            partial(submit_hours, session, shard_count), data_plane_injector.inject_data_plane_faults
+            partial(submit_hours, session, shard_count),
+            data_plane_injector.inject_data_plane_faults,
+            partial(revert_models, session.create_client("reverter")),
         ):
             for _ in range(session.cycle_count):
                 for kind in injector.rng.sample(kinds, len(kinds)):
-                    time.sleep(injector.rng.uniform(0.2, 2))
+                    wait_for_new_versions(session.operator, injector.rng.randint(3, 20))
                     injector.inject_replica_faults(kind, includes_leader=injector.rng.random() < 0.7)

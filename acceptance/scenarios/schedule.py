@@ -18,7 +18,9 @@ ROW_COUNTS = compute_zipf_row_counts(6, 8000)
 FAULTS = ["kill", "pause", "damage_disk", "kill_etcd", "restart_all", "pause_majority"]
 
 
-def write_hours(session: Session, due_times: dict[str, float], stop_event: threading.Event) -> None:
+def write_hours(
+    session: Session, due_times: dict[str, float], late_snapshots: list[str], stop_event: threading.Event
+) -> None:
     """Write each due time's snapshot. Every third is a second late, and every fifth has lost most of its clicks."""
     first_due_time = (math.floor(read_clock() / INTERVAL_SECONDS) + 1) * INTERVAL_SECONDS
     for hour in itertools.count(1):
@@ -29,10 +31,12 @@ def write_hours(session: Session, due_times: dict[str, float], stop_event: threa
         defect = "clicks_missing" if hour % 5 == 0 else None
         session.write_snapshot(Snapshot(name, session.seed, hour, ROW_COUNTS, label_defect=defect))
         due_times[name] = due_time
+        if read_clock() > due_time:
+            late_snapshots.append(name)
 
 
 def run_pattern_mode(session: Session) -> None:
-    operator, due_times = session.operator, {}
+    operator, due_times, late_snapshots = session.operator, {}, []
     settings = {"enabled": True, "interval_seconds": INTERVAL_SECONDS, "snapshot_pattern": PATTERN}
 
     def run_window(is_enabled: bool, kinds: list[str]) -> None:
@@ -41,11 +45,11 @@ def run_pattern_mode(session: Session) -> None:
             time.sleep(operator.rng.uniform(2, 2.5) * INTERVAL_SECONDS)
             session.injector.inject_replica_faults(kind)
         time.sleep(2.5 * INTERVAL_SECONDS)
-        window = ScheduleWindow(is_enabled, INTERVAL_SECONDS, start, read_clock(), due_times)
+        window = ScheduleWindow(is_enabled, INTERVAL_SECONDS, start, read_clock(), due_times, late_snapshots)
         session.record.schedule_windows.append(window)
         operator.send("GET", "/v1/retrains", limit=100)
 
-    with run_in_background(partial(write_hours, session, due_times)):
+    with run_in_background(partial(write_hours, session, due_times, late_snapshots)):
         wait_until(lambda: any(due_time <= read_clock() for due_time in list(due_times.values())), 30)
         operator.send("PUT", "/v1/schedule", settings).expect("documented_api")
         for _ in range(session.cycle_count):
