@@ -2,10 +2,13 @@
 
 import contextlib
 import http.client
+import os
 import ssl
+import time
+import weakref
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -15,6 +18,9 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.security.tls import create_client_context, validate_token_destination
 
 Body = TypeVar("Body")
+
+MAX_IDLE_SECONDS = 5.0
+"""Consecutive requests share a connection. A firewall may have silently dropped one that was idle for longer."""
 
 
 @dataclass(frozen=True)
@@ -36,8 +42,14 @@ class Response:
             return f"HTTP status {self.status}: {self.body[:200]!r}"
 
 
+class _IdleConnection(NamedTuple):
+    connection: http.client.HTTPConnection
+    process_id: int
+    expiry_time: float
+
+
 class Endpoint:
-    """Each request uses a new connection, so one endpoint can be shared by threads and across forks."""
+    """A connection serves one request at a time, so one endpoint can be shared by threads and across forks."""
 
     def __init__(self, url: str, token: str, ca_file: str | None) -> None:
         self.url = url
@@ -53,23 +65,62 @@ class Endpoint:
         self._path_prefix = parts.path.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         self._ssl_context = _create_ssl_context(ca_file) if parts.scheme == "https" else None
+        self._idle_connections: list[_IdleConnection] = []
+        weakref.finalize(self, _close_connections, self._idle_connections)
 
     def send_request(
         self, method: str, target: str, body: bytes | None, *, connect_seconds: float, response_seconds: float
     ) -> Response:
         """Raise `OSError` or `http.client.HTTPException` unless a complete response arrives within the timeouts."""
+        if connection := self._take_idle_connection():
+            # The replica may have closed it, for example in a restart.
+            with contextlib.suppress(ConnectionError, ssl.SSLError):
+                return self._exchange_messages(connection, method, target, body, response_seconds)
+        return self._exchange_messages(self._create_connection(connect_seconds), method, target, body, response_seconds)
+
+    def _take_idle_connection(self) -> http.client.HTTPConnection | None:
+        while True:
+            try:
+                idle = self._idle_connections.pop()
+            except IndexError:
+                return None
+            if idle.process_id == os.getpid() and time.monotonic() < idle.expiry_time:
+                return idle.connection
+            idle.connection.close()
+
+    def _create_connection(self, connect_seconds: float) -> http.client.HTTPConnection:
         if self._ssl_context is None:
-            connection = http.client.HTTPConnection(self._host, self._port or 80, timeout=connect_seconds)
-        else:
-            connection = http.client.HTTPSConnection(
-                self._host, self._port or 443, timeout=connect_seconds, context=self._ssl_context
-            )
-        with contextlib.closing(connection):
-            connection.connect()
+            return http.client.HTTPConnection(self._host, self._port or 80, timeout=connect_seconds)
+        return http.client.HTTPSConnection(
+            self._host, self._port or 443, timeout=connect_seconds, context=self._ssl_context
+        )
+
+    def _exchange_messages(
+        self,
+        connection: http.client.HTTPConnection,
+        method: str,
+        target: str,
+        body: bytes | None,
+        response_seconds: float,
+    ) -> Response:
+        try:
+            if connection.sock is None:
+                connection.connect()
             connection.sock.settimeout(response_seconds)
             connection.request(method, self._path_prefix + target, body, self._headers)
             response = connection.getresponse()
-            return Response(response.status, response.headers, response.read())
+            response_body = response.read()
+        except BaseException:
+            connection.close()
+            raise
+        if not response.will_close:
+            self._idle_connections.append(_IdleConnection(connection, os.getpid(), time.monotonic() + MAX_IDLE_SECONDS))
+        return Response(response.status, response.headers, response_body)
+
+
+def _close_connections(idle_connections: list[_IdleConnection]) -> None:
+    for idle in idle_connections:
+        idle.connection.close()
 
 
 def _create_ssl_context(ca_file: str | None) -> ssl.SSLContext:
