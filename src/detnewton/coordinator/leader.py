@@ -16,7 +16,7 @@ from detnewton.coordinator.operations import resolve_waiting_retrains
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.runner import RetrainRunner, create_machine
 from detnewton.coordinator.schedule import Scheduler
-from detnewton.coordinator.stored_state import read_input, read_queue
+from detnewton.coordinator.stored_state import read_queue
 from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
 from detnewton.errors import DetnewtonError, InputError
@@ -170,9 +170,7 @@ class Leader:
     async def _run_retrain(self, term: Term, record: RetrainRecord) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
         try:
-            if (retrain := await read_input(term.store, record.id)) is None:
-                raise DetnewtonError(f"the store has no input for retrain {record.id}")
-            machine = await create_machine(term, record, retrain, self._config.timing)
+            machine = await create_machine(term, record, self._config.timing)
             self._runner = RetrainRunner(term, record, machine, self.hub, self._clear_commit_problem)
             await self._runner.run()
         except UNAVAILABLE_ERRORS:

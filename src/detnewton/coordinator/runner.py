@@ -6,8 +6,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from detnewton.consensus.tasks import wait_for_event
-from detnewton.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.coordinator.records import RetrainRecord
+from detnewton.coordinator.stored_state import read_input
 from detnewton.coordinator.term import Term
+from detnewton.errors import DetnewtonError
 from detnewton.protocol.instructions import Broadcast, CloseRound, Finish, Instruction
 from detnewton.protocol.reports import Progress, RetrainState
 from detnewton.protocol.retrain import RetrainMachine
@@ -22,11 +24,14 @@ YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
 
 
-async def create_machine(
-    term: Term, record: RetrainRecord, retrain: RetrainInput, timing: TimingSettings
-) -> RetrainMachine:
+async def create_machine(term: Term, record: RetrainRecord, timing: TimingSettings) -> RetrainMachine:
     """Create the machine, from the attempt's last checkpoint if it has one."""
-    resume = await term.log.load_resume_state(record.id, after_version=record.after_version)
+    # Each read takes a Raft round trip.
+    retrain, resume = await asyncio.gather(
+        read_input(term.store, record.id), term.log.load_resume_state(record.id, after_version=record.after_version)
+    )
+    if retrain is None:
+        raise DetnewtonError(f"the store has no input for retrain {record.id}")
     return RetrainMachine(
         retrain.spec,
         timing,

@@ -9,7 +9,8 @@ from detnewton.history.peer import PeerArchive
 from detnewton.history.tasks import start_task
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
-_DOWNLOAD_COUNT = 4
+_DOWNLOAD_COUNT = 16
+"""Each blob costs a round trip. See journal/wide-area-latency.md."""
 
 
 async def copy_from_peers(archive: Archive, required_peer_count: int) -> None:
