@@ -82,11 +82,13 @@ class LocalMachine:
         if role not in self._roles:
             return
         client = create_client(self._directory)
-        leader = None
+        # The leader is read beforehand: a replica that reacts late would otherwise find itself the successor.
+        leader = client.get_status().leader
         for model in client.follow_models(channel="latest"):
             if model.snapshot == get_snapshot_name(hour):
-                leader = client.get_status().leader
                 break
+            if model.converged:
+                leader = client.get_status().leader
         if role == "relay" or leader == self._machine.replica:
             self._send_signal(role, signal.Signals[signal_name])
             time.sleep(outage_seconds)

@@ -66,7 +66,7 @@ def main():
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
     for pass_index in range(arguments.passes):
-        settings = {"l2": 1e-6 * (1 + pass_index / 1000)} if pass_index else {}
+        settings = {"l2": 1e-6 * (1 + pass_index / 1000), "allow_older": True} if pass_index else {}
         for hour in arguments.hours or range(plan.hour_count):
             result = run_retrain(client, plan, hour, settings, arguments.timeout_seconds)
             with (log_directory / "retrains.log").open("ab") as file:
