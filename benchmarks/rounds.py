@@ -72,7 +72,7 @@ def describe_runs(runs):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("suites", nargs="+", choices=SUITES)
-    parser.add_argument("--seeds", type=int, nargs="+", default=range(301, 306))
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(401, 406))
     parser.add_argument("--warm-hours", type=int, default=2)
     parser.add_argument("--processes", type=int, default=1, help="unlike-400 needs 11 GB in each")
     parser.add_argument("--threads", type=int, default=10)

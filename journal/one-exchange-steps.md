@@ -65,4 +65,10 @@ I had assumed that a secant always helps. Over a long step it measures the avera
 no long pairs, a limit of 0.005 and the finer ladder together, 11 of the 12 seeds took 6 rounds; the one with the
 strongest signal still takes 7. Seeds 201 to 205 then gave 7 rounds in 1 of 10 runs, with a bound just above
 the tolerance in round 6. The bound's factor had been fixed at its worst case of 0.62, and now follows the measured
-margin change from 0.55. Both sets of seeds were thus tuned on, and the reported figures use 301 to 305.
+margin change from 0.55.
+
+Seed 301 then stalled (gap 4e-7, 2e-7, 1e-7) and pooled. Its last displacements were nearly parallel, and their
+curvatures differed by a few percent because the objective is not quadratic, so the correction along their difference
+was noise. The asymmetry of the pairs' curvature matrix measures that error. Requiring its smallest eigenvalue to exceed
+10 times the asymmetry took that seed from 8 rounds to 6; a fixed threshold of 0.4 did as well on those 12 cases, and
+0.03 gave 7. All three sets of seeds were thus tuned on, and the reported figures use 401 to 405.

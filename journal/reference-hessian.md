@@ -39,5 +39,5 @@ With both changes (I did not measure them apart): 4 to 6 warm rounds, and no poo
   continues to an estimated gap of 2e-4, which also gives later hours a better reference.
 - With coefficients that rotate by 0.08 rad an hour, warm rounds crept from 4 to 9 over seven hours, and the tenfold
   progress rule never fired. The reference is now renewed when the observed contraction projects more than 6.8 rounds.
-- Column variances decide before round 1 whether shards are unlike, which saves the two rounds that discovering it
-  costs on label-sorted data.
+- Column variances decide before round 1 whether shards are unlike. Label-sorted shards passed that test, and with 20
+  features also the log-determinant test, and then took 7 or 8 rounds at exponent 0.1. Click rates are now compared too.

@@ -46,3 +46,9 @@ real deployment has stragglers, so it would switch the method off.
 A round waits out the disconnect grace period once, instead of overlapping it with later rounds. That costs up to 5 s,
 and lets a restarted worker return without a change of objective. The period restarts when a shortage ends, or workers
 that return together would be declared missing one moment before they connect.
+
+A rolling restart (one of 40 workers down at any time, 12 s each) failed the retrain at the round limit: every change of
+the declared set restarts convergence, and the set never held still for four rounds. Each readmission now doubles the
+grace period. The five failing schedules then published on all shards in 77 to 144 s; schedules with one to three
+flapping workers slowed from 28 to 60 s to 47 to 84 s. A shard whose answer was non-finite was also awaited for the
+whole straggler timeout; it now gets only the ordinary grace period.

@@ -7,6 +7,7 @@ import pytest
 from msgspec import structs
 
 from detnewton.data.synthetic_spec import Layout
+from detnewton.protocol.evaluation import Evaluator
 from detnewton.protocol.messages import RejectionReason
 from detnewton.protocol.reports import RetrainState
 from detnewton.protocol.settings import Curvature, TimingSettings
@@ -120,6 +121,30 @@ def test_declared_shards_are_readmitted_when_others_die(simulation, hours):
     result = simulation.run_retrain(hours[1], network=Network([]))
     assert_optimal(result, hours[1])
     assert result.model.missing_shards == SHARD_NAMES[8:16]
+
+
+def test_a_rolling_restart_does_not_prevent_convergence(simulation, hours):
+    class Network(DeadWorkers):
+        def is_alive(self, worker, now):
+            return worker != SHARD_NAMES[int(now // 12) % 100]
+
+    assert_optimal(simulation.run_retrain(hours[1], network=Network([])), hours[1])
+
+
+def test_a_shard_that_answers_with_non_finite_values_is_not_awaited(simulation, hours, monkeypatch):
+    evaluate = Evaluator.evaluate
+
+    def evaluate_with_fault(*arguments):
+        submission = evaluate(*arguments)
+        if submission.contributions[0].shard == SHARD_NAMES[0]:
+            submission.contributions[0].gradients[0] = np.nan
+        return submission
+
+    monkeypatch.setattr(Evaluator, "evaluate", evaluate_with_fault)
+    result = simulation.run_retrain(hours[1])
+    assert_optimal(result, hours[1])
+    assert result.model.missing_shards == SHARD_NAMES[:1]
+    assert result.seconds < DELAY_SECONDS
 
 
 @pytest.mark.parametrize("timing", [TimingSettings(), TimingSettings(deadline_seconds=40)])

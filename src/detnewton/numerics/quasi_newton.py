@@ -9,15 +9,22 @@ from detnewton.numerics.summation import average_rows, compute_dot
 SecantPair = tuple[np.ndarray, np.ndarray]
 
 _MINIMUM_EIGENVALUE = 1e-3
+_ERROR_MARGIN = 10.0
+
+
+def _is_reliable(gram: np.ndarray) -> bool:
+    """A quadratic objective gives a symmetric matrix, so the asymmetry measures the error of its entries."""
+    error = np.abs(gram - gram.T).max()
+    return bool(np.linalg.eigvalsh(gram + gram.T)[0] / 2 > _MINIMUM_EIGENVALUE + _ERROR_MARGIN * error)
 
 
 def _solve_gram(pairs: Sequence[SecantPair], products: list[float]) -> np.ndarray:
-    """Solve with the pairs' curvature matrix. The oldest pairs get 0 while the matrix is nearly singular."""
+    """Solve with the pairs' curvature matrix. The oldest pairs get 0 while the matrix is unreliable."""
     gram = np.array([[compute_dot(left[0], right[1]) for right in pairs] for left in pairs])
     norms = np.sqrt(np.diag(gram))
     gram /= np.outer(norms, norms)
     solution = np.zeros(len(pairs))
-    start = next(i for i in range(len(pairs)) if np.linalg.eigvalsh(gram[i:, i:] + gram[i:, i:].T)[0] > 2 * _MINIMUM_EIGENVALUE)
+    start = next(index for index in range(len(pairs)) if _is_reliable(gram[index:, index:]))
     solution[start:] = np.linalg.solve(gram[start:, start:], (products / norms)[start:]) / norms[start:]
     return solution
 

@@ -29,6 +29,7 @@ from detnewton.protocol.settings import RetrainSpec, TimingSettings
 from detnewton.protocol.waiting import WaitPolicy
 
 _LISTED_SHARD_COUNT = 5
+_INVALID_CONTENT_REASONS = (RejectionReason.NON_FINITE, RejectionReason.MALFORMED)
 
 
 class _Phase(enum.Enum):
@@ -185,7 +186,11 @@ class RetrainMachine:
 
     def _handle_submission(self, submission: Submission, now: float) -> list[Rejection]:
         if self._round is not None:
-            return self._round.add_submission(submission, now)
+            rejections = self._round.add_submission(submission, now)
+            for rejection in rejections:
+                if rejection.reason in _INVALID_CONTENT_REASONS and rejection.shard in self._roster.indices:
+                    self._waiting.stop_awaiting(rejection.shard)
+            return rejections
         reason = RejectionReason.WRONG_ROUND
         if submission.tag.retrain_id != self.assignment.retrain_id:
             reason = RejectionReason.WRONG_RETRAIN

@@ -23,6 +23,7 @@ class WaitPolicy:
         self._deadline = now - age + timing.deadline_seconds
         self._last_shortage_time = now
         self._readmitted = roster.build_mask([])
+        self._disconnect_grace = timing.disconnect_grace_seconds
         self.start_phase(now, self._readmitted.copy(), is_loading=True)
 
     def start_phase(
@@ -32,7 +33,11 @@ class WaitPolicy:
         self.quorum_time: float | None = None
         self.excluded = excluded
         self._extension = _LOADING_EXTENSION if is_loading else _ROUND_EXTENSION
-        self._is_awaited = is_awaited
+        self._is_awaited = np.full(len(excluded), is_awaited)
+
+    def stop_awaiting(self, shard: str) -> None:
+        """The shard's answer was invalid, and another is unlikely, so it gets only the ordinary grace period."""
+        self._is_awaited[self._roster.indices[shard]] = False
 
     def has_coverage(self, mask: np.ndarray) -> bool:
         return self._roster.compute_coverage(mask) >= self._minimum_coverage
@@ -53,7 +58,7 @@ class WaitPolicy:
         absent = ~(reported | self.excluded | roster.is_invalid)
         if (absent & ~roster.is_available & ~self._find_dead(now)).any():
             # A worker that keeps reconnecting must not hold the phase open.
-            return now >= self.quorum_time + 2 * self._timing.disconnect_grace_seconds
+            return now >= self.quorum_time + 2 * self._disconnect_grace
         slow = absent & roster.is_available
         return not slow.any() or now >= self.quorum_time + self._compute_grace(reported, slow, self.quorum_time)
 
@@ -64,6 +69,9 @@ class WaitPolicy:
         abandoned = roster.build_mask(checkpoint.stragglers.abandoned_shards)
         returned = excluded & self._find_ready() & ~abandoned & ~self._readmitted
         self._readmitted |= returned
+        if returned.any() and 2 * self._disconnect_grace <= self._timing.straggler_timeout_seconds:
+            # The grace period was too short, and each change of the excluded set restarts the convergence check.
+            self._disconnect_grace *= 2
         chosen: np.ndarray = (excluded & ~returned) | abandoned | roster.is_invalid | self._find_dead(now)
         if not self.has_coverage(roster.is_available & ~chosen):
             chosen = (excluded & ~self._find_ready()) | roster.is_invalid
@@ -83,7 +91,7 @@ class WaitPolicy:
     def _find_dead(self, now: float) -> np.ndarray:
         """Workers often return together, so the grace period starts again when a shortage ends."""
         since = np.maximum(self._roster.unavailable_since, self._last_shortage_time)
-        dead: np.ndarray = now >= since + self._timing.disconnect_grace_seconds
+        dead: np.ndarray = now >= since + self._disconnect_grace
         return dead
 
     def _compute_grace(self, reported: np.ndarray, slow: np.ndarray, quorum_time: float) -> float:
@@ -91,6 +99,6 @@ class WaitPolicy:
         # A shard larger than every reporter is expected to take longer in proportion.
         size_ratio = max(1.0, row_counts[slow].max() / row_counts[reported].max(initial=1))
         elapsed = quorum_time - max(self.start_time, self._last_shortage_time)
-        grace = math.inf if self._is_awaited else elapsed * ((1 + self._extension) * size_ratio - 1)
+        grace = math.inf if self._is_awaited[slow].any() else elapsed * ((1 + self._extension) * size_ratio - 1)
         limit = min(timing.straggler_timeout_seconds, self._deadline - quorum_time)
         return float(max(timing.straggler_grace_seconds, min(grace, limit)))

@@ -18,6 +18,8 @@ from detnewton.protocol.settings import Curvature, RetrainSpec
 
 _MAX_VARIANCE_DISPARITY = 2.0
 """Limit on (mean over shards of a column's variance) times (mean of its inverse); 1 for identical shards."""
+_MAX_LABEL_VARIANCE_SHARE = 0.1
+"""Limit on the share of the label's variance that lies between shards; near 1 for shards sorted by label."""
 _MAX_CENTER_SHIFT = 1.0
 _MAX_SCALE_RATIO = 2.0
 """A carried reference is dropped when a column has moved or changed its scale by more than these."""
@@ -37,6 +39,7 @@ class _Moments:
         click_shares = np.array([summary.click_weight_sum for summary in summaries]) / weight_sums.sum()
         self.shares = weight_sums / weight_sums.sum()
         self.click_rate = float(click_shares.sum())
+        self.click_rate_variance = float(self.shares @ (click_shares / self.shares - self.click_rate) ** 2)
         self.offset_mean = float(self.shares @ [summary.offset_mean for summary in summaries])
         self.minima, self.maxima = minima.min(axis=0), maxima.max(axis=0)
         # Clipping makes the mean of a constant column exact.
@@ -154,6 +157,9 @@ def _convert_model(model: Model, feature_names: list[str], basis: Basis, moments
 
 def _find_disparity(moments: _Moments, feature_names: list[str], penalty_variance: float) -> str | None:
     """Return evidence that the shards' Hessians do not estimate the same matrix, if the moments show any."""
+    label_variance_share = moments.click_rate_variance / (moments.click_rate * (1 - moments.click_rate))
+    if label_variance_share > _MAX_LABEL_VARIANCE_SHARE:
+        return f"the shard explains {label_variance_share:.0%} of the label's variance"
     variances = moments.shard_variances + penalty_variance + 1e-12 * moments.variances + 1e-300
     disparities = (moments.variances + penalty_variance) * (moments.shares @ (1 / variances))
     if disparities.max(initial=0) <= _MAX_VARIANCE_DISPARITY:
