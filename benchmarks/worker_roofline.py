@@ -18,9 +18,11 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.fingerprint import compute_shard_fingerprint
+from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.loading import load_shard
+from detnewton.data.snapshots import find_shard_files
 from detnewton.numerics.dense_shard import warm_up_kernels
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.protocol.settings import DataSettings
 
 LAYOUTS = {
@@ -112,11 +114,11 @@ def measure_layout(directory, layout, arguments, point, expected):
     warm_up_kernels()
     thread_count, gigabytes = arguments.threads, arguments.rows * arguments.features * 4 / 1e9
 
-    shards = []
+    shards, memory = [], TileMemory()
 
     def load():
         shards.clear()  # As a worker does, just before it loads the next snapshot.
-        shards.append(load_shard(str(directory), "shard", DataSettings(), thread_count)[0])
+        shards.append(load_shard(str(directory), "shard", DataSettings(), thread_count, memory)[0])
 
     def decode():
         decode_columns(directory / "shard.parquet", thread_count)
@@ -124,7 +126,7 @@ def measure_layout(directory, layout, arguments, point, expected):
     # A virtual machine may have to fetch a new process's pages from its host, so the first load is reported apart.
     print_record(name=f"first load {layout}", seconds=measure_seconds(load))
     compare_rates(f"reload {layout}", "GB/s", gigabytes, load, decode, arguments.repeats)
-    fingerprint_seconds = measure_seconds(lambda: compute_shard_fingerprint(str(directory), "shard"))
+    fingerprint_seconds = measure_seconds(lambda: compute_fingerprint(find_shard_files(str(directory), "shard")))
     shard, basis = shards[0], (np.zeros(arguments.features), np.ones(arguments.features))
     losses, gradients = shard.compute_gradients(*basis, point[None])
     hessian = shard.compute_hessian(*basis, point, sampling_rate=1.0, seed=0, use_float64=False)

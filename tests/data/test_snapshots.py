@@ -7,7 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_shard_fingerprint
+from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_fingerprint
 from detnewton.data.snapshots import find_shard_files, get_snapshot_uri, list_shards, list_snapshots
 from detnewton.errors import InputError
 
@@ -62,6 +62,10 @@ def test_unsupported_uri_is_refused_without_repeating_its_credentials():
     with pytest.raises(InputError, match="unsupported unknown URI") as raised:
         list_snapshots("unknown://user:secret@bucket/data")
     assert "secret" not in str(raised.value)
+
+
+def compute_shard_fingerprint(snapshot_uri, shard):
+    return compute_fingerprint(find_shard_files(snapshot_uri, shard))
 
 
 def test_copy_has_the_same_fingerprint(tmp_path):

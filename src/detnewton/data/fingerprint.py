@@ -2,23 +2,20 @@
 
 A file of up to `FULL_HASH_BYTES` is hashed completely. A larger one is represented by its size, its tail (which holds
 the Parquet footer, with every column chunk's size and statistics) and evenly spaced samples, so that a coordinator
-does not read terabytes to identify a snapshot. The hash detects accidents; it is not cryptographic.
+does not read terabytes to identify a snapshot. The hash detects accidents; it is not cryptographic. The
+revision notices what the samples miss, but differs between copies.
 """
 
 import xxhash
 
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.snapshots import DataFile, find_shard_files
+from detnewton.data.snapshots import DataFile
 
 FULL_HASH_BYTES = 64 * 2**20
 _READ_BYTES = 2**20
 _TAIL_BYTES = 4 * 2**20
 _SAMPLE_COUNT = 32
 _SAMPLE_BYTES = 64 * 2**10
-
-
-def compute_shard_fingerprint(snapshot_uri: str, shard: str) -> str:
-    return compute_fingerprint(find_shard_files(snapshot_uri, shard))
 
 
 def compute_fingerprint(files: list[DataFile]) -> str:
@@ -31,6 +28,12 @@ def compute_fingerprint(files: list[DataFile]) -> str:
                 source.seek(start)
                 digest.update(source.read_buffer(byte_count))
     return digest.hexdigest()
+
+
+def compute_revision(files: list[DataFile]) -> str:
+    """Return a hash of the modification times of the sampled files, or "" if the fingerprint covers every byte."""
+    times = [file.modification_time_ns for file in files if file.size > FULL_HASH_BYTES]
+    return xxhash.xxh3_64_hexdigest(str(times).encode()) if times else ""
 
 
 def _select_ranges(size: int) -> list[tuple[int, int]]:

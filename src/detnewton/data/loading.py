@@ -21,6 +21,7 @@ from detnewton.numerics.dense_shard import DenseShard
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder
 from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.protocol.messages import ShardSummary
 from detnewton.protocol.settings import DataSettings
 
@@ -29,19 +30,25 @@ _HOLDOUT_SEED = 0x686F6C646F7574
 
 
 def load_shard(
-    snapshot_uri: str, shard: str, settings: DataSettings, thread_count: int = 1
+    snapshot_uri: str, shard: str, settings: DataSettings, thread_count: int = 1, memory: TileMemory | None = None
 ) -> tuple[DenseShard, ShardSummary]:
-    """Load and validate a shard; raise `InputError` for invalid content and `DataUnavailableError` if it may pass."""
+    """Load and validate a shard; raise `InputError` for invalid content and `DataUnavailableError` if it may pass.
+
+    Pass the `memory` of an earlier call, whose shard is no longer referenced, to reuse its pages.
+    """
+    memory = memory or TileMemory()
+    memory.reclaim_tiles()
     files = find_shard_files(snapshot_uri, shard)
     with translate_read_errors(f"shard {shard!r}"):
         fingerprint = compute_fingerprint(files)
         tables, feature_names = _open_tables(files, settings)
-        loader = _ShardLoader(settings, feature_names)
+        loader = _ShardLoader(settings, feature_names, memory)
         tasks = (task for table in tables for task in loader.plan_tasks(table))
         for _ in map_in_threads(_store_columns, tasks, thread_count):
             pass
         if find_shard_files(snapshot_uri, shard) != files:
             raise DataUnavailableError("its files changed while they were being read")
+    memory.release_spare_memory()
     data = DenseShard(loader.builders, len(feature_names), thread_count)
     return data, summarize_shard(data, feature_names, fingerprint)
 
@@ -106,10 +113,11 @@ def _store_columns(task: _ColumnTask) -> None:
 class _ShardLoader:
     """Creates the blocks in row order, as their tasks are requested."""
 
-    def __init__(self, settings: DataSettings, feature_names: list[str]) -> None:
+    def __init__(self, settings: DataSettings, feature_names: list[str], memory: TileMemory) -> None:
         self.builders: list[RowBlockBuilder] = []
         self._settings = settings
         self._feature_names = feature_names
+        self._memory = memory
         self._row_count = 0
         self._negative_labels: set[int] = set()
 
@@ -135,4 +143,5 @@ class _ShardLoader:
         if settings.offset is not None:
             offsets += cells.read_finite_values(span, settings.offset)
         is_held_out = sample_rows(self._row_count, span.row_count, settings.holdout_fraction, _HOLDOUT_SEED)
-        return RowBlockBuilder(self._row_count, len(self._feature_names), labels > 0, weights, offsets, is_held_out)
+        rows = labels > 0, weights, offsets, is_held_out
+        return RowBlockBuilder(self._row_count, len(self._feature_names), *rows, self._memory)

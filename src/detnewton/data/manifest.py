@@ -9,7 +9,7 @@ import msgspec
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.fingerprint import compute_fingerprint
+from detnewton.data.fingerprint import compute_fingerprint, compute_revision
 from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
@@ -41,6 +41,7 @@ class _Measurement:
     shard: str
     byte_count: int
     fingerprint: str
+    revision: str
     row_count: int | None
     weight_sum: float | None
 
@@ -117,7 +118,8 @@ def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> _Me
             weight_sum = row_count if weight is None else math.fsum(_sum_weights(file, weight) for file in files)
     except DetnewtonError:
         pass  # The shard's worker meets the same error and reports it.
-    return _Measurement(shard, sum(file.size for file in files), fingerprint, row_count, weight_sum)
+    byte_count = sum(file.size for file in files)
+    return _Measurement(shard, byte_count, fingerprint, compute_revision(files), row_count, weight_sum)
 
 
 def _sum_weights(file: DataFile, weight: str) -> float:
@@ -143,5 +145,6 @@ def _create_entry(measurement: _Measurement, measurements: list[_Measurement]) -
         weight_sum=float(weight_sum),
         # A file that is still being written must be accepted once it is complete.
         fingerprint="" if is_upper_bound else measurement.fingerprint,
+        revision="" if is_upper_bound else measurement.revision,
         is_upper_bound=is_upper_bound,
     )

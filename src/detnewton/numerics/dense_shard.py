@@ -17,8 +17,9 @@ from detnewton.numerics.native import call_kernel, load_kernels
 from detnewton.numerics.parallel import Result, map_in_threads
 from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
 from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.tile_memory import TileMemory
 
-_SLICE_ROW_COUNT = 16_384
+_SLICE_ROW_COUNT = 32_768
 _PANEL_ROW_COUNT = 4112
 """Rows in one BLAS call. Their products are accumulated in the panel's precision, and panels in float64."""
 _VALIDATION_ROW_COUNT = 65_536
@@ -71,7 +72,8 @@ class DenseShard:
             sampled_rows = np.flatnonzero(is_sampled & (block.weights[: block.row_count] > 0))
             total = np.zeros_like(hessian)
             for rows, panel in reader.gather_panels(block, sampled_rows):
-                total += _multiply_panel(panel, self._convert_to_curvatures(block, rows, point.astype(dtype) @ panel))
+                panel *= np.sqrt(self._convert_to_curvatures(block, rows, point.astype(dtype) @ panel)).astype(dtype)
+                total += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
             return total
 
         for part in self._map_slices(sum_products):
@@ -96,8 +98,9 @@ class DenseShard:
 
         def sum_slice(block: RowBlock) -> np.ndarray:
             block_factors, total = factors[block.first_row : block.first_row + block.row_count], zeros.copy()
-            for rows, panel in reader.gather_panels(block, np.flatnonzero(block_factors)):
-                total += _multiply_panel(panel, block_factors[rows])
+            rows = np.flatnonzero(block_factors)
+            for _, panel in reader.gather_panels(block, rows, np.sqrt(block_factors[rows])):
+                total += panel @ panel.T
             return total
 
         return sum(self._map_slices(sum_slice), zeros)
@@ -154,12 +157,6 @@ def _sum_gradients(block: RowBlock, centers: np.ndarray, scales: np.ndarray, poi
     return np.hstack([sums[:, features] * multipliers + sums[:, -2:-1] * addends, sums[:, -2:]])
 
 
-def _multiply_panel(panel: np.ndarray, factors: np.ndarray) -> np.ndarray:
-    """Return `panel @ diag(factors) @ panel.T`, overwriting `panel`."""
-    panel *= np.sqrt(factors).astype(panel.dtype)
-    return np.asarray(panel @ panel.T)  # NumPy calls syrk for this form, and releases the GIL.
-
-
 class _PanelReader(threading.local):
     """Copies rows into a panel whose columns are those rows in the basis, with a final 1. Each thread reuses one."""
 
@@ -167,19 +164,22 @@ class _PanelReader(threading.local):
         self._basis = centers, scales
         self._memory: np.ndarray = np.empty(0, dtype)
 
-    def gather_panels(self, block: RowBlock, rows: np.ndarray) -> Iterator[tuple[np.ndarray, np.ndarray]]:
-        """Yield (rows, panel). A panel is valid until the next one is requested."""
+    def gather_panels(
+        self, block: RowBlock, rows: np.ndarray, factors: np.ndarray | None = None
+    ) -> Iterator[tuple[np.ndarray, np.ndarray]]:
+        """Yield (rows, panel), with row `rows[k]` multiplied by `factors[k]`. A panel is valid until the next one."""
+        factors = np.ones(len(rows)) if factors is None else factors
         multipliers, addends = block.compute_basis_map(*self._basis)
         for start in range(0, len(rows), _PANEL_ROW_COUNT):
-            panel_rows = rows[start : start + _PANEL_ROW_COUNT]
+            panel_rows, panel_factors = (array[start : start + _PANEL_ROW_COUNT] for array in (rows, factors))
             panel = self._reserve_panel(len(multipliers) + 1, len(panel_rows))
-            call_kernel("gather_rows", block.tiles, panel_rows, multipliers, addends, panel)
+            call_kernel("gather_rows", block.tiles, panel_rows, panel_factors, multipliers, addends, panel)
             if panel.dtype == np.float64 and len(columns := block.error_columns):
                 errors = np.empty((len(columns), len(panel_rows)))
                 error_map = multipliers[columns], np.zeros(len(columns))
-                call_kernel("gather_rows", block.error_tiles, panel_rows, *error_map, errors)
+                call_kernel("gather_rows", block.error_tiles, panel_rows, panel_factors, *error_map, errors)
                 panel[columns] += errors
-            panel[-1] = 1
+            panel[-1] = panel_factors
             yield panel_rows, panel
 
     def _reserve_panel(self, dimension: int, row_count: int) -> np.ndarray:
@@ -207,6 +207,7 @@ def build_dense_shard(
         weights=np.ones(row_count) if weights is None else weights,
         offsets=np.zeros(row_count) if offsets is None else offsets,
         is_held_out=np.zeros(row_count, bool) if is_held_out is None else is_held_out,
+        memory=TileMemory(),
     )
     dtype = np.float32 if features.dtype == np.float32 else np.float64
     for column in range(feature_count):

@@ -54,13 +54,14 @@ def _compile_entry_point(name: str, type_codes: str) -> Any:
         )
 
     def gather_rows(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (5, MAX_AXIS_COUNT))
+        shapes = carray(dimensions, (6, MAX_AXIS_COUNT))
         kernels.gather_rows(
             carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
             carray(addresses[1], shapes[1, 0], np.int64),
             carray(addresses[2], shapes[2, 0], np.float64),
             carray(addresses[3], shapes[3, 0], np.float64),
-            carray(addresses[4], (shapes[4, 0], shapes[4, 1]), last_type),
+            carray(addresses[4], shapes[4, 0], np.float64),
+            carray(addresses[5], (shapes[5, 0], shapes[5, 1]), last_type),
         )
 
     def store_column(addresses: Any, dimensions: Any) -> None:

@@ -150,9 +150,17 @@ def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
 
 @_compile()
 def gather_rows(
-    tiles: np.ndarray, rows: np.ndarray, multipliers: np.ndarray, addends: np.ndarray, output: np.ndarray
+    tiles: np.ndarray,
+    rows: np.ndarray,
+    factors: np.ndarray,
+    multipliers: np.ndarray,
+    addends: np.ndarray,
+    output: np.ndarray,
 ) -> None:
-    """Set `output[j, k] = multipliers[j] * (column j of row rows[k]) + addends[j]`. `rows` is strictly increasing."""
+    """Set `output[j, k] = factors[k] * (multipliers[j] * (column j of row rows[k]) + addends[j])`.
+
+    `rows` is strictly increasing.
+    """
     row_count, start = tiles.shape[2], 0
     while start < len(rows):
         t, stop = rows[start] // row_count, start + 1
@@ -164,12 +172,13 @@ def gather_rows(
             column, multiplier, addend = tiles[t, j], multipliers[j], addends[j]
             _prefetch_cells(tiles[t], (j + _GATHER_PREFETCH_COLUMN_COUNT) * row_count, row_count)
             if is_contiguous:
-                for k in range(stop - start):
-                    output[j, np.uint64(start + k)] = column[np.uint64(first + k)] * multiplier + addend
+                for n in range(stop - start):
+                    k = np.uint64(start + n)
+                    output[j, k] = factors[k] * (multiplier * column[np.uint64(first + n)] + addend)
             else:
-                for k in range(stop - start):
-                    i = np.uint64(rows[np.uint64(start + k)] - t * row_count)
-                    output[j, np.uint64(start + k)] = column[i] * multiplier + addend
+                for n in range(stop - start):
+                    k = np.uint64(start + n)
+                    output[j, k] = factors[k] * (multiplier * column[np.uint64(rows[k] - t * row_count)] + addend)
         start = stop
 
 
@@ -188,26 +197,28 @@ def store_column(
 
     `statistics` receives the weighted sums of `values - shift`, of its square and of its value on clicked rows; the
     unweighted sum of its magnitude; and the minimum and maximum of `values` over the rows of positive weight.
+    `weights` covers either every tile, or one tile, and then applies to each.
     """
     row_count = tiles.shape[2]
     total = square_total = click_total = magnitude = 0.0
     first_row = 0
-    while first_row < len(values) - 1 and weights[first_row] == 0:
+    while first_row < min(len(values), len(weights)) - 1 and weights[first_row] == 0:
         first_row += 1
     minimum = maximum = first_key = _encode_order(values[first_row])
     for t in range(len(tiles)):
         _prefetch_cells(tiles[t], 2 * tiles[t].size + column * row_count, row_count)
-        target = tiles[t, column]
+        target, first_weight = tiles[t, column], t * row_count % len(weights)
         for i in range(min(row_count, len(values) - t * row_count)):
             row = np.uint64(t * row_count + i)
             deviation, target[i] = _transform_value(values[row], shift, multiplier)
-            weighted = weights[row] * deviation
+            weight = weights[np.uint64(first_weight + i)]
+            weighted = weight * deviation
             total += weighted
             square_total += weighted * deviation
             click_total += weighted * labels[row]
             magnitude += abs(deviation)
             key = _encode_order(values[row])
-            key = key if weights[row] > 0 else first_key
+            key = key if weight > 0 else first_key
             minimum, maximum = min(minimum, key), max(maximum, key)
     statistics[0], statistics[1], statistics[2], statistics[3] = total, square_total, click_total, magnitude
     statistics[4] = _decode_order(minimum) if weights[first_row] > 0 else np.inf

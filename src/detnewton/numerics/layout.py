@@ -12,8 +12,8 @@ MAX_AXIS_COUNT = 3
 
 KERNEL_SIGNATURES = (
     ("accumulate_gradients", "ffBddddd"),
-    ("gather_rows", "flddf"),
-    ("gather_rows", "flddd"),
+    ("gather_rows", "fldddf"),
+    ("gather_rows", "fldddd"),
     ("store_column", "fdddBfld"),
     ("store_column", "ddddBfld"),
 )

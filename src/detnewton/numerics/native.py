@@ -9,6 +9,7 @@ import ctypes
 import hashlib
 import os
 import threading
+from array import array
 from functools import cache
 from importlib.metadata import version
 from pathlib import Path
@@ -29,12 +30,15 @@ _LOAD_LOCK = threading.Lock()
 
 def call_kernel(name: str, *arguments: np.ndarray | float) -> None:
     """Run the function `name` of `kernels.py` without the GIL. Arrays must be C-contiguous."""
-    arrays = [np.asarray(argument) for argument in arguments]
-    if not all(array.flags.c_contiguous for array in arrays):
-        raise ValueError(f"the arguments of {name} must be C-contiguous")
-    addresses = np.array([array.ctypes.data for array in arrays], np.uintp)
-    dimensions = np.array([array.shape + (0,) * (MAX_AXIS_COUNT - array.ndim) for array in arrays], np.int64)
-    load_kernels()[name, "".join(array.dtype.char for array in arrays)](addresses.ctypes.data, dimensions.ctypes.data)
+    arrays = list(map(np.asarray, arguments))  # It keeps the scalars' arrays alive during the call.
+    addresses, dimensions, type_codes = array("Q"), array("q"), ""
+    for argument in arrays:
+        if not argument.flags.c_contiguous:
+            raise ValueError(f"the arguments of {name} must be C-contiguous, got strides {argument.strides}")
+        addresses.append(argument.ctypes.data)
+        dimensions.extend(argument.shape + (0,) * (MAX_AXIS_COUNT - argument.ndim))
+        type_codes += argument.dtype.char
+    load_kernels()[name, type_codes](addresses.buffer_info()[0], dimensions.buffer_info()[0])
 
 
 def load_kernels() -> dict[tuple[str, str], Any]:

@@ -9,6 +9,7 @@ from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_G
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
+from detnewton.numerics.tile_memory import TileMemory
 
 _TILE_BYTES = 250 * 1024
 _MAX_TILE_ROW_COUNT = 256
@@ -84,8 +85,9 @@ class RowBlockBuilder:
         weights: np.ndarray,
         offsets: np.ndarray,
         is_held_out: np.ndarray,
+        memory: TileMemory,
     ) -> None:
-        tiles = _allocate_tiles(len(labels), feature_count)
+        tiles = memory.allocate_tiles(_choose_tile_shape(len(labels), feature_count))
         padded_count = tiles.shape[0] * tiles.shape[2]
         held_out_rows = np.flatnonzero(is_held_out)
         self._block = RowBlock(
@@ -106,6 +108,9 @@ class RowBlockBuilder:
         training_rows = np.flatnonzero(self._block.weights)
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
         self._weight_sum = float(self._block.weights.sum())
+        # Equal weights are passed for one tile only. Otherwise each column reads more bytes of weights than of cells.
+        is_uniform = np.ptp(self._block.weights[: len(labels)]) == 0
+        self._column_weights = self._block.weights[: tiles.shape[2] if is_uniform else None]
         self._errors: dict[int, np.ndarray] = {}
         self._statistics = np.zeros((feature_count, STATISTIC_COUNT))
 
@@ -115,7 +120,7 @@ class RowBlockBuilder:
         if len(values) != block.row_count:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
         block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
-        arguments = block.weights, block.labels, block.tiles, column, self._statistics[column]
+        arguments = self._column_weights, block.labels, block.tiles, column, self._statistics[column]
         call_kernel("store_column", values, shift, 1.0, *arguments)
         magnitude = float(self._statistics[column, 3])
         if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
@@ -138,9 +143,11 @@ class RowBlockBuilder:
             self._errors[column] = _pad_rows(errors, len(block.weights), np.float32)
 
     def finish_block(self) -> RowBlock:
-        """Return the complete block. Call it once, after every column is stored."""
+        """Zero the padding and return the complete block. Call it once, after every column is stored."""
         columns = sorted(self._errors)
         tile_count, _, tile_row_count = self._block.tiles.shape
+        self._block.tiles[:, len(self._block.shifts) :] = 0
+        self._block.tiles[-1, :, self._block.row_count - (tile_count - 1) * tile_row_count :] = 0
         column_count = _round_up(len(columns), COLUMN_GROUP_SIZE)
         error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
         for index, column in enumerate(columns):
@@ -173,15 +180,15 @@ def _choose_shift(sample: list[float]) -> float:
     return median if abs(median) > 16 * spread else 0.0
 
 
-def _allocate_tiles(row_count: int, feature_count: int) -> np.ndarray:
-    """Return zeroed tiles of which two fit the L2 cache. NumPy requests huge pages for large arrays."""
+def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
+    """Return the shape of tiles of which two fit the L2 cache."""
     column_count = _round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
     tile_row_count = min(
         _round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
         _round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,
     )
-    return allocate_aligned((math.ceil(row_count / tile_row_count), column_count, tile_row_count), np.float32)
+    return math.ceil(row_count / tile_row_count), column_count, tile_row_count
 
 
 def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:

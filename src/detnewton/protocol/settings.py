@@ -83,6 +83,8 @@ class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     weight_sum: Annotated[float, Meta(ge=0)]
     fingerprint: str = ""
     """Identifies the shard's content. If set, a worker that loaded other content is refused."""
+    revision: str = ""
+    """Changes when a file with a sampled fingerprint is modified. It affects only the retrain id."""
     is_upper_bound: bool = False
     """The counts are bounds (unreadable file, or no manifest); the shard's announcement replaces them."""
 

@@ -6,10 +6,11 @@ import time
 from typing import NamedTuple
 
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.fingerprint import compute_shard_fingerprint
+from detnewton.data.fingerprint import compute_fingerprint, compute_revision
 from detnewton.data.loading import load_shard
-from detnewton.data.snapshots import get_snapshot_uri
+from detnewton.data.snapshots import find_shard_files, get_snapshot_uri
 from detnewton.numerics.dense_shard import warm_up_kernels
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.protocol.evaluation import Evaluator
 from detnewton.protocol.messages import RoundRequest, ShardSummary, Submission
 from detnewton.protocol.settings import DataSettings
@@ -21,6 +22,7 @@ logger = logging.getLogger(__name__)
 class _LoadedShard(NamedTuple):
     snapshot: str
     settings: DataSettings
+    revision: str
     summary: ShardSummary
     evaluator: Evaluator
 
@@ -34,6 +36,7 @@ class ShardHost:
         self._data_directory = data_directory
         self._state = state
         self._thread_count = thread_count
+        self._memory = TileMemory()
         self._loaded: _LoadedShard | None = None
 
     def warm_up(self) -> None:
@@ -47,7 +50,8 @@ class ShardHost:
         self._loaded = None  # Two shards may not fit in memory together.
         gc.collect()  # The traceback of a failed attempt holds its arrays in a reference cycle.
         start_time = time.monotonic()
-        data, summary = load_shard(snapshot_uri, self.shard, settings, self._thread_count)
+        revision = compute_revision(find_shard_files(snapshot_uri, self.shard))
+        data, summary = load_shard(snapshot_uri, self.shard, settings, self._thread_count, self._memory)
         evaluator = Evaluator(
             self.shard,
             self.worker,
@@ -57,7 +61,7 @@ class ShardHost:
             summary.training_weight_sum,
             self._state,
         )
-        self._loaded = _LoadedShard(snapshot, settings, summary, evaluator)
+        self._loaded = _LoadedShard(snapshot, settings, revision, summary, evaluator)
         seconds = round(time.monotonic() - start_time, 3)
         logger.info("shard loaded", extra={"snapshot": snapshot, "row_count": summary.row_count, "seconds": seconds})
         return summary
@@ -77,8 +81,9 @@ class ShardHost:
         if loaded is None or (loaded.snapshot, loaded.settings) != (snapshot, settings):
             return None
         try:
-            fingerprint = compute_shard_fingerprint(snapshot_uri, self.shard)
+            files = find_shard_files(snapshot_uri, self.shard)
+            identity = compute_fingerprint(files), compute_revision(files)
         except DataUnavailableError:
             # A storage outage need not stop a retrain: the leader compares the fingerprint with the manifest's.
             return loaded.summary
-        return loaded.summary if fingerprint == loaded.summary.fingerprint else None
+        return loaded.summary if identity == (loaded.summary.fingerprint, loaded.revision) else None
