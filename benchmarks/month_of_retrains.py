@@ -3,7 +3,8 @@
     python benchmarks/month_of_retrains.py [--retrains 720] [--replicas 3] [--manifest-shards 4000]
 
 The manifest is padded with empty shards, so that each retrain's input is as large as a big deployment's. Every
-retrain must be published once, and each sampled model must be the optimum of its snapshot.
+retrain must be published once, and each sampled model must be the optimum of its snapshot. Round records
+expire after as many retrains as they do at one an hour: maintenance takes memory for each retained version.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from detnewton import Model
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.shards import measure_shards
 from detnewton.cluster.topology import Topology
+from detnewton.config.history import HistoryConfig
 from detnewton.data.manifest import build_manifest
 from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import SyntheticSpec
@@ -29,6 +31,8 @@ from detnewton.protocol.settings import DataSettings, ManifestEntry
 
 DISTINCT_SNAPSHOT_COUNT = 24
 SAMPLE_COUNT = 12
+RETRAIN_SECONDS = 0.5
+"""The typical duration of a retrain here, which stands for an hour."""
 MIB = 2**20
 
 
@@ -91,6 +95,7 @@ def run_month(data_directory: Path, retrain_count: int, replica_count: int, shar
         spec = SyntheticSpec(shard_count=8, rows_per_shard=5000, feature_count=20, click_rate=0.1, hour=hour)
         write_snapshot(spec, data_directory / f"hour-{hour}")
     overrides = {"timing": {"disconnect_grace_seconds": 0.0}, "training": {"gate": False}}
+    overrides["history"] = {"record_retention_hours": HistoryConfig().record_retention_hours * RETRAIN_SECONDS / 3600}
     with open_local_cluster(Topology(replica_count=replica_count, overrides=overrides), None) as cluster:
         cluster.start_nodes(str(data_directory), measure_shards(str(data_directory / "hour-0")))
         cluster.wait_until_ready()

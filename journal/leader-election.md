@@ -40,8 +40,40 @@ for the failover, and 5.0 s between successful reads (median 2.0 to 2.5 s, of wh
 
 At 80 ms the same two cases took 1.82 (1.47-3.02) and 2.22 (2.12-2.60), with read gaps of at most 2.35 s (n=10).
 
-Not tried: moving etcd's leadership to the leading coordinator. It would save a round trip in every commit, but make every
-leader failure the slow case.
+## Against split votes
+
+The leading machine is frozen, with 200 ms round trips and a load average of 50 to 140. The first five rows ran at the
+same time, 20 trials each, and lose both leaders.
+
+| Change, each by itself | Failover | Longest read gap |
+|---|---|---|
+| None: election timeout 0.6 s, 10 ticks | 2.87 (2.56-8.94) | 2.35 (1.69-8.18) |
+| 40 ticks | 3.58 (2.59-7.51) | 2.70 (1.69-6.57) |
+| Election timeout 0.4 s | 2.62 (2.43-9.37) | 1.65 (1.49-8.49) |
+| Timeouts of 0.45, 0.7 and 0.95 s | 3.06 (2.65-4.76) | 2.31 (1.75-4.17) |
+| Timeouts of 0.45, 1.05 and 1.65 s, whose random ranges hardly overlap | 3.82 (3.40-6.19) | 2.92 (2.32-5.16) |
+| The leader moves etcd's leadership to another replica (n=15; chosen) | 2.63 (2.52-3.17) | 0.43 (0.42-0.69) |
+
+Finer ticks cannot help, since the window for a split is the one-way delay and not a tick. We expected staggered timeouts
+to remove splits for free. But a follower ignores vote requests until its own timeout has passed (`inLease` in Raft's
+`Step`), so an election lasts at least the longer timeout. Staggering may shorten the tail, but 20 trials do not
+establish that, and no setting brings the read gap under 2 s: even without a split it is about 1.7 s.
+
+With the leaders on separate replicas, 15 trials each:
+
+| Fault | 80 ms: failover, read gap | 200 ms: failover, read gap |
+|---|---|---|
+| SIGKILL of the leader | 0.64 (0.48-0.70), 0.19 (0.18-0.20) | 1.01 (0.89-1.56), 0.43 (0.42-0.81) |
+| The leader's machine freezes | 2.27 (2.11-2.32), 0.19 (0.18-0.23) | 2.63 (2.52-3.17), 0.43 (0.42-0.69) |
+| The machine of etcd's leader freezes | 1.43 (1.19-1.80), 1.09 (1.07-1.45) | 2.34 (2.08-6.06), 2.22 (1.60-4.37) |
+
+Losing the leader now meets both targets. **The slow election has moved, not gone**: at 200 ms, the loss of the follower
+that leads etcd still interrupts reads for more than 2 s. The two also coincide for up to one lease period after an
+election, and a site that holds both replicas can fail as a whole.
+
+The price is one more round trip in each of the leader's store requests, which by counting is about five on a retrain's
+critical path. etcd drops proposals during a transfer, and an unknown outcome would end the term, so the transfer holds the
+leader's write lock.
 
 ## Needless elections
 

@@ -56,3 +56,12 @@ With 1,000 worker processes behind 4 relays, on 32 cores at a load average of 10
 that closed during 8 retrains were those of the relay that was killed and the one that was stopped. The short timeout
 has a price: those idle workers used 0.6 cores in total for their heartbeats. Slowing the heartbeats between retrains
 was rejected, because a relay that hung while idle would then delay the next retrain by 20 s.
+
+## A relay that reaches only followers
+
+Such a relay looked healthy and kept its site absent. The leader's handover covers this only when the retrain is delayed,
+so a site with under 10% of the data was left out of every model.
+
+Releasing the workers whenever no connected replica leads would also do so in each election, and add a site's TLS
+handshakes to the failover. The relay therefore asks the followers' `/healthz` whether they have just seen a lease
+renewal, which a dead leader does not produce. It asks only while it has no assignment and lacks a link.

@@ -38,8 +38,13 @@ growth. `mallinfo2` showed 18.0 to 18.8 MiB in use from version 700 on, while th
 | The name that sorts later wins, and older ones are refused | `hour-10` sorts before `hour-9`, `cold` before `warm`, and a backfill is impossible |
 | Compare numbers if the names have the same form, else the later submission wins | Chosen |
 
-An older snapshot queues instead of being refused, since an operator who asks for it usually means it. A queue brings
-head-of-line blocking: a retrain below 90% coverage can stay delayed for ever. It therefore yields after 15 s. The time
+At first an older snapshot always queued, on the guess that whoever asks for it means it. A review found the
+counterexample: hour 4 supersedes hour 3, the outside scheduler sees a failure and retries, and hour 3 replaces hour 4 in
+service. Refusing only known ids would miss a request that never arrived during an outage. So a snapshot older than a
+published or queued one needs `allow_older`, which also keeps backfills possible. The cost is that names such as
+`features-400` and `features-100` look ordered and need the flag.
+
+A queue brings head-of-line blocking: a retrain below 90% coverage can stay delayed for ever. It therefore yields after 15 s. The time
 doubles with each attempt, because otherwise two retrains that both load slowly could preempt each other indefinitely.
 
 ## A snapshot that does not exist yet
@@ -49,3 +54,15 @@ manifest, which becomes an alias later. It supersedes nothing until then, so a m
 
 Starting as soon as the directory has a file would be wrong: the first shard written would be the whole denominator, and
 the model would declare full coverage. A waiting retrain therefore needs the marker, unless the shards are configured.
+
+## A snapshot that exists in part
+
+That rule missed a directory that already held some files: they became the whole denominator.
+
+| Evidence of an absent shard | Problem |
+|---|---|
+| Its worker is connected | A local cluster runs workers for the shards of all snapshots. The id would depend on who is connected, so a retry could publish twice |
+| The published model used it | After the removal of more than 10% of the data, nothing would ever be published again. A shard directory with half of its files would still pass |
+| Wait for the marker, unless the shards are configured or a manifest exists | Chosen. It depends on the files alone, and a removal needs nothing but the marker |
+
+Local clusters turn the rule off, because their users point them at finished files that have no marker.
