@@ -39,5 +39,9 @@ With both changes (I did not measure them apart): 4 to 6 warm rounds, and no poo
   continues to an estimated gap of 2e-4, which also gives later hours a better reference.
 - With coefficients that rotate by 0.08 rad an hour, warm rounds crept from 4 to 9 over seven hours, and the tenfold
   progress rule never fired. The reference is now renewed when the observed contraction projects more than 6.8 rounds.
+- That rule needed a complete sum, so it never fired with stragglers: on real machines, with 2% absent in every round,
+  warm rounds went 5, 6, 8, 8, 9, 11. It now also uses estimated gradients, from round 2 on. Under the generator's drift
+  it renews the reference about every fifth hour, so "no pooled round in the steady state" holds only between renewals.
+  Never renewing would keep that claim and double the wall time.
 - Column variances decide before round 1 whether shards are unlike. Label-sorted shards passed that test, and with 20
   features also the log-determinant test, and then took 7 or 8 rounds at exponent 0.1. Click rates are now compared too.

@@ -40,20 +40,31 @@ def find_disagreement(responses: Responses, diagnostics: WeightDiagnostics | Non
 
 
 def find_slow_progress(checkpoint: Checkpoint) -> str | None:
+    estimates = checkpoint.gap_estimates
+    if not (_has_stalled(checkpoint) or _is_reference_slow(checkpoint)):
+        return None
+    return "the gap estimate falls slowly: " + ", ".join(f"{estimate:.2g}" for estimate in estimates[-3:])
+
+
+def _has_stalled(checkpoint: Checkpoint) -> bool:
     is_anchor = checkpoint.history[-1].is_anchor
     # With absent shards, an estimate also jumps when a sum is completed, so progress is judged over more rounds.
     estimates, window = checkpoint.gap_estimates, 2 if is_anchor else 3
-    if len(estimates) <= window:
-        return None
-    earlier, latest = estimates[-1 - window], estimates[-1]
-    if latest >= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION):
-        is_slow = is_anchor or latest >= GAP_TOLERANCE
-    elif checkpoint.reference_digest is not None and is_anchor and latest >= GAP_TOLERANCE:
-        remaining_count = window * math.log(GAP_TOLERANCE / 3 / latest) / math.log(latest / earlier)
-        is_slow = len(estimates) + remaining_count > _MAX_REFERENCE_ROUND_COUNT
-    else:
-        is_slow = False
-    return f"the gap estimate went from {earlier:.2g} to {latest:.2g} in {window} rounds" if is_slow else None
+    if len(estimates) <= window or (estimates[-1] < GAP_TOLERANCE and not is_anchor):
+        return False
+    earlier = estimates[-1 - window]
+    return estimates[-1] >= earlier * (1.0 if earlier > LONG_STEP_GAP else _MAX_CONTRACTION)
+
+
+def _is_reference_slow(checkpoint: Checkpoint) -> bool:
+    """Project the round count from the last two rounds' contraction. Absent shards add one, to complete the sum."""
+    recent = checkpoint.gap_estimates[-3:]
+    if checkpoint.reference_digest is None or len(recent) < 2 or not recent[0] > recent[-1] > 3 * GAP_TOLERANCE:
+        return False
+    remaining_count = (len(recent) - 1) * math.log(GAP_TOLERANCE / 3 / recent[-1]) / math.log(recent[-1] / recent[0])
+    projected_count = len(checkpoint.gap_estimates) + remaining_count + (not checkpoint.history[-1].is_anchor)
+    # The first step has no secant pair, and is the slowest.
+    return projected_count - (len(recent) == 2) > _MAX_REFERENCE_ROUND_COUNT
 
 
 def find_unfit_reference(checkpoint: Checkpoint, was_used: bool) -> str | None:
