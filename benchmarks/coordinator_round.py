@@ -1,8 +1,9 @@
 """The coordinator's own time for a round, with TLS: broadcast and gather, combine, and the commit on 3 replicas.
 
 The replicas, etcd and the relays are real processes. The workers are simulated, many to a process, each with its own
-credential and connections. All hold the same rows, and replay contributions that the real evaluator computed in an
-earlier, untimed retrain, so their computation is excluded. The times are those in the leader's log.
+credential and connections. All hold the same rows, so each process runs the real evaluator once for a request. Every
+worker replays that contribution exactly one second after the request reached it, and that second is subtracted from
+the gather. The times are those in the leader's log.
 
     python -m benchmarks.coordinator_round --workers 1000
     python -m benchmarks.coordinator_round --workers 4000 --relays 4
@@ -40,30 +41,29 @@ from detnewton.transport.runtime import run_until_signal
 from detnewton.transport.uplink import Uplink
 from tests.protocol.simulation import MemoryState
 from tests.support.models import build_model
+from tests.support.waiting import wait_until
 
 ROW_COUNT = 30_000
-UNTIMED_RETRAIN_COUNT = 2
-"""The first retrain has no published model to score, so the second is the first whose requests recur."""
+COMPUTE_SECONDS = 1.0
+FIRST_SHARD = "shard-0000"
 
 
 class ReplayedShard:
-    """One for each process. `evaluation_count` is shared with the parent."""
+    """The rows that the workers of one process share."""
 
-    def __init__(self, name, data, summary, evaluation_count):
+    def __init__(self, data, summary):
         self.summary = summary
-        self._evaluation_count = evaluation_count
-        self._submissions = {}
+        self._tag = self._evaluation = None
         self._evaluator = Evaluator(
-            name, name, data, summary.feature_names, summary.row_count, summary.weight_sum, MemoryState()
+            FIRST_SHARD, "", data, summary.feature_names, summary.row_count, summary.weight_sum, MemoryState()
         )
 
-    def get_submission(self, name, request, reference_blob):
-        if request.task not in self._submissions:
-            self._submissions[request.task] = self._evaluator.evaluate(request, reference_blob)
-            self._evaluation_count.value += 1
-        submission = self._submissions[request.task]
-        contribution = replace(submission.contributions[0], shard=name, worker=name)
-        return replace(submission, tag=request.tag, contributions=[contribution])
+    def start_evaluation(self, request, reference_blob):
+        """Return a future of the submission."""
+        if request.tag != self._tag:
+            evaluation = asyncio.to_thread(self._evaluator.evaluate, request, reference_blob)
+            self._tag, self._evaluation = request.tag, asyncio.ensure_future(evaluation)
+        return self._evaluation
 
 
 class SimulatedWorker:
@@ -80,7 +80,13 @@ class SimulatedWorker:
 
     def handle_request(self, request, reference_blob):
         if request:
-            self.uplink.send_message(self._shard.get_submission(self._name, request, reference_blob))
+            evaluation = self._shard.start_evaluation(request, reference_blob)
+            asyncio.get_running_loop().call_later(COMPUTE_SECONDS, evaluation.add_done_callback, self._send_reply)
+
+    def _send_reply(self, evaluation):
+        submission = evaluation.result()
+        contribution = replace(submission.contributions[0], shard=self._name, worker=self._name)
+        self.uplink.send_message(replace(submission, contributions=[contribution]))
 
     def ignore_event(self, *_arguments):
         pass
@@ -106,6 +112,7 @@ def print_round_times(log_path, retrain_ids):
     records = [json.loads(line) for line in log_path.read_text().splitlines() if '"round saved"' in line]
     rounds = [record["seconds"] for record in records if record["retrain"] in retrain_ids]
     milliseconds = {stage: 1000 * np.array([r[stage] for r in rounds]) for stage in ("gather", "combine", "commit")}
+    milliseconds["gather"] -= 1000 * COMPUTE_SECONDS
     milliseconds["sum"] = sum(milliseconds.values())
     stages = (f"{stage} {np.median(values):.0f} ({values.max():.0f})" for stage, values in milliseconds.items())
     print(f"  median (slowest) ms of {len(rounds)} rounds: {', '.join(stages)}")
@@ -116,13 +123,10 @@ def build_initial_model(spec):
     return build_model(feature_names=spec.get_feature_names(), coefficients=coefficients.tolist(), intercept=intercept)
 
 
-def measure_retrains(cluster, client, options, rows, evaluation_count, retrain_count):
-    retrain_ids = []
-    for index in range(UNTIMED_RETRAIN_COUNT + retrain_count):
-        if index == UNTIMED_RETRAIN_COUNT:
-            evaluation_count.value, start_time = 0, time.perf_counter()
-        snapshot = f"hour-{time.time_ns()}"
-        retrain_ids.append(client.submit_retrain(snapshot, **options))
+def measure_retrains(cluster, client, options, rows, retrain_count):
+    retrain_ids, start_time = [], time.perf_counter()
+    for _ in range(retrain_count):
+        retrain_ids.append(client.submit_retrain(f"hour-{time.time_ns()}", **options))
         status = client.wait_for_retrain(retrain_ids[-1])
         assert status.state == "published", status.reason
     seconds, model = (time.perf_counter() - start_time) / retrain_count, client.get_model()
@@ -130,11 +134,11 @@ def measure_retrains(cluster, client, options, rows, evaluation_count, retrain_c
     gap = estimate_gap(point, model.l2, [sum_derivatives(rows.features, rows.labels, point)])
     summary = client.get_round(model.version)
     print(
-        f"{options['curvature']}: {seconds:.2f} s a retrain of {model.round_count} rounds, gap {gap:.0e}, "
-        f"{summary.contribution_bytes / 1e6:.1f} MB a round, reference used: {summary.uses_reference}, "
-        f"{evaluation_count.value} evaluations timed"
+        f"{options['curvature']}{' with a reference' * summary.uses_reference}: "
+        f"{seconds - COMPUTE_SECONDS * model.round_count:.2f} s a retrain of {model.round_count} rounds, "
+        f"{summary.contribution_bytes / 1e6:.1f} MB a round, gap {gap:.0e}"
     )
-    print_round_times(cluster.state.log_path, retrain_ids[UNTIMED_RETRAIN_COUNT:])
+    print_round_times(cluster.state.log_path, retrain_ids)
     assert gap <= 1e-8 and model.coverage == 1
 
 
@@ -152,10 +156,8 @@ def run_benchmark(stack, arguments):
     cluster.wait_until_ready()
     workers = [(f"shard-{index:04}", topology.get_site_name(index)) for index in range(arguments.workers)]
     issue_credentials(cluster.state.credential_directory, workers={name: [name] for name, _ in workers})
-    context = multiprocessing.get_context("fork")
-    evaluation_count = context.Value("i")
+    context, shard = multiprocessing.get_context("fork"), ReplayedShard(data, summary)
     for index in range(arguments.worker_processes):
-        shard = ReplayedShard(workers[index][0], data, summary, evaluation_count)
         share = workers[index :: arguments.worker_processes]
         process = context.Process(target=run_workers, args=(cluster.config, share, shard))
         process.start()
@@ -163,11 +165,12 @@ def run_benchmark(stack, arguments):
         stack.callback(process.kill)
     description = cluster.publish_description()
     client = Client(cluster.config.get_replica_urls(), description.operator_token, ca_file=description.ca_file)
+    wait_until(lambda: len(client.get_status().workers) == len(workers))
     manifest = [ManifestEntry(shard=name, row_count=ROW_COUNT, weight_sum=ROW_COUNT) for name, _ in workers]
     for curvature in arguments.curvatures:
-        # A warm start keeps an earlier retrain's reference, and a fixed one makes the requests recur.
+        # A warm start keeps an earlier retrain's reference, and a fixed one gives every retrain the same rounds.
         options = {"manifest": manifest, "curvature": curvature, "initial_model": build_initial_model(spec)}
-        measure_retrains(cluster, client, options, rows, evaluation_count, arguments.retrains)
+        measure_retrains(cluster, client, options, rows, arguments.retrains)
 
 
 if __name__ == "__main__":
