@@ -38,6 +38,34 @@ Each feature removed from the final kernel by itself (alternating runs, median o
 | No prefetch of the next tile | 11.6 | 10.1 | 5.6 |
 | No pairing | 14.4 | 10.4 | 4.2 |
 
+## Back to plain loops
+
+The tables above and in the next section are for explicit vectors. The product's kernels are plain Numba loops again
+(see kernel-compilation.md), with one intrinsic: prefetch. Two points, thread CPU time, at a load average of 50 to 160.
+Each cell gives the plain loops, then the explicit vectors in the same alternating run.
+
+| Change, cumulative | 400 features | 100 features |
+|---|---|---|
+| Pairs, four columns for each loop, polynomials evaluated in a loop; no prefetch | 4.7 / 12.5 | 2.9 / 10.1 |
+| Polynomials written out | 12.9 / 25.0 | 6.2 / 10.5 |
+| Prefetch in a burst before each column group | 14.4 / 15.4 | 8.4 / 12.5 |
+| Prefetch between groups of 32 rows in the first pass | 15.3 / 15.4 | 10.9 / 12.5 |
+| Three quarters of the prefetches in the first pass | 15.0 / 15.4 | 11.5 / 12.5 |
+| At most 256 rows in a tile, instead of 512 | unchanged | 11.9 / 12.3 |
+
+Three things silently prevent vectorisation:
+
+- An inner loop over a polynomial's coefficients, in a tuple or in a constant array. LLVM unrolled it only partly.
+- A prefetch, or any other call. Hence the loop over groups of 32 rows.
+- A conditional minimum. The store kernel compares integers that sort as the floats do, and substitutes the first
+  weighted row's value for a row of weight 0.
+
+An L2 hint was slower (13.5 against 14.4). Prefetching the weights and offsets gained 0 to 6% at one or two points, and
+was left out. Slices of 65,536 rows instead of 16,384 gained 8% at two points, which is the interpreter's share; the
+choice is 32,768, so that small shards still use several threads. An odd point is paired with zeros, which costs about
+11% for one point (10.5 against 11.8) and halves the code. LLVM chose 512-bit vectors on this processor by itself. It
+prefers 256 bits on Intel's, which I could not measure.
+
 ## Prefetching and tile size
 
 One point / two points, alternating runs, median of 9:
@@ -71,5 +99,5 @@ Prefetching in the gather gained 23% there.
 
 ## Threads
 
-A shard is cut into slices of about 16,000 rows, and their results are added in order. That makes results independent of
+A shard is cut into slices of about 32,000 rows, and their results are added in order. That makes results independent of
 the thread count. Threads exist only during a call, so a parent can fork at any other time.

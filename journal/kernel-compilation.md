@@ -1,9 +1,11 @@
-# Compiling the kernels: llvmlite instead of Numba
+# Compiling the kernels: Numba, with a cache of the machine code
 
 **Problem.** The kernels were first written in Numba with `cache=True`. Timing a worker's start showed that Numba took
 about 0.9 s with a warm cache, while the goal for a whole `train` command on 2M x 100 was 2.2 s. Loading the cache alone
 took 0.6 s for three small kernels, because Numba first initialises all its registries and imports `scipy.linalg`. A fresh
 installation paid about 4 s more.
+
+## First answer: a kernel language on llvmlite
 
 | Option | Import | First use | Later uses |
 |---|---|---|---|
@@ -12,18 +14,41 @@ installation paid about 4 s more.
 | llvmlite, LLVM's O1 pipeline | 0.05 s | 0.26 s | 0.26 s |
 | llvmlite, only the SROA pass | 0.05 s | 0.17 s | 0.17 s |
 
-The fast gradient kernel already needed explicit vectors (see gradient-kernel.md), so Numba was contributing only loops
-and argument passing. `numerics/simd.py` and `numerics/compiler.py` now provide those on llvmlite, the LLVM binding that
-Numba itself uses. The O1 pipeline gained nothing over SROA alone: 13.7 against 13.6 GB/s for the gradient, and 7.5
-against 7.1 GB/s for the store kernel.
+The fast gradient kernel seemed to need explicit vectors, so Numba was contributing only loops and argument passing. A
+small language that emitted LLVM instructions replaced it (`experiments/llvmlite_kernels/`). The O1 pipeline gained
+nothing over SROA alone: 13.7 against 13.6 GB/s for the gradient, and 7.5 against 7.1 GB/s for the store kernel.
 
-**Side benefits.** No cache directory has to be writable, and no cache can be stale: Numba's does not notice a change in
-an imported helper. Python loops in a kernel unroll at compile time, which made the pairing of points a few lines.
+It needed no cache and had no slow first use. It was also a compiler of our own: 300 lines, and a language that every
+reader had to learn, where the design calls for Numba. And its premise was wrong: plain loops are as fast (see
+gradient-kernel.md).
 
-**Costs.** About 300 lines of our own, a kernel language that a reader has to learn, and no bounds checking. The tests
-compare the kernels with NumPy at shapes around the vector and tile boundaries. The IR has no processor-specific
-intrinsic, but it has run only on x86-64.
+## The choice: plain Numba loops, and cached machine code
 
-**Not tried.** Caching the object code would save up to 0.1 s more, and would bring back the cache directory.
+The 0.9 s is Numba's import and initialisation, not the loading of code. So `entry_points.py` compiles each kernel as a
+`cfunc`, takes its optimised IR from `inspect_llvm()` and emits one object file of 43 KB. `native.py` stores that under
+a hash of the sources, the library versions, the `NUMBA_*` variables and the processor, and later loads it with llvmlite.
 
-The Numba kernels are in `experiments/numba_kernels/`.
+CPU seconds from NumPy's import to callable kernels, three alternating runs at a load average of 90 on 32 cores:
+
+| Option | Seconds |
+|---|---|
+| The llvmlite language | 0.34, 0.33, 0.38 |
+| Numba, machine code from the cache | 0.09, 0.12, 0.16 |
+| Numba, empty cache | 10.3, 10.6, 12.2 |
+
+I did not measure overlapping Numba's own start with the coordinator's: nothing can be stored until the kernels exist.
+
+**The cost is the first start.** Most of it is Numba compiling 36 functions, helpers and overloads included, and no
+single step dominates. `make setup` pays it once. Compiling the five
+signatures in separate processes should about halve it; I did not build that.
+
+**What had to be handled.**
+
+- A `cfunc` wrapper refers to Numba's runtime and to Python's error functions, although the kernels never raise.
+  Internal linkage, constant propagation and dead code elimination remove those references. If another Numba release
+  leaves one, the code still runs, but is not cached.
+- Numba's private `_nrt=False` option cannot compile `carray`, and turned out to be unnecessary.
+- The cache holds executable code, so a file must have the right checksum, belong to the user and be writable by nobody
+  else. Concurrent first starts each compile and rename their result into place.
+
+The earlier Numba kernels are in `experiments/numba_kernels/`.

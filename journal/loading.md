@@ -18,9 +18,9 @@ Peak memory at 2.5M x 400 is 1.07 to 1.12 times the shard.
 | Change | Before | After | Kept |
 |---|---|---|---|
 | Explicit vectors with minimum and maximum fused in, instead of auto-vectorised loops and two NumPy passes (one core, from memory; one run each) | 1.5 | 3.5 to 6.4 | Yes |
-| Non-temporal stores (store kernel, 125,000-row groups) | 6.2 | 7.8 | Yes |
-| The same, 1M-row groups | 4.1 | 5.2 | Yes |
-| Prefetching the store's target instead | 6.2 | 6.7 | No |
+| Non-temporal stores (store kernel, 125,000-row groups) | 6.2 | 7.8 | Until the kernel became a plain loop |
+| The same, 1M-row groups | 4.1 | 5.2 | Likewise |
+| Prefetching the store's target instead | 6.2 | 6.7 | Since then |
 | Memory-mapping the Parquet file (whole load, two threads, median of 5) | 1.43 | 1.38 | No |
 | Four times as many cells in each read | 1.43 | 1.46 | No |
 | Four times as many cells in each task | 1.43 | 1.30 | No |
@@ -53,15 +53,51 @@ Merely writing to 4 GB of new memory took 4.6 and 6.5 s in those runs. The fourt
 a huge `MALLOC_TRIM_THRESHOLD_`, in a separate run at a lower load, so it overstates the gain somewhat.
 **The target is missed:** 0.3 to 0.7 GB/s per core under this load, and about half the decoder's rate at best.
 
-Two options remain. A worker could reuse the previous snapshot's tiles, which should approach the fourth column on such
-hosts. A Parquet page decoder of our own could fuse dictionary decoding with the store; the profile suggests a gain of
-about 30%, which does not justify a second implementation of the format.
+A Parquet page decoder of our own could fuse dictionary decoding with the store; the profile suggests a gain of about
+30%, which does not justify a second implementation of the format.
+
+## Reusing memory, and reading ahead
+
+Each block has its own memory mapping, with huge pages. The next load takes the old mappings in order and resizes them
+with `mremap`, which keeps their pages. Growing one shrinks the spare ones, so two shards are never resident together.
+Python refuses to resize a mapping that an array still refers to, so a live shard cannot be overwritten.
+
+CPU seconds for 1.25M x 400 (2 GB) on two threads, three alternating runs at a load average of 150. Wall times were
+mostly noise.
+
+| Load | pyarrow defaults | Plain, snappy, 125,000-row groups | Kept |
+|---|---|---|---|
+| Decoding alone | 1.5, 0.9, 1.2 | 1.2, 0.8, 1.1 | |
+| New memory | 5.6, 4.3, 3.2 | 3.0, 3.8, 2.5 | |
+| Reused memory | 1.8, 2.2, 2.3 | 2.7, 2.5, 2.6 | Yes |
+| The same, file not in the page cache | 3.5, 3.3, 3.3 | 2.9, 3.1, 2.8 | |
+| Uncached, `POSIX_FADV_WILLNEED` four tasks ahead | 4.2, 4.1, 4.6 | 3.7, 4.5, 4.7 | No |
+| Uncached, `sendfile` to `/dev/null` four tasks ahead | 4.1, 4.6, 3.8 | 3.0, 4.3, 4.1 | No |
+
+I expected explicit read-ahead to help. It did not shorten the wall time either (medians 3.0 and 3.4 s against 3.0 s):
+the tasks already follow the file's order, and this disk has 8 MiB of kernel read-ahead. A slow disk was not measured.
+
+The store kernel was then a quarter of the profile. For each 4-byte cell it read an 8-byte weight, and a million weights
+do not fit in L2. GB/s on one core, alternating runs, median of 9:
+
+| Store kernel | 125,000-row groups | 1M-row groups | Kept |
+|---|---|---|---|
+| Plain loop, prefetching the target | 6.4 | 2.9 | Yes |
+| No prefetch | 5.7 | 2.7 | No |
+| Non-temporal copy from a buffer, instead of the prefetch | 6.0 | 2.3 | No |
+| Equal weights passed for one tile only | 6.9 | 5.4 | Yes |
+
+Shards with unequal weights or a holdout do not get the last gain. A worker's first load still pays for new memory.
 
 ## Fingerprints
 
 A footer is not enough: two files with permuted labels have equal footers. XXH3 hashes 17 GB/s (SHA-256 1.3, CRC-32 3.0),
 but reading and hashing a whole 1.5 GB file took 0.28 s, and a coordinator without a stored manifest would read 3.2 TB.
 Files above 64 MiB are therefore sampled, in 2 ms.
+
+That left a hole: after an edit of the same size, the retrain had the same id and returned the earlier model. Modification
+times cannot go into the fingerprint, which must be equal for a standby's copy. They form a separate revision, which
+enters the retrain id and the worker's check of its loaded shard, and costs no read.
 
 ## Manifests
 
