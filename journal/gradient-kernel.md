@@ -66,6 +66,9 @@ choice is 32,768, so that small shards still use several threads. An odd point i
 11% for one point (10.5 against 11.8) and halves the code. LLVM chose 512-bit vectors on this processor by itself. It
 prefers 256 bits on Intel's, which I could not measure.
 
+With two threads on a full-size shard, one and two points reached 51% and 54% of the bandwidth (20 and 21 GB/s), and 57%
+on a half-size one. **The target of 60% is missed.**
+
 ## Prefetching and tile size
 
 One point / two points, alternating runs, median of 9:

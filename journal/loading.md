@@ -89,6 +89,10 @@ do not fit in L2. GB/s on one core, alternating runs, median of 9:
 
 Shards with unequal weights or a holdout do not get the last gain. A worker's first load still pays for new memory.
 
+`benchmarks/worker_roofline.py` at 2.5M x 400, pyarrow defaults, two threads, load average 20: a reload took 1.7 s
+(worst of three 2.5 s), or 1.16 GB/s per core, where decoding alone took 1.0 s. The first load took 11 s, and merely
+writing to as much new memory 8.1 s. **A reload meets the target; a first load on this host does not.**
+
 ## Fingerprints
 
 A footer is not enough: two files with permuted labels have equal footers. XXH3 hashes 17 GB/s (SHA-256 1.3, CRC-32 3.0),
