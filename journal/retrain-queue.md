@@ -30,6 +30,19 @@ none. `tracemalloc` showed one step of 1.9 MiB, the interpreter's table of inter
 growth. `mallinfo2` showed 18.0 to 18.8 MiB in use from version 700 on, while the allocator's free space rose from 1 to
 4.5 MiB. That explains about half of the resident growth. The rest was not attributed.
 
+A longer run kept growing, from 69.6 MiB at retrain 180 to 85.1 at 900, so that explanation was incomplete. A census of
+live objects showed one type increasing: `RetainedVersion`, which each maintenance pass builds for every version whose
+records are retained. Retention is 7 days of wall time, so a run at speed expires nothing, where hourly operation retains
+168 retrains. That run also wrote 27 GB of records. Two runs with 200-shard manifests tested this:
+
+| Retention | Replica memory at retrain 270 | 540 | 900 | 1,080 |
+|---|---|---|---|---|
+| 84 s, or about 400 retrains, and a pass every 30 s | 56.0 | 58.4 | 60.5 | 60.7 |
+| 10 s, and a pass every 3 s | 56.5 | 56.7 | 56.8 | 58.6 |
+
+Memory follows the number of retained versions, so this is not a leak. Both runs have one step of about 1.6 MiB, which
+we take to be the table of interned strings again. The benchmark now scales the retention with its speed.
+
 ## Which snapshot is newer
 
 | Option | Problem |
