@@ -1,6 +1,7 @@
 """Synthetic click data as Parquet files."""
 
 import os
+import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +18,8 @@ SUCCESS_MARKER = "_SUCCESS"
 # Dictionaries for continuous columns would make writing over 10 times slower (journal/synthetic-data.md).
 _PARQUET_OPTIONS = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 65_536}
 _WRITE_BUFFER_BYTES = 2**20
+_WRAPPING_LOCK = threading.Lock()
+"""Arrow releases the GIL for each column, and threads that compete for it there make small shards 2 to 3x slower."""
 
 
 def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
@@ -27,11 +30,12 @@ def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
     if spec.has_offsets:
         columns[OFFSET_COLUMN] = rows.offsets
     # Wrapping the buffers avoids `pa.array`, which imports pandas.
-    arrays = [
-        pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
-        for values in columns.values()
-    ]
-    return pa.Table.from_arrays(arrays, names=list(columns))
+    with _WRAPPING_LOCK:
+        arrays = [
+            pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
+            for values in columns.values()
+        ]
+        return pa.Table.from_arrays(arrays, names=list(columns))
 
 
 def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:
