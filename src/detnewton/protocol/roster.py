@@ -26,6 +26,7 @@ class Roster:
         self.unavailable_since = np.full(len(shards), now)
         """Infinite while the shard has a connected worker that has reported no error."""
         self._feature_names = None if feature_names is None else frozenset(feature_names)
+        self._last_announced_names: list[str] = []
         self._connected: dict[str, set[str]] = {info.shard: set() for info in shards}
         self._announced: dict[str, set[str]] = {info.shard: set() for info in shards}
         self._failures: dict[str, dict[str, ShardFailure]] = {}
@@ -71,6 +72,10 @@ class Roster:
 
     def add_announcement(self, announcement: Announcement, now: float) -> None:
         shard, summary, index = announcement.shard, announcement.summary, self.indices[announcement.shard]
+        if summary.feature_names == self._last_announced_names:
+            # Shared strings are stored and hashed once instead of once for each shard.
+            summary = replace(summary, feature_names=self._last_announced_names)
+        self._last_announced_names = summary.feature_names
         cause = _find_summary_error(summary) or _compare_content(summary, self.shards[index])
         if cause := cause or self._compare_features(summary):
             self._refuse(shard, announcement.worker, cause, now)
