@@ -3,6 +3,10 @@
 An entry point receives an address and `MAX_AXIS_COUNT` dimensions for each argument. A scalar is a 0-d array.
 """
 
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numba
@@ -17,11 +21,10 @@ from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 def compile_machine_code(machine: Any) -> tuple[bytes, bool]:
     """Return an object file with a symbol `<name>_<type codes>` for each signature, and whether it needs no Numba."""
     module = binding.parse_assembly("")
-    for signature in KERNEL_SIGNATURES:
-        entry_point = _compile_entry_point(*signature)
-        part = binding.parse_assembly(entry_point.inspect_llvm())
+    for signature, (native_name, assembly) in zip(KERNEL_SIGNATURES, _compile_signatures(), strict=True):
+        part = binding.parse_assembly(assembly)
         for value in (*part.functions, *part.global_variables):
-            if value.name == entry_point.native_name:
+            if value.name == native_name:
                 value.name = "_".join(signature)
             elif not value.is_declaration:
                 value.linkage = binding.Linkage.internal
@@ -36,8 +39,15 @@ def compile_machine_code(machine: Any) -> tuple[bytes, bool]:
     return machine.emit_object(module), all(name.startswith("llvm.") for name in imported_names)
 
 
-def _compile_entry_point(name: str, type_codes: str) -> Any:
-    """Return the Numba cfunc of an entry of `KERNEL_SIGNATURES`."""
+def _compile_signatures() -> list[tuple[str, str]]:
+    """The first kernel takes as long as all the others, which a second process compiles meanwhile."""
+    with ThreadPoolExecutor(1) as executor:
+        output = executor.submit(subprocess.check_output, [sys.executable, "-P", "-m", __name__])
+        return [_compile_entry_point(*KERNEL_SIGNATURES[0]), *json.loads(output.result().splitlines()[-1])]
+
+
+def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
+    """Return the symbol and the LLVM assembly of an entry of `KERNEL_SIGNATURES`."""
     first_type, last_type = np.dtype(type_codes[0]), np.dtype(type_codes[-1])
 
     def accumulate_gradients(addresses: Any, dimensions: Any) -> None:
@@ -79,4 +89,9 @@ def _compile_entry_point(name: str, type_codes: str) -> Any:
 
     functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_column)}
     signature = types.void(types.CPointer(types.voidptr), types.CPointer(types.int64))
-    return numba.cfunc(signature, error_model="numpy")(functions[name])
+    entry_point = numba.cfunc(signature, error_model="numpy")(functions[name])
+    return entry_point.native_name, entry_point.inspect_llvm()
+
+
+if __name__ == "__main__":
+    print(json.dumps([_compile_entry_point(*signature) for signature in KERNEL_SIGNATURES[1:]]))
