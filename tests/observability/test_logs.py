@@ -42,3 +42,18 @@ def test_json_log_has_one_object_for_each_record():
 def test_text_log_escapes_control_characters():
     first, _ = read_log_lines("text")
     assert first.endswith(r' replica-1 shard a\nb\u001b version=3 path="/a" extra_level=7 gap=null')
+
+
+def test_library_errors_of_a_closing_connection_are_not_logged():
+    script = """
+import asyncio, logging
+from detnewton.observability.logs import configure_logging
+
+configure_logging("node")
+logging.getLogger("asyncio").error("Fatal error on SSL protocol\\nprotocol: ...", exc_info=RuntimeError("closed"))
+logging.getLogger("aiohttp.server").error("Unhandled exception", exc_info=asyncio.InvalidStateError())
+logging.getLogger("aiohttp.server").error("Unhandled exception", exc_info=RuntimeError("a bug"))
+"""
+    result = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True)
+
+    assert [json.loads(line)["exception"] for line in result.stderr.splitlines()] == ["RuntimeError: a bug"]

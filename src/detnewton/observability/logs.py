@@ -4,6 +4,7 @@ Modules log through the standard library: `logger.info("version saved", extra={"
 becomes a field. Values are always JSON-encoded, so a name from a user's data cannot start a new log line.
 """
 
+import asyncio
 import enum
 import json
 import logging
@@ -55,9 +56,20 @@ def _encode_value(value: object) -> str:
         return json.dumps(value, default=str)
 
 
+def _is_reportable(record: logging.LogRecord) -> bool:
+    """Return False for two errors that libraries log, with a traceback, when a connection ends normally."""
+    error = record.exc_info[1] if record.exc_info else None
+    # uvloop's TLS layer writes to a transport that the peer has just reset.
+    is_closed_transport = isinstance(error, RuntimeError) and str(record.msg).startswith("Fatal error on SSL protocol")
+    # An aiohttp handler returns in the loop iteration in which the server's shutdown timeout expires.
+    is_shutdown_race = isinstance(error, asyncio.InvalidStateError) and record.msg == "Unhandled exception"
+    return not (is_closed_transport or is_shutdown_race)
+
+
 def configure_logging(node: str, level: str = "info", log_format: LogFormat = LogFormat.JSON) -> None:
     """Replace this process's log handlers. Call it once, at the start of a node's process."""
     handler = logging.StreamHandler()
     handler.setFormatter(StructuredFormatter(node, log_format))
+    handler.addFilter(_is_reportable)
     logging.basicConfig(level=level.upper(), handlers=[handler], force=True)
     logging.captureWarnings(True)
