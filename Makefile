@@ -16,7 +16,7 @@ endif
 # Without cached bytecode, every process of a local cluster spends seconds on imports.
 unexport PYTHONDONTWRITEBYTECODE
 
-.PHONY: demo test faults lint setup lock
+.PHONY: demo test faults acceptance lint setup lock
 
 demo: $(RUNTIME) $(ETCD)
 	$(BIN)/python scripts/demo.py
@@ -26,6 +26,9 @@ test: setup
 
 faults: setup
 	$(BIN)/python -m tests.faults.long_run $(FAULT_OPTIONS)
+
+acceptance: setup
+	$(BIN)/python -m acceptance $(ACCEPTANCE_OPTIONS)
 
 lint: $(DEVELOPMENT)
 	$(BIN)/ruff check
