@@ -22,7 +22,7 @@ def publish_snapshot(cluster, snapshot):
     return cluster.client.get_model()
 
 
-def test_description_has_the_documented_form_and_its_commands_restart_nodes(tmp_path, start_cluster):
+def test_description_has_the_documented_form_and_its_commands_restart_nodes(tmp_path, start_cluster, monkeypatch):
     paths = write_shards(tmp_path / "data/hour-0", shard_count=2)
     cluster = start_cluster(tmp_path / "data")
     description = cluster.read_description()
@@ -35,6 +35,7 @@ def test_description_has_the_documented_form_and_its_commands_restart_nodes(tmp_
     for url in cluster.urls:
         assert urllib.request.urlopen(f"{url}/readyz").status == 200
 
+    monkeypatch.setenv("DETNEWTON_ETCD", str(tmp_path / "absent"))  # The commands do not depend on the environment.
     for name in (cluster.get_leader(), "shard-0"):
         pid = cluster.get_node(name)["pid"]
         cluster.kill_node(name)

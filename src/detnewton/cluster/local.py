@@ -116,6 +116,7 @@ class LocalCluster:
             self.describe_exits()
             time.sleep(POLL_INTERVAL_SECONDS)
         path = self.state.config_path
+        etcd_path = find_etcd() if self._topology.replica_count > 1 else None
         description = ClusterDescription(
             operator_token=self._operator_token,
             reader_token=self._reader_token,
@@ -125,7 +126,7 @@ class LocalCluster:
                     url=coordinator.url,
                     pid=self.server_group.get_pid(coordinator.name),
                     data_directory=str(coordinator.data_directory),
-                    command=CoordinatorNode(coordinator.name).build_command(path),
+                    command=CoordinatorNode(coordinator.name).build_command(path, etcd_path),
                 )
                 for coordinator in self.config.coordinators
             ],

@@ -17,8 +17,8 @@ class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
     name: str
     force_recovery: bool = False
 
-    def build_command(self, config_path: Path) -> list[str]:
-        return _build_command("coordinator", config=config_path, name=self.name)
+    def build_command(self, config_path: Path, etcd_path: Path | None) -> list[str]:
+        return _build_command("coordinator", config=config_path, name=self.name, etcd=etcd_path)
 
     def run(self, config: DeploymentConfig) -> None:
         from detnewton.coordinator.process import run_coordinator

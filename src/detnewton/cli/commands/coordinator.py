@@ -1,14 +1,17 @@
 """`detnewton coordinator`"""
 
 import argparse
+import os
 
 from detnewton.cli.options import add_node_options
 from detnewton.cluster.nodes import CoordinatorNode
 from detnewton.config.deployment import load_config
+from detnewton.consensus.binary import ENVIRONMENT_VARIABLE
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     add_node_options(parser, "the replica's name in the configuration")
+    parser.add_argument("--etcd", metavar="PATH", help=f"default: ${ENVIRONMENT_VARIABLE}, or etcd on PATH")
     parser.add_argument(
         "--force-recovery",
         action="store_true",
@@ -18,4 +21,6 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def run_replica(arguments: argparse.Namespace) -> None:
+    if arguments.etcd:
+        os.environ[ENVIRONMENT_VARIABLE] = arguments.etcd
     CoordinatorNode(arguments.name, arguments.force_recovery).run(load_config(arguments.config))
