@@ -102,6 +102,31 @@ def test_a_later_run_continues_from_the_state_directory(tmp_path, output_path, r
     assert f"pass --replicas {replica_count}" in result.stderr
 
 
+def test_a_later_run_may_use_an_older_snapshot(tmp_path, output_path):
+    write_shards(tmp_path / "hour-5", shard_count=2)
+    paths = write_shards(tmp_path / "hour-1", shard_count=2, seed=1)
+    for snapshot in ("hour-5", "hour-1"):
+        model, _ = train_model(tmp_path / snapshot, output_path, "--state-directory", tmp_path / "state")
+    assert compute_model_gap(model, paths) <= 1e-8
+
+
+def test_a_file_with_an_unknown_suffix_is_reported(tmp_path, output_path):
+    write_shards(tmp_path / "data", shard_count=2)
+    for name in ("rows.orc", "_SUCCESS"):
+        (tmp_path / "data" / name).touch()
+    _, result = train_model(tmp_path / "data", output_path)
+    assert f"warning: ignoring {tmp_path}/data/rows.orc: " in result.stderr
+
+
+def test_a_dangling_symbolic_link_is_a_bad_shard(tmp_path, output_path):
+    write_shards(tmp_path / "data", shard_count=2)
+    (tmp_path / "data/linked.parquet").symlink_to(tmp_path / "unmounted/rows.parquet")
+    result = run_command("train", tmp_path / "data", "--output", output_path)
+    assert result.returncode == 2
+    assert "linked.parquet" in result.stderr
+    assert not output_path.exists()
+
+
 def test_a_run_that_does_not_converge_says_so_and_exits_1(tmp_path, output_path):
     write_shards(tmp_path / "data", shard_count=2)
     result = run_command("train", tmp_path / "data", "--output", output_path, "--max-rounds", 1)

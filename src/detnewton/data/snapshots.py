@@ -103,11 +103,25 @@ def find_files(uri: str) -> list[DataFile]:
     return files
 
 
+def list_ignored_files(snapshot_uri: str) -> list[str]:
+    """Return the paths of the snapshot's visible files whose names are not those of data files."""
+    filesystem, path = resolve_uri(snapshot_uri)
+    entries = _walk_files(filesystem, fs.FileInfo(path, fs.FileType.Directory))
+    return [entry.path for entry in entries if parse_file_name(entry.base_name)[1] is None]
+
+
 def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
-    if entry.type == fs.FileType.Directory:
-        return [file for child in _list_directory(filesystem, entry.path) for file in _collect_files(filesystem, child)]
-    _, file_format = parse_file_name(entry.base_name)
-    return [DataFile(filesystem, entry.path, entry.size or 0, entry.mtime_ns, file_format)] if file_format else []
+    return [
+        DataFile(filesystem, file.path, file.size or 0, file.mtime_ns, file_format)
+        for file in _walk_files(filesystem, entry)
+        if (file_format := parse_file_name(file.base_name)[1])
+    ]
+
+
+def _walk_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[fs.FileInfo]:
+    if entry.type != fs.FileType.Directory:
+        return [entry]
+    return [file for child in _list_directory(filesystem, entry.path) for file in _walk_files(filesystem, child)]
 
 
 def _get_shard_name(entry: fs.FileInfo) -> str:
@@ -122,6 +136,10 @@ def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
 def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
     try:
         entries = {entry.base_name: entry for entry in filesystem.get_file_info(fs.FileSelector(path))}
+        if isinstance(filesystem, fs.LocalFileSystem):
+            # Arrow omits dangling symbolic links, whose rows would then be left out of the snapshot unnoticed.
+            omitted_names = set(os.listdir(path)) - entries.keys()
+            entries |= {name: filesystem.get_file_info(f"{path}/{name}") for name in omitted_names}
     except OSError as error:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
     except (UnicodeDecodeError, UnicodeEncodeError) as error:
