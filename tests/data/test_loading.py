@@ -137,6 +137,14 @@ def test_features_are_selected_in_file_order(tmp_path, settings, expected):
     assert summary.feature_names == expected
 
 
+@pytest.mark.parametrize(("features", "expected"), [((), ["a", "b"]), (("*",), ["a", "b"]), (("a", "c"), ["a", "c"])])
+def test_named_pandas_index_is_a_feature_only_if_selected_by_name(tmp_path, features, expected):
+    generate_table(10).to_pandas().set_index("c").to_parquet(tmp_path / "shard.parquet")
+    split_file(str(tmp_path / "shard.parquet"), tmp_path / "shards", 1)
+    assert load_rows(tmp_path, features=features)[0].feature_names == expected
+    assert load_rows(tmp_path / "shards", "part-00000", features=features)[0].feature_names == expected
+
+
 def test_summary_has_the_weighted_moments_of_the_training_rows(tmp_path):
     generator, row_count = np.random.default_rng(1), 100_000
     features = np.column_stack(

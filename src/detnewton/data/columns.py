@@ -10,7 +10,7 @@ from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.protocol.settings import MAX_FEATURE_COUNT, DataSettings
 
-# pandas writes its row index under these names, to CSV and to Parquet.
+# pandas writes an unnamed row index under these names, to CSV and to Parquet.
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
 _LISTED_NAME_COUNT = 8
 
@@ -27,7 +27,8 @@ def select_features(table: TableFile, settings: DataSettings) -> list[str]:
     """Return the feature names in file order, after checking that every column in use can be read as numbers."""
     roles = get_role_columns(settings)
     check_columns(table, roles)
-    names = [name for name in table.schema.names if name not in roles and not _ROW_INDEX_NAME.fullmatch(name)]
+    skipped = {*roles, *(_list_index_columns(table) - set(settings.features))}
+    names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
         matches = {pattern: _match_names(names, pattern) for pattern in settings.features}
         if unmatched := [pattern for pattern, matched in matches.items() if not matched]:
@@ -62,6 +63,12 @@ def check_columns(table: TableFile, names: list[str]) -> None:
 def format_names(names: list[str]) -> str:
     listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
     return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
+
+
+def _list_index_columns(table: TableFile) -> set[str]:
+    """Return the columns in which pandas stored a frame's index. A range index is a dictionary, and has no column."""
+    entries = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    return {entry for entry in entries if isinstance(entry, str)}
 
 
 def _match_names(names: list[str], pattern: str) -> set[str]:

@@ -30,7 +30,7 @@ def split_file(file_uri: str, output_directory: Path, shard_count: int) -> None:
 
     def write_shard(index: int) -> None:
         start, stop = (table.num_rows * bound // shard_count for bound in (index, index + 1))
-        metadata = {SOURCE_PATH_KEY: files[0].path, SOURCE_ROW_KEY: str(start)}
+        metadata = (table.schema.metadata or {}) | {SOURCE_PATH_KEY: files[0].path, SOURCE_ROW_KEY: str(start)}
         part = table.slice(start, stop - start).replace_schema_metadata(metadata)
         with pa.ipc.new_stream(str(output_directory / f"part-{index:05d}.arrow"), part.schema) as writer:
             writer.write_table(part)
@@ -43,7 +43,7 @@ def split_file(file_uri: str, output_directory: Path, shard_count: int) -> None:
 
 
 def _read_table(source: TableFile, thread_count: int) -> pa.Table:
-    schema = pa.schema([field for field in source.schema if field.name])
+    schema = pa.schema([field for field in source.schema if field.name], source.schema.metadata)
     names = schema.names
     if duplicates := [name for name in names if len(schema.get_all_field_indices(name)) > 1]:
         raise InputError(f"column {duplicates[0]!r} occurs more than once")
