@@ -79,3 +79,6 @@ That rule missed a directory that already held some files: they became the whole
 | Wait for the marker, unless the shards are configured or a manifest exists | Chosen. It depends on the files alone, and a removal needs nothing but the marker |
 
 Local clusters turn the rule off, because their users point them at finished files that have no marker.
+
+The refusal first applied to every older snapshot, which also broke clients that revisit a snapshot with another
+penalty. A retry repeats the scheduler's settings, so only a request with the newer snapshot's settings is refused.

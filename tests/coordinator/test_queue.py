@@ -118,6 +118,11 @@ def test_retry_of_a_superseded_retrain_is_refused(queue, older, newer, is_publis
     assert queue.take_writes() == {}
 
 
+def test_older_snapshot_with_other_settings_is_not_a_retry(queue):
+    queue.finish(submit_retrain(queue, "hour-2"), PUBLISHED, 1.0)
+    assert queue.submit(build_input("hour-1", l2=1e-3), 2.0, 5, published_snapshot="hour-2") == queue.get_active().id
+
+
 def test_superseded_retrain_can_be_retried_if_its_successor_has_failed(queue):
     older_id = submit_retrain(queue, "hour-1")
     queue.fail(submit_retrain(queue, "hour-2"), "cancelled", 1.0)

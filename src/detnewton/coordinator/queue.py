@@ -74,7 +74,7 @@ class RetrainQueue:
         if previous and previous.state != RetrainState.FAILED and previous.resolved_id is None:
             return retrain_id
         if not retrain.allows_older:
-            self._check_order(spec.snapshot, published_snapshot)
+            self._check_order(spec, published_snapshot)
         record = RetrainRecord(
             id=retrain_id,
             snapshot=spec.snapshot,
@@ -104,12 +104,15 @@ class RetrainQueue:
             schedule.preloaded_snapshot = None
         return retrain_id
 
-    def _check_order(self, snapshot: str, published_snapshot: str | None) -> None:
-        """Refuse a snapshot whose model would replace a newer one, as a scheduler's late retry would request."""
+    def _check_order(self, spec: RetrainSpec, published_snapshot: str | None) -> None:
+        """Refuse a scheduler's late retry: an older snapshot, with the settings that a newer one was trained with."""
+        snapshot = spec.snapshot
         successors = {record.superseding_snapshot for record in self.records.values() if record.snapshot == snapshot}
         queued_snapshots = [self.records[retrain_id].snapshot for retrain_id in self.control.runnable_ids]
         for other in filter(None, [*queued_snapshots, published_snapshot]):
-            if other != snapshot and (is_older(snapshot, other) or other in successors):
+            other_settings = [record.settings for record in self.records.values() if record.snapshot == other]
+            is_distinct = bool(other_settings) and all(value not in (None, spec.settings) for value in other_settings)
+            if other != snapshot and not is_distinct and (is_older(snapshot, other) or other in successors):
                 raise ApiError(
                     ErrorCode.CONFLICT,
                     f"snapshot {snapshot!r} is older than {other!r}, which is published or queued; "
