@@ -36,7 +36,7 @@ through a pipe, which the limit does not affect.
 The product's audit calls the function that computed the step, so it repeats that function's rounding errors. The
 checker's version uses 60-digit decimals, determinants instead of their logarithms, Gaussian elimination and the
 two-loop recursion. That difference is what found the P5 violation in `fault-findings.md`. The price is that the
-formulas exist twice, and the second copy had to follow the first through two revisions.
+formulas exist twice, and the second copy had to follow the first through several revisions.
 
 ## Mistakes in the harness
 
@@ -48,4 +48,5 @@ formulas exist twice, and the second copy had to follow the first through two re
 | Step errors of 0.8 to 1 in 5 of 8 clusters | The recomputation missed that a round stops waiting once its last slow shard is excluded, and so took the wrong branch | It applies that rule |
 | Few commits during a fault: 11 s for 14 versions with one follower paused | The operator chose replicas at random, and spent its time in timeouts | It avoids a replica whose last request failed |
 | The build without a tag check stalled, and so committed nothing to catch | It answered stale submissions with rejections that carried the current tag | The broken build keeps the original tag in its rejections |
+| A test hung for 18 minutes | The source changed under a running cluster, so every submission failed. The operator retried without a limit, and pytest's timeout did not end the test | Submitting and awaiting a retrain time out after 120 s |
 | No fault outlasted a timeout | Faults lasted at most 4 s; a silent member is replaced after 10 s and a silent connection closed after 25 s | The long run has faults of 12 s and 27 s |

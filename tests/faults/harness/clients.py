@@ -17,6 +17,8 @@ _READ_TIMEOUT_SECONDS = 30.0
 _PROBE_TIMEOUT_SECONDS = 2.0
 _READ_INTERVAL_SECONDS = 0.02
 _REVERT_PROBABILITY = 0.05
+_RETRAIN_TIMEOUT_SECONDS = 120.0
+"""Ends a run that would hang. A retrain may span the longest fault and the recovery from it."""
 _FINISHED_STATES = ("published", "rejected", "failed")
 
 
@@ -85,21 +87,27 @@ class Clients:
     async def submit_retrain(self, **settings):
         """Submit a new snapshot, repeating the request until a replica accepts it. Return the retrain's id."""
         body = {"snapshot": self._cluster.snapshots.create_snapshot(), **settings}
-        while not (created := await self.fetch_json(self._choose_replica(), "/v1/retrains", body)):
-            await asyncio.sleep(_READ_INTERVAL_SECONDS)
+        created = await wait_until(
+            lambda: self.fetch_json(self._choose_replica(), "/v1/retrains", body),
+            f"a replica accepts the retrain of {body['snapshot']}",
+            _READ_INTERVAL_SECONDS,
+            _RETRAIN_TIMEOUT_SECONDS,
+        )
         return created["id"]
 
     async def wait_for_retrain(self, retrain_id):
-        while True:
+        async def read_final_status():
             replica, start_time = self._choose_replica(), time.monotonic()
             status = await self.fetch_json(replica, f"/v1/retrains/{retrain_id}?wait=1")
-            if status is None:
-                await asyncio.sleep(_READ_INTERVAL_SECONDS)
-            elif status["state"] in _FINISHED_STATES:
-                self._history.retrains[retrain_id] = status
-                if status["state"] == "published":
-                    self._record_acknowledgement(replica, start_time, status["version"])
-                return status
+            if status is None or status["state"] not in _FINISHED_STATES:
+                return None
+            self._history.retrains[retrain_id] = status
+            if status["state"] == "published":
+                self._record_acknowledgement(replica, start_time, status["version"])
+            return status
+
+        description = f"retrain {retrain_id} finishes"
+        return await wait_until(read_final_status, description, _READ_INTERVAL_SECONDS, _RETRAIN_TIMEOUT_SECONDS)
 
     async def run_retrain(self, **settings):
         return await self.wait_for_retrain(await self.submit_retrain(**settings))

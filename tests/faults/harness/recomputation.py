@@ -200,12 +200,14 @@ def _list_secant_pairs(history):
 
 
 def _correct_in_span(step, gradient, pairs):
-    """Minimize the quadratic model along the displacements. The oldest is dropped while they are nearly dependent."""
+    """Minimize the quadratic model along the displacements. The oldest is dropped while the fit is unreliable."""
     if not pairs:
         return step
     displacements, changes = map(np.array, zip(*pairs, strict=True))
     gram = displacements @ changes.T
-    if not is_positive_definite((gram + gram.T) / 2 - Decimal("1e-3") * np.diag(np.diag(gram))):
+    norms = np.array([value.sqrt() for value in np.diag(gram)])
+    asymmetry = np.abs((gram - gram.T) / np.outer(norms, norms)).max()
+    if not is_positive_definite((gram + gram.T) / 2 - (Decimal("1e-3") + 10 * asymmetry) * np.diag(np.diag(gram))):
         return _correct_in_span(step, gradient, pairs[1:])
     return step + solve_system(gram, displacements @ gradient - changes @ step) @ displacements
 

@@ -11,13 +11,13 @@ class LivenessError(AssertionError):
     """An expected event did not occur within the timeout."""
 
 
-async def wait_until(predicate, description, interval_seconds=0.005):
+async def wait_until(predicate, description, interval_seconds=0.005, timeout_seconds=LIVENESS_TIMEOUT_SECONDS):
     """Call `predicate`, which may be a coroutine function, until it returns a truthy value. Return that value."""
-    deadline = time.monotonic() + LIVENESS_TIMEOUT_SECONDS
+    deadline = time.monotonic() + timeout_seconds
     while True:
         value = predicate()
         if value := await value if inspect.isawaitable(value) else value:
             return value
         if time.monotonic() > deadline:
-            raise LivenessError(f"expected within {LIVENESS_TIMEOUT_SECONDS:g} s: {description}")
+            raise LivenessError(f"expected within {timeout_seconds:g} s: {description}")
         await asyncio.sleep(interval_seconds)
