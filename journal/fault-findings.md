@@ -58,6 +58,7 @@ model off its optimum, or needed an operator.
 | Seed 2, with long faults; stopped after 9 of 16 clusters | 550 | The P5 violation, in 3 clusters |
 | Seed 2, after both fixes | 992 | Passed |
 | Seed 1, after both fixes | 992 | Passed. The largest step error was 6.8e-11 |
+| Seed 3, 4 of 16 clusters, after later changes to the kernels and the optimizer | 248 | Passed. A first attempt was cut short when the machine's own disk filled |
 
 ## Losing the leader
 
