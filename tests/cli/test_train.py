@@ -110,12 +110,12 @@ def test_a_later_run_may_use_an_older_snapshot(tmp_path, output_path):
     assert compute_model_gap(model, paths) <= 1e-8
 
 
-def test_a_file_with_an_unknown_suffix_is_reported(tmp_path, output_path):
+def test_files_that_are_in_no_shard_are_reported(tmp_path, output_path):
     write_shards(tmp_path / "data", shard_count=2)
-    for name in ("rows.orc", "_SUCCESS"):
+    for name in ("rows.orc", "_rows.parquet", "_SUCCESS", ".rows.parquet.crc"):
         (tmp_path / "data" / name).touch()
     _, result = train_model(tmp_path / "data", output_path)
-    assert f"warning: ignoring {tmp_path}/data/rows.orc: " in result.stderr
+    assert f"warning: ignoring {tmp_path}/data/rows.orc and 1 more: " in result.stderr
 
 
 def test_a_dangling_symbolic_link_is_a_bad_shard(tmp_path, output_path):
@@ -125,6 +125,14 @@ def test_a_dangling_symbolic_link_is_a_bad_shard(tmp_path, output_path):
     assert result.returncode == 2
     assert "linked.parquet" in result.stderr
     assert not output_path.exists()
+
+
+def test_the_output_cannot_replace_a_data_file(tmp_path):
+    (path,) = write_shards(tmp_path / "data", shard_count=1)
+    content = path.read_bytes()
+    result = run_command("train", path, "--output", path)
+    assert (result.returncode, path.read_bytes()) == (2, content)
+    assert "would replace the data file" in result.stderr
 
 
 def test_a_run_that_does_not_converge_says_so_and_exits_1(tmp_path, output_path):

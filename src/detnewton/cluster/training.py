@@ -89,7 +89,10 @@ def _start_retrain(
 
     if ignored_paths := list_ignored_files(source.get_uri()):
         others = f" and {len(ignored_paths) - 1} more" if ignored_paths[1:] else ""
-        on_warning(f"ignoring {ignored_paths[0]}{others}: the suffix is not that of a Parquet, Arrow or CSV file")
+        on_warning(
+            f"ignoring {ignored_paths[0]}{others}: "
+            "a data file has a Parquet, Arrow or CSV suffix, and its name does not start with '_'"
+        )
     manifest = build_manifest(source.get_uri(), cluster.config.training.get_data_settings())
 
     def submit_retrain() -> str:

@@ -104,10 +104,12 @@ def find_files(uri: str) -> list[DataFile]:
 
 
 def list_ignored_files(snapshot_uri: str) -> list[str]:
-    """Return the paths of the snapshot's visible files whose names are not those of data files."""
+    """Return the paths of files that may hold rows but are in no shard: by their suffix, or by a leading `_`."""
     filesystem, path = resolve_uri(snapshot_uri)
-    entries = _walk_files(filesystem, fs.FileInfo(path, fs.FileType.Directory))
-    return [entry.path for entry in entries if parse_file_name(entry.base_name)[1] is None]
+    visible = _walk_files(filesystem, fs.FileInfo(path, fs.FileType.Directory))
+    hidden = [entry for entry in _list_all_entries(filesystem, path) if entry.base_name.startswith("_")]
+    unknown_paths = [entry.path for entry in visible if not parse_file_name(entry.base_name)[1]]
+    return unknown_paths + [entry.path for entry in hidden if parse_file_name(entry.base_name)[1]]
 
 
 def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
@@ -134,6 +136,10 @@ def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
 
 
 def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
+    return [entry for entry in _list_all_entries(filesystem, path) if not is_hidden(entry.base_name)]
+
+
+def _list_all_entries(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
     try:
         entries = {entry.base_name: entry for entry in filesystem.get_file_info(fs.FileSelector(path))}
         if isinstance(filesystem, fs.LocalFileSystem):
@@ -144,4 +150,4 @@ def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
     except (UnicodeDecodeError, UnicodeEncodeError) as error:
         raise InputError(f"cannot list {path!r}: the name {error.object!r} is not UTF-8") from error
-    return [entries[name] for name in sorted(entries) if not is_hidden(name)]
+    return [entries[name] for name in sorted(entries)]

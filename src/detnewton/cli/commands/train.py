@@ -9,6 +9,7 @@ from detnewton.cli.output import print_progress, print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
 from detnewton.cluster.training import train_model
+from detnewton.data.names import parse_file_name
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.model import Model
 from detnewton.protocol.settings import TrainingSettings
@@ -56,5 +57,7 @@ def run_training(arguments: argparse.Namespace) -> None:
 def _check_output_path(path: Path) -> None:
     if path.exists() and not path.is_file():
         raise InputError(f"cannot write {path}: it is not a regular file")
+    if path.exists() and parse_file_name(path.name)[1]:
+        raise InputError(f"the model's JSON would replace the data file {path}: pass another --output")
     if not (path.parent.is_dir() and os.access(path.parent, os.W_OK | os.X_OK)):
         raise InputError(f"cannot write {path}: {path.parent} is not a writable directory")
