@@ -65,3 +65,11 @@ def test_replica_replace_changes_only_that_replica(tmp_path):
     assert path.read_text() == text.replace("b.invalid", "d.invalid")
     assert load_config(path).get_coordinator("replica-1").etcd_peer_url == "https://d.invalid:7401"
     assert certificate_path.read_text() != certificate
+
+
+def test_init_warns_unless_a_late_weighted_shard_can_be_counted(tmp_path):
+    options = ["--replica", "localhost", "--shard", "a", "--weight", "w", "--max-shard-rows", 100]
+    assert "until snapshots.max_shard_weight is set" in run_command("init", tmp_path / "first", *options).stderr
+    result = run_command("init", tmp_path / "second", *options, "--max-shard-weight", 250)
+    assert "warning" not in result.stderr
+    assert load_config(tmp_path / "second/deployment.toml").snapshots.max_shard_weight == 250

@@ -57,6 +57,12 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 'set that, or set schedule.snapshot_pattern and schedule.marker = ""'
             )
 
+    def find_missing_bound(self, weight_column: str | None) -> str | None:
+        """Return the key that must still be set before a shard of unknown size can be counted."""
+        if self.max_shard_rows is None:
+            return "max_shard_rows"
+        return "max_shard_weight" if weight_column is not None and self.max_shard_weight is None else None
+
 
 class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """A retrain is due at every Unix time that equals `offset_seconds` modulo `interval_seconds`."""

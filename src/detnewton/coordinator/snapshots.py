@@ -52,7 +52,7 @@ def _create_upper_bounds(config: SnapshotSettings, shards: list[str], settings: 
     row_count = config.max_shard_rows
     weight_sum = row_count if settings.weight is None else config.max_shard_weight
     if row_count is None or weight_sum is None:
-        key = "max_shard_rows" if row_count is None else "max_shard_weight"
+        key = config.find_missing_bound(settings.weight)
         raise DataUnavailableError(
             f"the size of {len(shards)} configured shards (first: {shards[0]!r}) is unknown, "
             f"and snapshots.{key} is not set"

@@ -49,6 +49,9 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         "--max-shard-rows", type=parse_positive_integer, metavar="N", help="counted for a shard of unknown size"
     )
     parser.add_argument(
+        "--max-shard-weight", type=parse_positive_integer, metavar="N", help="the same for its sum of sample weights"
+    )
+    parser.add_argument(
         "--state-root",
         type=Path,
         metavar="DIR",
@@ -88,6 +91,8 @@ def create_deployment(arguments: argparse.Namespace) -> None:
     print_progress(f"wrote {config_path} for {', '.join(names)}")
     print_progress(f"wrote certificates, tokens and {len(config.snapshots.shards)} worker credentials")
     print_progress(f"copy to each machine only ca.crt and its own node's files from {credential_directory}")
+    if config.snapshots.shards and (key := config.snapshots.find_missing_bound(config.training.weight)):
+        print_progress(f"warning: until snapshots.{key} is set, one late shard keeps a retrain from starting")
 
 
 def _build_config(arguments: argparse.Namespace) -> DeploymentConfig:
@@ -111,7 +116,12 @@ def _build_config(arguments: argparse.Namespace) -> DeploymentConfig:
             for index, (site, address) in enumerate(arguments.relay)
         ),
         worker=WorkerConfig(state_directory=str(state_root / "workers")),
-        snapshots=SnapshotSettings(root=root, shards=_find_shards(arguments), max_shard_rows=arguments.max_shard_rows),
+        snapshots=SnapshotSettings(
+            root=root,
+            shards=_find_shards(arguments),
+            max_shard_rows=arguments.max_shard_rows,
+            max_shard_weight=arguments.max_shard_weight,
+        ),
         training=build_settings(arguments, TrainingSettings),
     )
 
