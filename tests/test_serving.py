@@ -1,4 +1,4 @@
-"""From training to serving, through the commands and the code that docs/serving.md shows."""
+"""From training to serving, through the commands and the code that the documentation shows."""
 
 import json
 import os
@@ -19,6 +19,12 @@ from tests.support.shards import write_shards
 
 TRUE_COEFFICIENTS = {"zeta": 0.02, "alpha": -1.0, "mid": 30.0}
 TRUE_INTERCEPT = -12.0
+READER_MAIN = """
+import os, ssl
+context = ssl.create_default_context(cafile=os.environ["DETNEWTON_CA_FILE"])
+for model in follow_models(os.environ["DETNEWTON_URLS"].split(","), os.environ["DETNEWTON_TOKEN"], context):
+    print(model["version"], model["snapshot"])
+"""
 
 
 def run_successfully(*arguments):
@@ -84,8 +90,9 @@ def test_extra_and_reordered_columns_score_as_in_training_and_a_missing_offset_i
 
 
 def test_documented_reader_sees_increasing_versions_across_a_replica_failure(tmp_path, start_cluster):
-    text = (Path(__file__).parent.parent / "docs" / "serving.md").read_text()
+    text = (Path(__file__).parent.parent / "docs" / "http-api.md").read_text()
     (script,) = (block for block in re.findall(r"```python\n(.*?)```", text, re.DOTALL) if "urllib" in block)
+    script += READER_MAIN
     for hour in range(2):
         write_shards(tmp_path / "data" / f"hour-{hour}", seed=hour)
     cluster = start_cluster(tmp_path / "data", "--tls")
