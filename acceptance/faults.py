@@ -86,8 +86,9 @@ class FaultInjector:
             "pause_majority": lambda: self.pause_nodes(majority),
             "kill_majority": lambda: self.kill_nodes(majority),
             "restart_all": lambda: self.kill_nodes(replicas, disk_faults),
-            "restart_one_of_four": lambda: self._restart_during_outage(ordered[1], ordered[:1], ordered[2:]),
-            "restart_four": lambda: self._restart_during_outage(ordered[-1], ordered[:-1], []),
+            "restart_one_of_four": lambda: self._restart_during_outage(ordered[1], ordered[:1], "old_disk"),
+            "restart_four": lambda: self._restart_during_outage(ordered[-1], ordered[:-1], None),
+            "restart_four_with_empty_disk": lambda: self._restart_without_proof(ordered[-1], ordered[:-1]),
         }
         with faults[kind]():
             time.sleep(self.rng.choice([0.1, 0.7, 2.5, 4.0]))
@@ -112,12 +113,22 @@ class FaultInjector:
             pass
 
     @contextlib.contextmanager
-    def _restart_during_outage(self, dead: Node, restarted: list[Node], others: list[Node]) -> Iterator[None]:
-        """With five replicas, four recover while the fifth is dead, although one of them has an old disk."""
+    def _restart_during_outage(self, dead: Node, restarted: list[Node], disk_fault: str | None) -> Iterator[None]:
+        """With five replicas, four recover while the fifth is dead. `disk_fault` applies to the first restarted."""
         with self.kill_nodes([dead]):
-            with self.kill_nodes(restarted, {restarted[0].name: "old_disk"}):
+            with self.kill_nodes(restarted, {restarted[0].name: disk_fault} if disk_fault else None):
                 yield
-            self.client.wait_until_ready(restarted + others)
+            self.client.wait_until_ready([node for node in self.cluster.list_nodes("replica") if node is not dead])
+
+    @contextlib.contextmanager
+    def _restart_without_proof(self, dead: Node, restarted: list[Node]) -> Iterator[None]:
+        """Four of five replicas restart, one with an empty disk. They must wait for the fifth."""
+        with self.kill_nodes([dead]):
+            with self.kill_nodes(restarted, {restarted[0].name: "empty_disk"}):
+                yield
+            time.sleep(20)
+            for replica in restarted:
+                self.client.send_once("GET", "/readyz", replica=replica).expect("waits_for_proof", 503)
 
     @contextlib.contextmanager
     def _record_faults(self, kind: str, nodes: list[Node], disk_faults: dict[str, str] | None = None) -> Iterator[None]:

@@ -14,7 +14,7 @@ SCENARIOS: dict[str, Callable[[Session], None]] = {
         random_faults.run_faults,
         options=["--replicas=5", "--standbys=1", *SHORT_RETENTION_OPTIONS],
         shard_count=8,
-        kinds=[*random_faults.REPLICA_FAULTS, "restart_one_of_four", "restart_four"],
+        kinds=[*random_faults.REPLICA_FAULTS, "restart_one_of_four", "restart_four", "restart_four_with_empty_disk"],
     ),
     "faults-3": partial(random_faults.run_faults, options=["--replicas=3", "--relays=1", "--tls"], shard_count=14),
     "shards": shards.run_shards,

@@ -66,9 +66,9 @@ def submit_duplicate(client: Client, request: dict[str, object], stop_event: thr
 def revert_models(client: Client, stop_event: threading.Event) -> None:
     """Revert to a random published model every few seconds, which is usually in the middle of a retrain."""
     while not stop_event.wait(client.rng.uniform(3, 15)):
-        entries = client.send("GET", "/v1/models", published="true").answer["versions"]
-        body = {"version": client.rng.choice(entries)["version"]}
-        client.send("POST", "/v1/models/revert", body).expect("override_and_revert")
+        if entries := client.send("GET", "/v1/models", published="true").answer.get("versions"):
+            body = {"version": client.rng.choice(entries)["version"]}
+            client.send("POST", "/v1/models/revert", body).expect("override_and_revert")
 
 
 def wait_for_new_versions(client: Client, version_count: int) -> None:

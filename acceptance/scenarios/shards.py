@@ -129,7 +129,7 @@ class ShardScenario:
             operator.send("POST", f"/v1/retrains/{cancelled_id}/cancel").expect("queue_rules")
             operator.wait_for_state(cancelled_id).expect("queue_rules", substrings=["cancel"], state="failed")
             operator.send("POST", "/v1/retrains", snapshot.build_request()).expect("queue_rules", id=cancelled_id)
-            queued_id = self.submit_hour(snapshot, l2=1e-3)
+            queued_id = self.submit_hour(snapshot, l2=2e-6)
             operator.send("GET", f"/v1/retrains/{queued_id}").expect("queue_rules", state="pending")
         operator.wait_for_state(cancelled_id).expect("queue_rules", state="published")
         operator.wait_for_state(queued_id).expect("queue_rules", state="published")
