@@ -59,5 +59,5 @@ written by programs, and skipping rows that look empty could hide a broken expor
 ## Kept as it is
 
 - Overriding a rejected hour makes it the gate's baseline, so after an hour with missing clicks the next ordinary one is
-  rejected as inflated and needs an override too. The runbook says so.
+  rejected as inflated and needs an override too. This has since been fixed (release-gate.md).
 - An entry of `exclude` that matches nothing is not an error, so that one configuration outlives a removed column.

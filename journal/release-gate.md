@@ -18,3 +18,8 @@ predicts it from the features, as after a change of the negative sampling rate.
 The leader does not know in advance which round will verify convergence. Scoring only when a round is predicted to be
 the last saves 1 KB a worker, and costs a round whenever the prediction is wrong. Workers score in every round, on at
 most 65,536 training rows. AUC comes from 64 margin bins, and is within 0.002 of scikit-learn's exact value in the test.
+
+## After an override
+
+An overridden hour became the baseline, so the next ordinary hour was rejected as inflated. Keeping the old baseline
+instead would need an override every hour after a real change. The next hour may now match either.

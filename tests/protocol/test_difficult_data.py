@@ -154,7 +154,7 @@ def test_a_warm_start_on_the_same_data_stops_unchanged():
     train_optimal(*rows, simulation=simulation, l2=0.1)
 
 
-@pytest.mark.parametrize("factor", [-1, 3, 1e6])
+@pytest.mark.parametrize("factor", [-1, 3, 1e6, 1e13, 1e40, 1e300])
 def test_a_bad_warm_start_costs_few_rounds(factor):
     rows = generate_rows()
     cold = train_optimal(*rows)

@@ -73,3 +73,12 @@ def test_a_model_that_is_worse_on_held_out_rows_is_rejected(simulation):
     outcome = simulation.run_retrain(generate_hour(1), l2=1e4).outcome
     assert outcome.state is RetrainState.REJECTED
     assert "for the model in service" in outcome.reason
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_after_an_override_the_next_hour_may_resemble_either_side_of_it(simulation, is_permanent):
+    overridden = simulation.run_retrain(generate_hour(1, click_rate=0.003))
+    assert overridden.outcome.state is RetrainState.REJECTED
+    simulation.published = overridden.commits[-1]
+    result = simulation.run_retrain(generate_hour(2, click_rate=0.003 if is_permanent else 0.03))
+    assert result.outcome.state is RetrainState.PUBLISHED

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.numerics.metrics import STATISTIC_COUNT, compute_auc, compute_class_weights, compute_entropy
 from detnewton.numerics.summation import sum_rows
@@ -44,22 +45,30 @@ def evaluate_gate(checkpoint: Checkpoint) -> tuple[GateReport | None, GateBaseli
         return None, baseline
     settings, previous = checkpoint.settings, checkpoint.gate_baseline
     sites = {site: _compare_models(values) for site, values in scores.items()}
-    violations = [_check_loss(overall, settings)]
-    if previous is not None:
-        violations.append(_check_information(overall, previous))
-        violations.append(_check_clicks("the snapshot", shards, overall, previous.click_rate, settings))
-        violations.extend(
-            _check_clicks(
-                f"site {site!r}", shards_by_site[site], sites[site], previous.site_click_rates[site], settings
-            )
-            for site in sites
-            if len(sites) > 1 and site in previous.site_click_rates and site in shards_by_site
-        )
+
+    def find_changes(expected: GateBaseline) -> list[str]:
+        checks = [
+            _check_information(overall, expected),
+            _check_clicks("the snapshot", shards, overall, expected.click_rate, settings),
+            *(
+                _check_clicks(f"site {site!r}", shards_by_site[site], sites[site], rate, settings)
+                for site, rate in expected.site_click_rates.items()
+                if len(sites) > 1 and site in sites and site in shards_by_site
+            ),
+        ]
+        return [change for change in checks if change]
+
+    changes = find_changes(previous) if previous else []
+    if previous and changes:
+        if previous.before_override and not find_changes(previous.before_override):
+            changes = []
+        else:
+            baseline = replace(baseline, before_override=previous.before_override or previous)
     report = GateReport(
         is_held_out=settings.holdout_fraction > 0,
         overall=overall,
         sites=sites,
-        violations=[violation for violation in violations if violation],
+        violations=[violation for violation in (_check_loss(overall, settings), *changes) if violation],
     )
     return report, baseline
 

@@ -80,6 +80,8 @@ class GateBaseline(msgspec.Struct, frozen=True, kw_only=True):
     click_rate: float
     site_click_rates: dict[str, float]
     normalized_entropy: float | None
+    before_override: "GateBaseline | None" = None
+    """Set if the gate rejected this retrain. Should an operator publish it, the next hour may resemble either."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):

@@ -20,6 +20,7 @@ _MAX_VARIANCE_DISPARITY = 2.0
 """Limit on (mean over shards of a column's variance) times (mean of its inverse); 1 for identical shards."""
 _MAX_LABEL_VARIANCE_SHARE = 0.1
 """Limit on the share of the label's variance that lies between shards; near 1 for shards sorted by label."""
+_MAX_MARGIN_TERM = 1e15
 _MAX_CENTER_SHIFT = 1.0
 _MAX_SCALE_RATIO = 2.0
 """A carried reference is dropped when a column has moved or changed its scale by more than these."""
@@ -103,7 +104,7 @@ def initialize_checkpoint(
         ),
         gate_baseline=previous.gate_baseline if previous else None,
     )
-    if carried:
+    if carried and warm_start is not None:
         # The gradient vanished at the last optimum. If the features' distribution holds, only the clicks moved it.
         checkpoint = replace(
             checkpoint,
@@ -115,7 +116,7 @@ def initialize_checkpoint(
     elif warm_start is None:
         # Every row has the same probability at the cold start, so the moments determine the gradient.
         checkpoint = replace(checkpoint, predicted_gradient=np.append(-click_moment[:-1], 0.0))
-    pooling_reason = None if carried else _find_disparity(moments, feature_names, penalty_variance)
+    pooling_reason = None if checkpoint.reference_digest else _find_disparity(moments, feature_names, penalty_variance)
     kind, reason = choose_round_kind(checkpoint, pooling_reason, math.inf)
     return replace(checkpoint, plan=replace(checkpoint.plan, kind=kind, reason=reason))
 
@@ -145,12 +146,17 @@ def _can_carry(previous: Checkpoint, spec: RetrainSpec, feature_names: list[str]
     )
 
 
-def _convert_model(model: Model, feature_names: list[str], basis: Basis, moments: _Moments) -> np.ndarray:
-    """Match coefficients by name. A new feature starts at 0; a constant column's effect moves to the intercept."""
+def _convert_model(model: Model, feature_names: list[str], basis: Basis, moments: _Moments) -> np.ndarray | None:
+    """Match coefficients by name. A new feature starts at 0; a constant column's effect moves to the intercept.
+
+    Return None if the model's margins on this data are so large that evaluating it could overflow.
+    """
     by_name = dict(zip(model.feature_names, model.coefficients, strict=True))
-    point = basis.convert_from_raw(
-        np.array([by_name.get(name, 0.0) for name in sorted(feature_names)]), model.intercept
-    )
+    coefficients = np.array([by_name.get(name, 0.0) for name in sorted(feature_names)])
+    limits = _MAX_MARGIN_TERM / (basis.scales + np.abs(basis.centers))
+    if abs(model.intercept) > _MAX_MARGIN_TERM or np.any(np.abs(coefficients) > limits):
+        return None
+    point = basis.convert_from_raw(coefficients, model.intercept)
     point[:-1][(moments.minima == moments.maxima) & (moments.means == basis.centers)] = 0
     return point
 
