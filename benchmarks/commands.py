@@ -6,7 +6,6 @@ Run from the repository root: python -m benchmarks.commands --workers 8
 import argparse
 import asyncio
 import contextlib
-import resource
 import statistics
 import tempfile
 import time
@@ -15,6 +14,7 @@ from pathlib import Path
 import aiohttp
 
 from benchmarks.training_runs import generate_shards, time_command
+from detnewton.transport.runtime import raise_descriptor_limit
 from tests.support.cluster import RunningCluster
 
 ROWS_PER_SHARD = 1500
@@ -92,6 +92,6 @@ if __name__ == "__main__":
     parser.add_argument("--workers", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_descriptor_limit()
     with contextlib.ExitStack() as exit_stack:
         run_benchmark(exit_stack, arguments.workers, arguments.repeats)

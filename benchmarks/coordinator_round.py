@@ -14,7 +14,6 @@ import asyncio
 import contextlib
 import json
 import multiprocessing
-import resource
 import tempfile
 import time
 from pathlib import Path
@@ -37,7 +36,7 @@ from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.transport.dialer import Dialer
-from detnewton.transport.runtime import run_until_signal
+from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.transport.uplink import Uplink
 from tests.protocol.simulation import MemoryState
 from tests.support.models import build_model
@@ -181,6 +180,6 @@ if __name__ == "__main__":
     parser.add_argument("--retrains", type=int, default=3)
     parser.add_argument("--curvatures", nargs="+", default=["auto"], help="auto after pooled uses the reference")
     parser.add_argument("--worker-processes", type=int, default=16)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_descriptor_limit()
     with contextlib.ExitStack() as exit_stack:
         run_benchmark(exit_stack, parser.parse_args())

@@ -14,7 +14,6 @@ import asyncio
 import contextlib
 import multiprocessing
 import random
-import resource
 import statistics
 import tempfile
 import time
@@ -44,7 +43,7 @@ from detnewton.security.tls import create_server_context
 from detnewton.transport.dialer import Dialer
 from detnewton.transport.frames import count_hessian_values
 from detnewton.transport.hub import Hub
-from detnewton.transport.runtime import run_until_signal
+from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.transport.uplink import Uplink
 
 TASK_BYTES = 16_000
@@ -187,7 +186,7 @@ def parse_options():
 
 def main():
     options = parse_options()
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    raise_descriptor_limit()
     with tempfile.TemporaryDirectory() as directory, PortReservations() as ports, contextlib.ExitStack() as stack:
 
         def start_process(function, *arguments, **keywords):

@@ -16,10 +16,10 @@ import msgspec
 import uvloop
 from aiohttp import web
 
+from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.consensus.service import open_consensus
 from detnewton.consensus.store import Put, StoreError, ValueEquals
-from detnewton.consensus.tasks import run_in_background
 from detnewton.security.credentials import CredentialLayout
 
 

@@ -11,7 +11,6 @@ import ctypes
 import gc
 import logging
 import os
-import resource
 import select
 import shutil
 import signal
@@ -27,6 +26,7 @@ from detnewton.cluster.nodes import Node, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import DetnewtonError
 from detnewton.observability.logs import configure_logging
+from detnewton.transport.runtime import raise_descriptor_limit
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
@@ -147,8 +147,7 @@ def _remove_path(path: Path) -> None:
 def main() -> NoReturn:
     settings = msgspec.json.decode(sys.argv[1], type=LauncherSettings)
     gc.disable()  # Imports allocate many objects and free few.
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    raise_descriptor_limit()
     launcher = Launcher(settings)
     configure_logging(LAUNCHER_NAME)
     exit_code = 0

@@ -14,9 +14,10 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_in_background, wait_for_event, wait_for_first
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, StoreFactory
-from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import (
     RESERVED_PREFIX,
     Condition,
@@ -27,7 +28,6 @@ from detnewton.consensus.store import (
     StoreError,
     ValueEquals,
 )
-from detnewton.consensus.tasks import run_in_background, wait_for_event, wait_for_first
 
 logger = logging.getLogger(__name__)
 

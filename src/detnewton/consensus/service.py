@@ -10,6 +10,7 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
+from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.consensus.directory import check_store_kind, lock_directory
 from detnewton.consensus.election import Election, FailureDetection
@@ -23,7 +24,6 @@ from detnewton.consensus.recovery.supervisor import BeforeVoting, Supervisor
 from detnewton.consensus.separation import LeaderSeparator, WriteLock
 from detnewton.consensus.sqlite_store import open_sqlite_store
 from detnewton.consensus.store import Store
-from detnewton.consensus.tasks import run_in_background
 from detnewton.errors import InputError
 from detnewton.security.tls import TlsFiles
 

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import TypeVar
 
-from detnewton.consensus.coalescing import ReadCoalescer
+from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.consensus.directory import DATABASE_NAME, lock_directory
 from detnewton.consensus.store import (
     Condition,

@@ -8,16 +8,16 @@ from collections.abc import Iterable
 import msgspec
 
 from detnewton.api import WorkerStatus
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.consensus.election import Leadership
-from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.service import Consensus
 from detnewton.coordinator.operations import resolve_waiting_retrains
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.runner import RetrainRunner, create_machine
 from detnewton.coordinator.schedule import Scheduler
 from detnewton.coordinator.stored_state import read_queue
-from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.history.log import VersionLog

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.records import RetrainInput, RetrainRecord
@@ -16,7 +17,6 @@ from detnewton.coordinator.term import Term
 from detnewton.data.errors import DataUnavailableError
 from detnewton.history.entry import Entry
 from detnewton.protocol.reports import RetrainState
-from detnewton.transport.runtime import run_in_daemon_thread
 
 SNAPSHOT_POLL_SECONDS = 0.5
 

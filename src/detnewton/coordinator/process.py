@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import resource
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from ssl import SSLContext
@@ -21,7 +20,7 @@ from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
-from detnewton.transport.runtime import run_until_signal
+from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +35,7 @@ def run_coordinator(config: DeploymentConfig, name: str, *, force_recovery: bool
     `force_recovery` lets it proceed without proof that the disks present are current, which can lose saved versions.
     """
     configure_logging(name, config.logging.level, LogFormat(config.logging.format))
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     run_until_signal(_run_replica(config, name, force_recovery))
     logger.info("stopped")
 

@@ -8,9 +8,9 @@ import aiohttp
 import msgspec
 
 from detnewton.api import ErrorCode, Health
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.service import Consensus
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.handover import resign_when_isolated

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from detnewton.consensus.tasks import wait_for_event
+from detnewton.concurrency.tasks import wait_for_event
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.stored_state import read_input
 from detnewton.coordinator.term import Term

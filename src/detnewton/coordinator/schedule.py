@@ -11,6 +11,7 @@ import math
 import time
 
 from detnewton.api import ScheduleStatus
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.coordinator import operations
@@ -21,7 +22,6 @@ from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
 from detnewton.errors import DetnewtonError
 from detnewton.history.entry import Channel
 from detnewton.protocol.settings import RetrainSpec
-from detnewton.transport.runtime import run_in_daemon_thread
 
 logger = logging.getLogger(__name__)
 

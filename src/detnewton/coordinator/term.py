@@ -8,8 +8,8 @@ from contextlib import asynccontextmanager, contextmanager
 
 from msgspec.structs import replace
 
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.consensus.election import Leadership
-from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import Delete, Put, Store, StoreError
 from detnewton.coordinator.queue import RetrainQueue
 from detnewton.coordinator.records import RetrainRecord

@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 import msgspec
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.consensus.store import Condition, Delete, Operation, Put, Store, StoreError
 from detnewton.history.archive import Archive
 from detnewton.history.entry import EncodedEntry
@@ -12,7 +13,6 @@ from detnewton.history.errors import CommitRejectedError, HistoryUnavailableErro
 from detnewton.history.follower import Follower
 from detnewton.history.head import Head
 from detnewton.history.replication import replicate_blobs
-from detnewton.history.tasks import start_task
 
 Writes = Mapping[str, bytes | None]
 """Store values by key. None deletes the key."""

@@ -7,8 +7,8 @@ from functools import partial
 
 import msgspec
 
-from detnewton.consensus.coalescing import ReadCoalescer
-from detnewton.consensus.notification import ChangeNotifier
+from detnewton.concurrency.coalescing import ReadCoalescer
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.consensus.store import Store
 from detnewton.errors import DetnewtonError
 from detnewton.history.archive import Archive

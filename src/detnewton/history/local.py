@@ -8,11 +8,11 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from typing import Any, TypeVar
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.files import Buffer
 from detnewton.history.index import VersionIndex
-from detnewton.history.tasks import start_task
 from detnewton.history.wire import ReplicaState
 
 logger = logging.getLogger(__name__)

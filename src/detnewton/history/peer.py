@@ -10,12 +10,12 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.history import wire
 from detnewton.history.entry import EncodedEntry
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.files import Digest
-from detnewton.history.tasks import start_task
 from detnewton.history.upload_body import UploadBody
 from detnewton.protocol.codec import compute_digest
 

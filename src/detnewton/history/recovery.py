@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import Iterator
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.history.archive import Archive
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.peer import PeerArchive
-from detnewton.history.tasks import start_task
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
 _DOWNLOAD_COUNT = 16

@@ -9,10 +9,10 @@ with a token that differs from the one known before the blobs were sent. In the 
 import asyncio
 from collections.abc import Mapping, Sequence
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.local import LocalArchive
 from detnewton.history.peer import PeerArchive
-from detnewton.history.tasks import start_task
 from detnewton.history.wire import MAX_BLOB_BYTES, ReplicaState
 
 _MAX_ATTEMPT_COUNT = 8

@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
 from detnewton.consensus.store import Store
 from detnewton.errors import DetnewtonError
@@ -27,7 +28,6 @@ from detnewton.history.recovery import copy_from_peers
 from detnewton.history.repair import Repairer
 from detnewton.history.replication import compute_recovery_peer_count
 from detnewton.history.routes import PeerRoutes
-from detnewton.history.tasks import start_task
 
 logger = logging.getLogger(__name__)
 

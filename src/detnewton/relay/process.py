@@ -1,7 +1,6 @@
 """The entry point of a relay process."""
 
 import asyncio
-import resource
 from collections.abc import Sequence
 
 from aiohttp import web
@@ -16,15 +15,14 @@ from detnewton.security.credentials import load_relay_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
 from detnewton.transport.dialer import Dialer
-from detnewton.transport.runtime import run_until_signal
+from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
 
 _LISTEN_BACKLOG = 4096
 
 
 def run_relay(config: RelayConfig, security: SecurityConfig, *, replica_urls: Sequence[str]) -> None:
     """Serve the workers of one site until SIGINT or SIGTERM."""
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     run_until_signal(serve_relay(config, security, replica_urls))
 
 

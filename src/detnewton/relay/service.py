@@ -6,6 +6,7 @@ import time
 
 import msgspec
 
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.protocol.codec import encode_value
 from detnewton.protocol.messages import Announcement, Assignment, Rejection, RejectionReason, RoundRequest, Submission
 from detnewton.relay.aggregation import Entry, RoundAggregator, combine_entries
@@ -15,7 +16,6 @@ from detnewton.transport.dialer import RELAY_HEARTBEAT
 from detnewton.transport.frames import Preload, WorkerJoined, WorkerLeft, WorkerMessage
 from detnewton.transport.hub import Hub
 from detnewton.transport.registry import ConnectedWorker
-from detnewton.transport.runtime import run_in_daemon_thread
 from detnewton.transport.uplink import Link, Uplink
 
 logger = logging.getLogger(__name__)

@@ -1,17 +1,14 @@
-"""Runs a node's event loop, and blocking work beside it."""
+"""Process-wide settings of a node, and its event loop."""
 
 import asyncio
-import concurrent.futures
 import contextlib
 import gc
+import resource
 import signal
-import threading
-from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from collections.abc import Coroutine
+from typing import Any
 
 import uvloop
-
-T = TypeVar("T")
 
 _GC_THRESHOLD = 20_000
 """Above the number of objects that a round keeps alive on a hub. The default of 700 traverses them many times."""
@@ -32,16 +29,7 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
     uvloop.run(run_cancellable())
 
 
-async def run_in_daemon_thread(function: Callable[..., T], *arguments: object) -> T:
-    """Like `asyncio.to_thread`, but the process can exit during the call, and no idle thread remains after it."""
-    future: concurrent.futures.Future[T] = concurrent.futures.Future()
-    future.set_running_or_notify_cancel()
-
-    def run_function() -> None:
-        try:
-            future.set_result(function(*arguments))
-        except Exception as error:
-            future.set_exception(error)
-
-    threading.Thread(target=run_function, daemon=True).start()
-    return await asyncio.wrap_future(future)
+def raise_descriptor_limit() -> None:
+    """Raise the soft limit on open files to the hard limit: a hub holds one socket for each worker."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

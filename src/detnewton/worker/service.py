@@ -1,9 +1,9 @@
 """The worker's loop: load, announce, and answer the newest request."""
 
 import asyncio
-import contextlib
 import logging
 
+from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.protocol.messages import (
     Announcement,
@@ -16,7 +16,6 @@ from detnewton.protocol.messages import (
 )
 from detnewton.transport.backoff import Backoff
 from detnewton.transport.frames import Preload
-from detnewton.transport.runtime import run_in_daemon_thread
 from detnewton.transport.uplink import Link, Uplink
 from detnewton.worker.shard_host import ShardHost
 
@@ -84,9 +83,7 @@ class Worker:
         while True:
             self._state_changed.clear()
             should_retry = await self._advance()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._backoff.draw_delay() if should_retry else None):
-                    await self._state_changed.wait()
+            await wait_for_event(self._state_changed, self._backoff.draw_delay() if should_retry else None)
 
     async def _advance(self) -> bool:
         """Do what the current state requires. Return True after a failure that a later attempt may not repeat."""

@@ -16,11 +16,11 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from detnewton.concurrency.tasks import run_in_background, wait_for_event
 from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
 from detnewton.consensus.binary import find_etcd
 from detnewton.consensus.directory import MEMBER_DIRECTORY_NAME
 from detnewton.consensus.etcd.gateway import SOCKET_NAME
-from detnewton.consensus.tasks import run_in_background, wait_for_event
 from detnewton.security.tls import TlsFiles
 
 logger = logging.getLogger(__name__)

@@ -6,8 +6,10 @@ from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
+from detnewton.concurrency.coalescing import ReadCoalescer
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusTimeouts
-from detnewton.consensus.coalescing import ReadCoalescer
 from detnewton.consensus.etcd.encoding import CorruptValueError, decode_entry, encode_condition, encode_operation
 from detnewton.consensus.etcd.gateway import (
     Gateway,
@@ -18,7 +20,6 @@ from detnewton.consensus.etcd.gateway import (
     TransactionResponse,
     open_gateway,
 )
-from detnewton.consensus.notification import ChangeNotifier
 from detnewton.consensus.store import (
     RESERVED_PREFIX,
     Condition,
@@ -30,7 +31,6 @@ from detnewton.consensus.store import (
     UnknownOutcomeError,
     get_key_bounds,
 )
-from detnewton.consensus.tasks import run_in_background
 
 T = TypeVar("T")
 

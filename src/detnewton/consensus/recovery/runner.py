@@ -6,6 +6,7 @@ import itertools
 from contextlib import suppress
 from typing import NoReturn
 
+from detnewton.concurrency.tasks import wait_for_first
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.consensus.etcd.gateway import GatewayError, MemberStatus
 from detnewton.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess
@@ -15,7 +16,6 @@ from detnewton.consensus.recovery.peers import PeerError, Peers
 from detnewton.consensus.recovery.planning import Found, Resume, must_stop_for_restart
 from detnewton.consensus.recovery.state import MemberState
 from detnewton.consensus.store import StoreUnavailableError
-from detnewton.consensus.tasks import wait_for_first
 from detnewton.errors import DetnewtonError
 
 Start = Found | Resume | Admission

@@ -9,6 +9,7 @@ from typing import Any, NoReturn
 
 from msgspec.structs import replace
 
+from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.consensus.etcd.member import EtcdMember
 from detnewton.consensus.etcd.store import EtcdStore
@@ -18,7 +19,6 @@ from detnewton.consensus.recovery.peers import PeerError, Peers
 from detnewton.consensus.recovery.planning import Found, Plan, Rejoin, Resume, Wait, plan_start
 from detnewton.consensus.recovery.runner import MemberRunner, Start
 from detnewton.consensus.recovery.state import MemberState
-from detnewton.consensus.tasks import run_in_background
 from detnewton.errors import DetnewtonError
 
 logger = logging.getLogger(__name__)

@@ -8,11 +8,10 @@ import aiohttp
 from aiohttp import hdrs, web
 
 from detnewton.api import ErrorCode
+from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
 from detnewton.consensus.election import Leader
-from detnewton.consensus.tasks import wait_for_event
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.http.call import Call, create_json_response
-from detnewton.coordinator.tasks import run_until_first_exit
 from detnewton.coordinator.term import UNAVAILABLE_ERRORS, Term
 from detnewton.security.http import describe_request_error
 

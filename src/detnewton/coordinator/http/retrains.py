@@ -6,7 +6,7 @@ import time
 from aiohttp import web
 
 from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainQuery, RetrainRequest
-from detnewton.consensus.tasks import wait_for_event
+from detnewton.concurrency.tasks import wait_for_event
 from detnewton.coordinator import operations
 from detnewton.coordinator.http.call import Call, create_json_response
 from detnewton.coordinator.http.models import create_model_response

@@ -1,0 +1,1 @@
+"""asyncio utilities that know nothing of training or of the store."""

@@ -1,0 +1,90 @@
+"""Starting, racing and cancelling tasks."""
+
+import asyncio
+import concurrent.futures
+import threading
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from typing import Any, TypeVar
+
+from detnewton.errors import DetnewtonError
+
+T = TypeVar("T")
+
+_running_tasks: set[asyncio.Task[Any]] = set()
+
+
+@asynccontextmanager
+async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[asyncio.Task[T]]:
+    """Run `coroutine` during the block, and cancel it at the end. Its exception, if any, is raised then."""
+    task = asyncio.create_task(coroutine)
+    try:
+        yield task
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+        if not task.cancelled():
+            task.result()
+
+
+async def wait_for_first(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Return the result of the first of `coroutines` to finish, and cancel the others, last to first.
+
+    An exception in any of them is raised, also one that occurs during its cancellation.
+    """
+    async with AsyncExitStack() as stack:
+        tasks = [await stack.enter_async_context(run_in_background(coroutine)) for coroutine in coroutines]
+        finished, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    return finished.pop().result()
+
+
+async def run_until_first_exit(*coroutines: Coroutine[Any, Any, T]) -> T:
+    """Run `coroutines` until one returns or raises, cancel and await the others, then return or raise as it did.
+
+    Unlike `wait_for_first`, it cancels the others at the same time and discards their exceptions.
+    """
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    return next(task for task in tasks if task in done).result()
+
+
+async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) -> bool:
+    """Return whether `event` was set within `timeout_seconds`. None waits indefinitely."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await event.wait()
+    return event.is_set()
+
+
+def start_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Start a task that nobody is obliged to await. An exception other than `DetnewtonError` is logged by the loop."""
+    task = asyncio.create_task(coroutine)
+    _running_tasks.add(task)
+    task.add_done_callback(_release_task)
+    return task
+
+
+def _release_task(task: asyncio.Task[Any]) -> None:
+    _running_tasks.discard(task)
+    if not task.cancelled() and not isinstance(task.exception(), DetnewtonError):
+        task.result()
+
+
+async def run_in_daemon_thread(function: Callable[..., T], *arguments: object) -> T:
+    """Like `asyncio.to_thread`, but the process can exit during the call, and no idle thread remains after it."""
+    future: concurrent.futures.Future[T] = concurrent.futures.Future()
+    future.set_running_or_notify_cancel()
+
+    def run_function() -> None:
+        try:
+            future.set_result(function(*arguments))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run_function, daemon=True).start()
+    return await asyncio.wrap_future(future)
