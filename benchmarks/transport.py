@@ -33,6 +33,7 @@ from detnewton.protocol.messages import (
     RoundTag,
     ShardSummary,
     Submission,
+    count_hessian_values,
 )
 from detnewton.protocol.settings import DataSettings
 from detnewton.relay.process import run_relay
@@ -41,7 +42,6 @@ from detnewton.security.credentials import load_replica_credentials, load_worker
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
 from detnewton.transport.dialer import Dialer
-from detnewton.transport.frames import count_hessian_values
 from detnewton.transport.hub import Hub
 from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.transport.uplink import Uplink

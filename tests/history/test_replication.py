@@ -9,10 +9,11 @@ import msgspec
 import psutil
 import pytest
 
+from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
 from detnewton.history import wire
 from detnewton.history.errors import HistoryUnavailableError
-from detnewton.history.replication import compute_majority, compute_recovery_peer_count
+from detnewton.history.replication import compute_recovery_peer_count
 from detnewton.protocol.codec import compute_digest
 from tests.history.replicas import FENCE, build_commit, wait_until
 

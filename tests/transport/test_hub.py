@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission
+from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission, count_hessian_values
 from detnewton.protocol.settings import DataSettings
-from detnewton.transport.frames import Preload, count_hessian_values
+from detnewton.transport.frames import Preload
 from detnewton.transport.registry import ConnectedWorker
 from tests.network_faults.harness import build_assignment, build_request, wait_until
 from tests.network_faults.tcp_proxy import TcpProxy

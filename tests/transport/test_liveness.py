@@ -1,8 +1,7 @@
 import numpy as np
 
-from detnewton.protocol.messages import Submission
+from detnewton.protocol.messages import Submission, count_hessian_values
 from detnewton.transport.channel import Heartbeat
-from detnewton.transport.frames import count_hessian_values
 from tests.network_faults.harness import build_assignment, build_request, wait_until
 from tests.network_faults.tcp_proxy import TcpProxy
 

@@ -29,12 +29,8 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
 
 
-def add_config_option(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
-
-
 def add_node_options(parser: argparse.ArgumentParser, name_help: str) -> None:
-    add_config_option(parser)
+    parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
     parser.add_argument("--name", required=True, help=name_help)
 
 

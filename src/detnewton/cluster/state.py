@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from detnewton.cluster.description import DESCRIPTION_FILE_NAME
+from detnewton.data.names import is_hidden
 from detnewton.errors import InputError
 
 LOCK_TIMEOUT_SECONDS = 5.0
@@ -52,7 +53,7 @@ def check_separation(data_path: Path, state_directory: Path | None) -> None:
     if state_directory is None or not state_directory.resolve().is_relative_to(data_path.resolve()):
         return
     parts = state_directory.resolve().relative_to(data_path.resolve()).parts
-    if not any(part.startswith((".", "_")) for part in parts):
+    if not any(map(is_hidden, parts)):
         raise InputError(
             f"the state directory {state_directory} is inside the data directory {data_path}: "
             "move it, or start its name with '_'"

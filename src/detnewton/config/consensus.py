@@ -67,8 +67,12 @@ class ConsensusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def majority(self) -> int:
-        return len(self.replicas) // 2 + 1
+        return compute_majority(len(self.replicas))
 
     def get_replica(self, name: str) -> ReplicaConfig:
         """Raises `KeyError` if no replica has `name`."""
         return {replica.name: replica for replica in self.replicas}[name]
+
+
+def compute_majority(replica_count: int) -> int:
+    return replica_count // 2 + 1

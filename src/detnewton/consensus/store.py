@@ -1,7 +1,7 @@
 """The key-value store interface that SQLite and etcd both implement."""
 
 from abc import ABC, abstractmethod
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Mapping, Sequence
 from dataclasses import dataclass
 
 from detnewton.errors import DetnewtonError
@@ -69,6 +69,8 @@ class Delete:
 
 Condition = RevisionEquals | ValueEquals
 Operation = Put | Delete
+Writes = Mapping[str, bytes | None]
+"""Store values by key. None deletes the key."""
 
 
 class StoreReader(ABC):
@@ -148,3 +150,7 @@ def get_key_bounds(prefix: str, after: str | None = None, reverse: bool = False)
     if after is None:
         return start, end
     return (start, min(end, after.encode())) if reverse else (max(start, after.encode() + b"\0"), end)
+
+
+def build_operations(writes: Writes) -> list[Operation]:
+    return [Delete(key) if value is None else Put(key, value) for key, value in writes.items()]

@@ -23,7 +23,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.history.log import VersionLog
 from detnewton.history.service import History
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.protocol.messages import Rejection, RejectionReason, Submission
+from detnewton.protocol.messages import Rejection, RejectionReason, Submission, reject_contribution
 from detnewton.protocol.reports import Outcome, Progress, RetrainState
 from detnewton.security.tokens import TokenVerifier
 from detnewton.transport.frames import Preload, WorkerMessage
@@ -83,10 +83,7 @@ class Leader:
             rejections = self._runner.apply_event(lambda machine, now: machine.handle_message(message, now)) or []
         elif isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
-            rejections = [
-                Rejection(reason=reason, shard=entry.shard, worker=entry.worker, tag=message.tag)
-                for entry in message.contributions
-            ]
+            rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
         for rejection in rejections:
             self._metrics.record_rejection(rejection.reason)
         return rejections

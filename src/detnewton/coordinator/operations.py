@@ -11,10 +11,11 @@ from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.coordinator.errors import ApiError
 from detnewton.coordinator.records import RetrainInput, RetrainRecord
-from detnewton.coordinator.snapshots import DEFAULT_MARKER, find_manifest
+from detnewton.coordinator.snapshots import find_manifest
 from detnewton.coordinator.stored_state import read_input, read_record, rebuild_expired_record
 from detnewton.coordinator.term import Term
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.history.entry import Entry
 from detnewton.protocol.reports import RetrainState
 
@@ -51,7 +52,7 @@ async def submit_retrain(
             waiting_reason = f"waiting for the snapshot: {error}"
             if config.root is not None and not (retrain.marker or config.shards or config.require_marker):
                 # Nothing else would show that the snapshot is complete, and its first file would count as all of it.
-                retrain = replace(retrain, marker=DEFAULT_MARKER)
+                retrain = replace(retrain, marker=SUCCESS_MARKER)
     async with term.lock_queue():
         retrain_id = await _enqueue(term, retrain, waiting_reason, before_submit)
         on_submit(retrain_id)

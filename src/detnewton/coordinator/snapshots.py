@@ -6,9 +6,8 @@ The `data` modules are imported on first use, because they load pyarrow, which i
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.coordinator.snapshot_order import get_sort_key
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.protocol.settings import DataSettings, ManifestEntry
-
-DEFAULT_MARKER = "_SUCCESS"
 
 
 def find_manifest(config: SnapshotSettings, snapshot: str, settings: DataSettings, marker: str) -> list[ManifestEntry]:
@@ -38,9 +37,9 @@ def _load_entries(
     snapshot_uri = get_snapshot_uri(root, snapshot)
     if entries := read_manifest(snapshot_uri, settings):
         return entries
-    if config.require_marker and not (marker or config.shards or is_complete(root, snapshot, DEFAULT_MARKER)):
+    if config.require_marker and not (marker or config.shards or is_complete(root, snapshot, SUCCESS_MARKER)):
         raise DataUnavailableError(
-            f"snapshot {snapshot!r} has no {DEFAULT_MARKER} file yet, so shards may be missing; "
+            f"snapshot {snapshot!r} has no {SUCCESS_MARKER} file yet, so shards may be missing; "
             "write it after the last shard, or configure snapshots.shards"
         )
     return build_manifest(snapshot_uri, settings)

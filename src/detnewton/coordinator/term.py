@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.consensus.election import Leadership
-from detnewton.consensus.store import Delete, Put, Store, StoreError
+from detnewton.consensus.store import Store, StoreError, build_operations
 from detnewton.coordinator.queue import RetrainQueue
 from detnewton.coordinator.records import RetrainRecord
 from detnewton.coordinator.stored_state import read_queue
@@ -82,7 +82,7 @@ class Term:
     async def save_changes(self) -> None:
         """Save the queue's changes. With none, this still confirms that the term is current."""
         writes = self.queue.take_writes()
-        operations = [Delete(key) if value is None else Put(key, value) for key, value in writes.items()]
+        operations = build_operations(writes)
         with self._guard_write():
             if await self.store.transact([self._fence], operations) is None:
                 raise TermEndedError("another replica has become the leader")

@@ -5,6 +5,9 @@ import re
 
 from detnewton.errors import InputError
 
+SUCCESS_MARKER = "_SUCCESS"
+"""The file that marks a snapshot as complete, unless the schedule names another."""
+
 
 class FileFormat(enum.Enum):
     PARQUET = enum.auto()

@@ -9,12 +9,12 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.synthetic import SyntheticRows, generate_blocks
 from detnewton.data.synthetic_spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 
-SUCCESS_MARKER = "_SUCCESS"
 # Dictionaries for continuous columns would make writing over 10 times slower (journal/synthetic-data.md).
 _PARQUET_OPTIONS = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 65_536}
 _WRITE_BUFFER_BYTES = 2**20

@@ -6,16 +6,13 @@ from collections.abc import Mapping, Sequence
 import msgspec
 
 from detnewton.concurrency.tasks import start_task
-from detnewton.consensus.store import Condition, Delete, Operation, Put, Store, StoreError
+from detnewton.consensus.store import Condition, Operation, Store, StoreError, Writes, build_operations
 from detnewton.history.archive import Archive
 from detnewton.history.entry import EncodedEntry
 from detnewton.history.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.history.follower import Follower
 from detnewton.history.head import Head
 from detnewton.history.replication import replicate_blobs
-
-Writes = Mapping[str, bytes | None]
-"""Store values by key. None deletes the key."""
 
 _OUTCOME_TIMEOUT_SECONDS = 10.0
 _RETRY_INTERVAL_SECONDS = 0.05
@@ -39,7 +36,7 @@ class Appender:
     ) -> None:
         """Save `encoded`, whose parent is the follower's latest entry."""
         version = encoded.entry.version
-        operations = [Delete(key) if value is None else Put(key, value) for key, value in writes.items()]
+        operations = build_operations(writes)
         # The head is taken before the blobs are sent, so that a later collection fails the transaction.
         while (head := self._follower.head).digest == encoded.entry.parent_digest:
             await replicate_blobs({**blobs, encoded.digest: encoded.data}, self._archive.local, self._archive.peers)

@@ -7,11 +7,11 @@ from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
+from detnewton.config.consensus import compute_majority
 from detnewton.history.entry import EncodedEntry
 from detnewton.history.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.history.local import LocalArchive
 from detnewton.history.peer import PeerArchive
-from detnewton.history.replication import compute_majority
 
 logger = logging.getLogger(__name__)
 

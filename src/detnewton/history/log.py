@@ -7,8 +7,8 @@ from collections.abc import Callable, Iterable
 
 import msgspec
 
-from detnewton.consensus.store import Condition
-from detnewton.history.appender import Appender, Writes
+from detnewton.consensus.store import Condition, Writes
+from detnewton.history.appender import Appender
 from detnewton.history.archive import Archive
 from detnewton.history.entry import Channel, CheckpointReference, Entry, build_republish_entry, build_round_entry
 from detnewton.history.errors import CommitRejectedError, HistoryUnavailableError, UnknownVersionError

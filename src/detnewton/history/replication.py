@@ -10,16 +10,13 @@ import asyncio
 from collections.abc import Mapping, Sequence
 
 from detnewton.concurrency.tasks import start_task
+from detnewton.config.consensus import compute_majority
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.local import LocalArchive
 from detnewton.history.peer import PeerArchive
 from detnewton.history.wire import MAX_BLOB_BYTES, ReplicaState
 
 _MAX_ATTEMPT_COUNT = 8
-
-
-def compute_majority(replica_count: int) -> int:
-    return replica_count // 2 + 1
 
 
 def compute_recovery_peer_count(replica_count: int) -> int:

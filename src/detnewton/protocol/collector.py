@@ -4,8 +4,18 @@ import math
 
 import numpy as np
 
-from detnewton.protocol.messages import Contribution, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
-from detnewton.protocol.task import RoundTask, Scalar, compute_expected_layout, get_arrays
+from detnewton.protocol.messages import (
+    Contribution,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    RoundTag,
+    Submission,
+    count_hessian_values,
+    get_arrays,
+    reject_contribution,
+)
+from detnewton.protocol.task import RoundTask, Scalar, compute_expected_layout
 
 _MAX_MAGNITUDE = 1e150
 """Larger values count as non-finite, since their sums and products could overflow."""
@@ -21,10 +31,6 @@ def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
     if tag.request_digest != expected.request_digest:
         return RejectionReason.WRONG_REQUEST
     return None
-
-
-def reject_contribution(contribution: Contribution, tag: RoundTag, reason: RejectionReason) -> Rejection:
-    return Rejection(reason=reason, shard=contribution.shard, worker=contribution.worker, tag=tag)
 
 
 class Collector:
@@ -70,7 +76,7 @@ class Collector:
         if submission.hessian is None:
             return RejectionReason.MALFORMED if self.request.is_pooled else None
         dimension = self.request.dimension
-        if not self.request.is_pooled or len(submission.hessian) != dimension * (dimension + 1) // 2:
+        if not self.request.is_pooled or len(submission.hessian) != count_hessian_values(dimension):
             return RejectionReason.MALFORMED
         return None if _is_bounded(submission.hessian) else RejectionReason.NON_FINITE
 

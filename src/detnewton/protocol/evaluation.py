@@ -21,8 +21,6 @@ from detnewton.protocol.task import (
 )
 from detnewton.protocol.worker_reference import LocalReference, OwnParts, WorkerState
 
-__all__ = ["Evaluator", "WorkerState"]
-
 _MINIMUM_SAMPLING_RATE = 0.25
 _MINIMUM_INCREMENTAL_FLOP_COUNT = 1e9
 """A Hessian that takes fewer operations, about 10 ms, is always computed anew."""

@@ -126,3 +126,16 @@ class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     worker: str
     tag: RoundTag | None = None
     detail: str = ""
+
+
+def count_hessian_values(dimension: int) -> int:
+    """Return the length of a packed upper triangle."""
+    return dimension * (dimension + 1) // 2
+
+
+def get_arrays(contribution: Contribution) -> tuple[np.ndarray, ...]:
+    return contribution.scalars, contribution.gradients, contribution.steps, contribution.scores
+
+
+def reject_contribution(contribution: Contribution, tag: RoundTag, reason: RejectionReason) -> Rejection:
+    return Rejection(reason=reason, shard=contribution.shard, worker=contribution.worker, tag=tag)

@@ -148,8 +148,6 @@ def _compare_values(path: str, recorded: object, recomputed: object, tolerance: 
 
 
 def _is_numeric(value: object) -> bool:
-    return isinstance(value, float | np.ndarray) or (isinstance(value, list) and bool(value) and _is_float(value[0]))
-
-
-def _is_float(value: object) -> bool:
-    return isinstance(value, float)
+    return isinstance(value, float | np.ndarray) or (
+        isinstance(value, list) and bool(value) and isinstance(value[0], float)
+    )

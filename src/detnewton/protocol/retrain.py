@@ -15,10 +15,17 @@ from msgspec.structs import replace
 from detnewton.errors import InputError
 from detnewton.model import Model
 from detnewton.protocol.codec import compute_digest, encode_value
-from detnewton.protocol.collector import reject_contribution
 from detnewton.protocol.coverage import ShardInfo
 from detnewton.protocol.instructions import Broadcast, CloseRound, Commit, Finish, Instruction
-from detnewton.protocol.messages import Announcement, Assignment, Rejection, RejectionReason, ShardFailure, Submission
+from detnewton.protocol.messages import (
+    Announcement,
+    Assignment,
+    Rejection,
+    RejectionReason,
+    ShardFailure,
+    Submission,
+    reject_contribution,
+)
 from detnewton.protocol.optimizer.checkpoint import Checkpoint
 from detnewton.protocol.optimizer.initialization import initialize_checkpoint
 from detnewton.protocol.records import decode_stored

@@ -12,7 +12,7 @@ from detnewton.protocol.codec import FORMAT_VERSION, compute_digest, encode_valu
 from detnewton.protocol.collector import Collector
 from detnewton.protocol.coverage import compute_table_coverage
 from detnewton.protocol.instructions import Commit
-from detnewton.protocol.messages import Contribution, Rejection, RejectionReason, Submission
+from detnewton.protocol.messages import Contribution, Rejection, RejectionReason, Submission, get_arrays
 from detnewton.protocol.optimizer.anchors import apply_exclusion
 from detnewton.protocol.optimizer.checkpoint import Checkpoint
 from detnewton.protocol.optimizer.initialization import compute_column_ranges
@@ -22,7 +22,7 @@ from detnewton.protocol.records import RoundInputs, RoundRecord, combine_round, 
 from detnewton.protocol.reports import RoundSummary
 from detnewton.protocol.roster import Roster
 from detnewton.protocol.settings import RetrainSpec
-from detnewton.protocol.task import Reference, get_arrays
+from detnewton.protocol.task import Reference
 
 _SLOWEST_SHARD_COUNT = 3
 

@@ -19,7 +19,6 @@ import numpy as np
 
 from detnewton.numerics.basis import Basis
 from detnewton.numerics.metrics import STATISTIC_COUNT
-from detnewton.protocol.messages import Contribution
 from detnewton.protocol.reports import RoundKind
 
 RETAINED_SHARE = 0.5
@@ -120,7 +119,3 @@ def compute_expected_layout(task: RoundTask, shard: str) -> tuple[tuple[int, int
         ((candidate_count + step_count * (task.kind is RoundKind.DETERMINANTAL)) * task.basis.dimension, 4),
         (len(task.scored_points) * STATISTIC_COUNT, 4),
     )
-
-
-def get_arrays(contribution: Contribution) -> tuple[np.ndarray, ...]:
-    return contribution.scalars, contribution.gradients, contribution.steps, contribution.scores

@@ -5,8 +5,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.protocol.messages import Contribution, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
-from detnewton.transport.frames import compute_contribution_limit, count_hessian_values
+from detnewton.protocol.messages import (
+    Contribution,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    RoundTag,
+    Submission,
+    count_hessian_values,
+    get_arrays,
+)
+from detnewton.transport.frames import compute_contribution_limit
 
 _BATCH_BYTES = 112 << 10
 """A batch without Hessians is sent at this size, so that the leader handles it while the next one fills."""
@@ -131,5 +140,4 @@ class RoundAggregator:
 
 
 def _count_bytes(contribution: Contribution) -> int:
-    arrays = (contribution.scalars, contribution.gradients, contribution.steps, contribution.scores)
-    return len(contribution.shard) + len(contribution.worker) + sum(array.nbytes for array in arrays)
+    return len(contribution.shard) + len(contribution.worker) + sum(array.nbytes for array in get_arrays(contribution))

@@ -7,6 +7,7 @@ import time
 import msgspec
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.config.consensus import compute_majority
 from detnewton.protocol.codec import encode_value
 from detnewton.protocol.messages import Announcement, Assignment, Rejection, RejectionReason, RoundRequest, Submission
 from detnewton.relay.aggregation import Entry, RoundAggregator, combine_entries
@@ -42,7 +43,7 @@ class Relay:
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
-        has_majority = len(self.uplink.links) > self._replica_count // 2
+        has_majority = len(self.uplink.links) >= compute_majority(self._replica_count)
         return self.uplink.active_link is not None or (has_majority and not self._is_leader_unreachable)
 
     def may_lack_leader_link(self) -> bool:

@@ -5,7 +5,15 @@ Downstream is from a hub (on a replica or a relay) to its client (a relay or a w
 
 import msgspec
 
-from detnewton.protocol.messages import Announcement, Assignment, Rejection, RoundRequest, ShardFailure, Submission
+from detnewton.protocol.messages import (
+    Announcement,
+    Assignment,
+    Rejection,
+    RoundRequest,
+    ShardFailure,
+    Submission,
+    count_hessian_values,
+)
 from detnewton.protocol.settings import MAX_FEATURE_COUNT, DataSettings
 
 CONNECT_PATH = "/v1/connect"
@@ -65,11 +73,6 @@ class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
 WorkerMessage = Announcement | ShardFailure | Submission
 UpstreamMessage = WorkerMessage | ReferenceHeld | ReferenceMissing | WorkerJoined | WorkerLeft
 DownstreamMessage = Assignment | AssignmentCleared | RoundRequest | RequestCleared | Reference | Preload | Rejection
-
-
-def count_hessian_values(dimension: int) -> int:
-    """Return the length of a packed upper triangle."""
-    return dimension * (dimension + 1) // 2
 
 
 def compute_contribution_limit(dimension: int) -> int:

@@ -10,7 +10,14 @@ import msgspec
 from aiohttp import web
 
 from detnewton.protocol.codec import encode_value
-from detnewton.protocol.messages import Assignment, Rejection, RejectionReason, RoundRequest, Submission
+from detnewton.protocol.messages import (
+    Assignment,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    Submission,
+    reject_contribution,
+)
 from detnewton.security.http import build_unauthorized_error, get_bearer_token
 from detnewton.security.tokens import Claims, RelayClaims, TokenVerifier, WorkerClaims
 from detnewton.transport.channel import MAX_FRAME_BYTES, Channel, FrameError, Heartbeat
@@ -248,16 +255,14 @@ class Hub:
             if (sender.shard, sender.worker) not in connection.authorized_workers
         ]
         if isinstance(message, Submission) and authorized:
-            contributions = [
-                entry for entry in message.contributions if (entry.shard, entry.worker) in connection.authorized_workers
-            ]
-            if message.hessian is None:
-                rejections += self._listener.handle_message(
-                    msgspec.structs.replace(message, contributions=contributions)
-                )
-            else:
-                rejections += [
-                    Rejection(reason=RejectionReason.OVERLAPPING_SUM, shard=entry.shard, worker=entry.worker, tag=tag)
-                    for entry in contributions
-                ]
+            rejections += self._handle_authorized_part(connection, message)
         return rejections
+
+    def _handle_authorized_part(self, connection: Connection, submission: Submission) -> Iterable[Rejection]:
+        """Pass on the authorized contributions, unless a Hessian sum ties them to the others."""
+        authorized = [
+            item for item in submission.contributions if (item.shard, item.worker) in connection.authorized_workers
+        ]
+        if submission.hessian is None:
+            return self._listener.handle_message(msgspec.structs.replace(submission, contributions=authorized))
+        return [reject_contribution(item, submission.tag, RejectionReason.OVERLAPPING_SUM) for item in authorized]

@@ -12,6 +12,7 @@ from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
+from detnewton.config.consensus import compute_majority
 from detnewton.consensus.etcd.wal import LogState
 from detnewton.consensus.recovery.messages import Disk, Phase, Report
 
@@ -94,7 +95,7 @@ def _plan_restart(
     newest = max(logs.values(), key=lambda log: (log.position, log.commit_index), default=None)
     voter_ids = newest.voter_ids if newest else frozenset()
     usable = {other: log for other, log in logs.items() if log.member_id in voter_ids and not disks[other].defect}
-    quorum_size = len(voter_ids or names) // 2 + 1
+    quorum_size = compute_majority(len(voter_ids or names))
     summary = "; ".join(_describe_disk(other, disks.get(other)) for other in names if other not in usable)
     if len(usable) < quorum_size:
         return Wait(f"no quorum: {quorum_size} replicas with data are needed, but {summary}")
@@ -117,7 +118,7 @@ def _get_cluster_logs(disks: Mapping[str, Disk]) -> dict[str, LogState]:
 
 def _is_proven(replica_count: int, disks: Mapping[str, Disk], usable: list[str], has_waited_for_absent: bool) -> bool:
     """Whether some usable disk holds each acknowledged write, given that a write is on a majority of the disks."""
-    spare_count = len(usable) - (replica_count // 2 + 1)
+    spare_count = len(usable) - compute_majority(replica_count)
     if spare_count < 0:
         return False
     if len(disks) == replica_count or all(disks[name].is_continuous for name in usable):

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from detnewton.numerics.summation import average_rows, sum_rows
-from detnewton.protocol.messages import Submission
+from detnewton.protocol.messages import Submission, count_hessian_values
 from detnewton.protocol.task import CandidateScalar, RoundTask, Scalar
 
 
@@ -67,7 +67,7 @@ class Responses:
     def sum_hessians(self) -> np.ndarray:
         """Add the packed Hessian sums in float64, in the order of each submission's first shard."""
         dimension = self.task.basis.dimension
-        total = np.zeros(dimension * (dimension + 1) // 2)
+        total = np.zeros(count_hessian_values(dimension))
         for submission in sorted(self._submissions, key=lambda batch: min(c.shard for c in batch.contributions)):
             assert submission.hessian is not None
             total += submission.hessian
