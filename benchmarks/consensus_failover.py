@@ -83,15 +83,15 @@ def measure_read_gap(replicas, name, expected_version, stopped):
 def run_trial(replicas, fault, role, version):
     former, former_state = replicas.wait_for_leader("abc")
     replicas.move_raft_leader(former)
-    victim = former
+    target_name = former
     if role != "both":
         replicas.call_replica(former, "separate_leaders")
         raft_leader = replicas.wait_for_raft_leader(replicas.names.replace(former, ""))
-        victim = former if role == "leader" else raft_leader
-    others = replicas.names.replace(victim, "")
+        target_name = former if role == "leader" else raft_leader
+    others = replicas.names.replace(target_name, "")
     replicas.write_version(former, version)
     time.sleep(1 + random.random())
-    process, [member] = replicas.get_process(victim), replicas.get_members(victim)
+    process, [member] = replicas.get_process(target_name), replicas.get_members(target_name)
     stopped = threading.Event()
     with ThreadPoolExecutor() as executor:
         gaps = [executor.submit(measure_read_gap, replicas, name, version, stopped) for name in others]
@@ -104,8 +104,8 @@ def run_trial(replicas, fault, role, version):
         stopped.set()
     if state["epoch"] != former_state["epoch"]:
         assert not replicas.retry_call(successor, "write_value", key="other", value="", fence=former_state["fence"])
-    replicas.kill_replicas(victim)
-    replicas.start_replicas(victim)
+    replicas.kill_replicas(target_name)
+    replicas.start_replicas(target_name)
     replicas.wait_until_ready("abc")
     return failover_seconds, max(gap.result() for gap in gaps)
 

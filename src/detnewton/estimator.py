@@ -41,7 +41,7 @@ def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarra
 
 
 def _write_shards(columns: dict[str, np.ndarray], shard_count: int, output_directory: Path) -> None:
-    """Deal the rows out in turn, so that sorted input still gives shards with one distribution."""
+    """Assign the rows round-robin, so that sorted input still gives shards with one distribution."""
     for index in range(shard_count):
         table = pa.table({name: np.ascontiguousarray(values[index::shard_count]) for name, values in columns.items()})
         with pa.ipc.new_file(output_directory / f"part-{index:05d}.arrow", table.schema) as writer:

@@ -53,7 +53,7 @@ class ReplicaPool:
             if wait_seconds:
                 parameters["wait"] = f"{remaining_seconds:.3f}"
             target = f"{path}?{urlencode(parameters)}" if parameters else path
-            return self._send(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
+            return self._send_request(endpoint, "GET", target, None, self._request_timeout_seconds + remaining_seconds)
 
         return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
 
@@ -63,14 +63,14 @@ class ReplicaPool:
         def send_write(endpoint: Endpoint) -> Response:
             # A paused replica accepts connections. Probing it first avoids the long write timeout, and keeps the
             # write out of its socket buffer, from where it would be executed whenever the replica resumes.
-            probe = self._send(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
+            probe = self._send_request(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
             if probe.status != HTTPStatus.OK:
                 return probe
-            return self._send(endpoint, method, path, encoded_body, WRITE_TIMEOUT_SECONDS)
+            return self._send_request(endpoint, method, path, encoded_body, WRITE_TIMEOUT_SECONDS)
 
         return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
 
-    def _send(
+    def _send_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
     ) -> Response:
         return endpoint.send_request(

@@ -60,7 +60,7 @@ def train_model(
             raise InputError(status.reason)
         if (version := status.version) is None:
             raise DetnewtonError(status.reason)
-        model = _call_cluster(cluster, lambda: cluster.client.get_model(version))
+        model = _call_with_retries(cluster, lambda: cluster.client.get_model(version))
     return TrainingResult(model, status.reason, status.rounds)
 
 
@@ -105,24 +105,24 @@ def _start_retrain(
                 cluster.client.cancel_retrain(other.id)
         return retrain_id
 
-    return _call_cluster(cluster, submit_retrain)
+    return _call_with_retries(cluster, submit_retrain)
 
 
 def _follow_retrain(
     cluster: LocalCluster, retrain_id: str, on_status: Callable[[RetrainStatus], None]
 ) -> RetrainStatus:
-    def follow_briefly() -> RetrainStatus:
+    def follow_until_health_check() -> RetrainStatus:
         for status in cluster.client.follow_retrain(retrain_id, timeout_seconds=HEALTH_CHECK_SECONDS):
             on_status(status)
         return status
 
-    while (status := _call_cluster(cluster, follow_briefly)).state not in FINISHED_STATES:
+    while (status := _call_with_retries(cluster, follow_until_health_check)).state not in FINISHED_STATES:
         if status.progress and status.progress.shard_errors:
             raise InputError(next(iter(status.progress.shard_errors.values())))
     return status
 
 
-def _call_cluster(cluster: LocalCluster, call: Callable[[], Result]) -> Result:
+def _call_with_retries(cluster: LocalCluster, call: Callable[[], Result]) -> Result:
     """Repeat `call` while the replicas are unavailable, unless the retrain can no longer finish."""
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while True:

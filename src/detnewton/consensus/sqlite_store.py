@@ -75,7 +75,9 @@ class SqliteStore(Store):
             del self._watchers[changed]
 
     async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
-        result = asyncio.get_running_loop().run_in_executor(self._executor, self._commit, conditions, operations)
+        result = asyncio.get_running_loop().run_in_executor(
+            self._executor, self._commit_transaction, conditions, operations
+        )
         # The commit continues if the caller is cancelled, so the notification must not depend on the caller.
         result.add_done_callback(lambda _: self._notify_watchers(operations))
         try:
@@ -108,7 +110,7 @@ class SqliteStore(Store):
             return condition.revision == (entry.revision if entry else 0)
         return entry is not None and entry.value == condition.value
 
-    def _commit(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
+    def _commit_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
         if not all(map(self._check_condition, conditions)):
             return None
         with self._connection as connection:

@@ -119,7 +119,7 @@ class Leader:
                 logger.info("elected as the leader", extra={"epoch": leadership.epoch})
                 self._metrics.record_election()
                 try:
-                    await self._lead(leadership, log)
+                    await self._run_term(leadership, log)
                     logger.warning("leadership lost", extra={"epoch": leadership.epoch})
                 except Exception as error:
                     is_expected = isinstance(error, DetnewtonError)
@@ -128,7 +128,7 @@ class Leader:
                     logger.warning("resigning", extra={"reason": self._commit_problem}, exc_info=not is_expected)
             await asyncio.sleep(CAMPAIGN_BACKOFF_SECONDS)
 
-    async def _lead(self, leadership: Leadership, log: VersionLog) -> None:
+    async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
         store = self._consensus.store
         term = self.term = Term(leadership, store, log, await read_queue(store), self._metrics)
         self.term_starts.notify_waiters()

@@ -54,13 +54,13 @@ async def submit_retrain(
                 # Nothing else would show that the snapshot is complete, and its first file would count as all of it.
                 retrain = replace(retrain, marker=SUCCESS_MARKER)
     async with term.lock_queue():
-        retrain_id = await _enqueue(term, retrain, waiting_reason, before_submit)
+        retrain_id = await _enqueue_retrain(term, retrain, waiting_reason, before_submit)
         on_submit(retrain_id)
         await term.save_changes()
     return retrain_id
 
 
-async def _enqueue(
+async def _enqueue_retrain(
     term: Term,
     retrain: RetrainInput,
     waiting_reason: str = "",
@@ -101,7 +101,7 @@ async def _resolve_retrain(term: Term, config: SnapshotSettings, waiting_id: str
             return
         if problem is None:
             try:
-                resolved_id = await _enqueue(term, retrain)
+                resolved_id = await _enqueue_retrain(term, retrain)
             except ApiError as error:
                 queue.fail(waiting_id, str(error), time.time())
             else:

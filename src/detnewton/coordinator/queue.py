@@ -137,7 +137,7 @@ class RetrainQueue:
 
     def resolve(self, waiting_id: str, resolved_id: str) -> None:
         """Make `waiting_id`, whose manifest is now known, an alias of `resolved_id`."""
-        self._retire(replace(self.records[waiting_id], resolved_id=resolved_id))
+        self._store_finished_record(replace(self.records[waiting_id], resolved_id=resolved_id))
 
     def set_reason(self, retrain_id: str, reason: str) -> bool:
         """Return whether the reason has changed."""
@@ -162,20 +162,20 @@ class RetrainQueue:
 
     def finish(self, retrain_id: str, outcome: Outcome, now: float) -> None:
         self._newly_finished.append(apply_outcome(self.records[retrain_id], outcome, now))
-        self._retire(self._newly_finished[-1])
+        self._store_finished_record(self._newly_finished[-1])
 
     def fail(self, retrain_id: str, reason: str, now: float) -> None:
         self.finish(retrain_id, Outcome(state=RetrainState.FAILED, reason=reason), now)
 
     def override(self, record: RetrainRecord, version: int) -> None:
         """Mark the rejected retrain `record` as published in `version`."""
-        self._retire(apply_override(record, version))
+        self._store_finished_record(apply_override(record, version))
 
     def _put_record(self, record: RetrainRecord) -> None:
         self.records[record.id] = record
         self._writes[RECORD_PREFIX + record.id] = encode_stored(record)
 
-    def _retire(self, record: RetrainRecord) -> None:
+    def _store_finished_record(self, record: RetrainRecord) -> None:
         """Store `record` as the newest finished one, and delete the oldest beyond the retained count."""
         for ids in (self.control.runnable_ids, self.control.waiting_ids, self.control.finished_ids):
             if record.id in ids:

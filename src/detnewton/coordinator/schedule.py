@@ -74,17 +74,17 @@ class Scheduler:
                 await changed.wait()
                 continue
             now = time.time()
-            await self._try_step(settings, now)
+            await self._process_due_times(settings, now)
             remaining_seconds = compute_due_time(settings, now, 1) - time.time()
             await asyncio.sleep(max(0.001, min(MAX_POLL_SECONDS, remaining_seconds)))
 
-    async def _try_step(self, settings: ScheduleSettings, now: float) -> None:
+    async def _process_due_times(self, settings: ScheduleSettings, now: float) -> None:
         try:
             due_at, next_due_at = compute_due_time(settings, now), compute_due_time(settings, now, 1)
             if due_at not in self._state.fired_due_times:
-                await self._fire(settings, due_at)
+                await self._submit_due_retrain(settings, due_at)
             if next_due_at - now <= settings.preload_seconds:
-                await self._preload(settings, next_due_at)
+                await self._preload_snapshot(settings, next_due_at)
         except UNAVAILABLE_ERRORS:
             raise
         except Exception as error:  # An unreadable data root or a full queue is retried at the next step.
@@ -98,7 +98,7 @@ class Scheduler:
             return snapshot
         return await run_in_daemon_thread(find_newest_snapshot, root, settings.marker, self._state.last_snapshot)
 
-    async def _fire(self, settings: ScheduleSettings, due_at: float) -> None:
+    async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None or await self._is_clock_behind(snapshot, due_at):
             return
@@ -133,7 +133,7 @@ class Scheduler:
         published = await self._term.log.read_channel(Channel.PUBLISHED)
         return published is not None and is_older(snapshot, published.decode_model().snapshot)
 
-    async def _preload(self, settings: ScheduleSettings, due_at: float) -> None:
+    async def _preload_snapshot(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot, root = await self._find_snapshot(settings, due_at), self._config.snapshots.root
         if snapshot is None or snapshot in (self._state.preloaded_snapshot, self._state.last_snapshot):
             return

@@ -41,7 +41,7 @@ class Appender:
         while (head := self._follower.head).digest == encoded.entry.parent_digest:
             await replicate_blobs({**blobs, encoded.digest: encoded.data}, self._archive.local, self._archive.peers)
             new_head = msgspec.structs.replace(head, version=version, digest=encoded.digest)
-            if await self._transact(fence, head, new_head, operations):
+            if await self._transact_with_retries(fence, head, new_head, operations):
                 self._indexing = start_task(self._follower.advance_to(new_head))
                 return
             await self._follower.confirm_head()
@@ -50,7 +50,9 @@ class Appender:
         if self._follower.head.version < version or (await self._archive.read_entry(version)).digest != encoded.digest:
             raise CommitRejectedError(f"version {version} was not saved: another commit has taken that number")
 
-    async def _transact(self, fence: Condition, head: Head, new_head: Head, operations: Sequence[Operation]) -> bool:
+    async def _transact_with_retries(
+        self, fence: Condition, head: Head, new_head: Head, operations: Sequence[Operation]
+    ) -> bool:
         """Repeat the transaction until the store answers. After False, no attempt can be applied any more.
 
         A repeat is safe because the transaction falsifies its own condition. An earlier attempt may have been applied.

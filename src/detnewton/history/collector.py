@@ -14,14 +14,14 @@ from detnewton.history.head import replace_head
 from detnewton.history.retention import collect_digests, find_expired_version, scan_versions
 
 
-class _Sighting(msgspec.Struct, frozen=True):
+class _Observation(msgspec.Struct, frozen=True):
     """The head's version and the monotonic time at which a blob was first found unreferenced."""
 
     version: int
     time: float
 
 
-class Collector:
+class GarbageCollector:
     """Deletes safely whatever the clocks say, and however long a commit is delayed.
 
     A pass lists the blobs, then increments the head's `collection_count`. A commit that sent a listed blob earlier
@@ -37,7 +37,7 @@ class Collector:
         self._follower = follower
         self._config = config
         self._expired_digests: set[str] = set()
-        self._orphans: dict[str, _Sighting] = {}
+        self._orphans: dict[str, _Observation] = {}
 
     async def collect_garbage(self) -> None:
         blobs = self._index.blobs
@@ -63,7 +63,7 @@ class Collector:
 
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
-        now = _Sighting(self._follower.head.version, time.monotonic())
+        now = _Observation(self._follower.head.version, time.monotonic())
         self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - self._expired_digests}
         return (unreferenced & self._expired_digests) | {
             digest

@@ -17,7 +17,7 @@ from detnewton.consensus.store import Store
 from detnewton.errors import DetnewtonError
 from detnewton.history.appender import Appender
 from detnewton.history.archive import Archive
-from detnewton.history.collector import Collector
+from detnewton.history.collector import GarbageCollector
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.follower import Follower
 from detnewton.history.index import VersionIndex
@@ -60,7 +60,7 @@ class History:
         self._routes = PeerRoutes(self._local, config)
         self._catch_up_problem: str | None = None
         self._follower: Follower | None = None
-        self._collector: Collector | None = None
+        self._collector: GarbageCollector | None = None
 
     @property
     def problem(self) -> str | None:
@@ -110,7 +110,7 @@ class History:
         After that, the replica stores nothing more.
         """
         follower = self._follower = Follower(store, self._archive)
-        collector = self._collector = Collector(store, self._archive, follower, self._config)
+        collector = self._collector = GarbageCollector(store, self._archive, follower, self._config)
         appender = Appender(store, self._archive, follower)
         repairer = Repairer(self._archive)
         maintenance_seconds = self._config.maintenance_interval_seconds

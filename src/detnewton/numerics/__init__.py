@@ -1,1 +1,1 @@
-"""Pure functions on arrays. Nothing here performs I/O or imports a higher layer."""
+"""Pure functions on arrays. The only I/O is the cache of machine code in `native`."""

@@ -173,7 +173,7 @@ class RowBlockBuilder:
 
 
 def _choose_shift(sample: list[float]) -> float:
-    """Return a sample median if the column's offset dwarfs its spread, otherwise 0, which keeps float32 input exact."""
+    """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact."""
     sample = sorted(sample) or [0.0]
     margin = len(sample) // 8
     median, spread = sample[len(sample) // 2], sample[-1 - margin] - sample[margin]

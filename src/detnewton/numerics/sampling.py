@@ -1,4 +1,4 @@
-"""Reproducible coin tosses for rows."""
+"""Reproducible Bernoulli sampling of rows."""
 
 import numpy as np
 

@@ -78,7 +78,7 @@ class Roster:
         self._last_announced_names = summary.feature_names
         cause = _find_summary_error(summary) or _compare_content(summary, self.shards[index])
         if cause := cause or self._compare_features(summary):
-            self._refuse(shard, announcement.worker, cause, now)
+            self._refuse_announcement(shard, announcement.worker, cause, now)
             return
         info = self.shards[index]
         if info.is_upper_bound:
@@ -115,7 +115,7 @@ class Roster:
             if cause := self._compare_features(summary):
                 del self.summaries[shard]
                 for worker in list(self._announced[shard]):
-                    self._refuse(shard, worker, cause, now)
+                    self._refuse_announcement(shard, worker, cause, now)
 
     def _compare_features(self, summary: ShardSummary) -> str | None:
         if self._feature_names is None or summary.row_count == 0:
@@ -126,7 +126,7 @@ class Roster:
             return f"column {extra[0]!r} is missing from the other shards ({len(extra)} such columns)"
         return None
 
-    def _refuse(self, shard: str, worker: str, cause: str, now: float) -> None:
+    def _refuse_announcement(self, shard: str, worker: str, cause: str, now: float) -> None:
         message = f"shard {shard!r}: {cause}"
         failure = ShardFailure(retrain_id="", shard=shard, worker=worker, message=message, is_input_error=True)
         self.add_failure(failure, now)

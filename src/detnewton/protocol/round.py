@@ -101,7 +101,7 @@ class Round:
             origin=update.point.coordinates,
             step=update.step,
             model=model,
-            summary=self._summarize(update, version),
+            summary=self._build_summary(update, version),
             outcome=outcome,
         )
         record_blob = encode_value(record)
@@ -143,7 +143,7 @@ class Round:
                 ranges = np.maximum(ranges, shard_ranges)
         return ranges
 
-    def _summarize(self, update: Update, version: int) -> RoundSummary:
+    def _build_summary(self, update: Update, version: int) -> RoundSummary:
         assert self._closed is not None
         inputs, timings, rejection_counts = self._closed
         checkpoint, tag, seconds = update.checkpoint, inputs.request.tag, self._response_seconds

@@ -80,8 +80,8 @@ class WaitPolicy:
     def find_needed(self, now: float) -> np.ndarray:
         """Return the excluded shards that are ready again, if the open round cannot reach its coverage without them."""
         is_overdue = now > self.start_time + self._timing.straggler_timeout_seconds
-        is_stuck = self.quorum_time is None and (is_overdue or self.has_shortage())
-        needed: np.ndarray = self.excluded & self._find_ready() & is_stuck
+        is_stalled = self.quorum_time is None and (is_overdue or self.has_shortage())
+        needed: np.ndarray = self.excluded & self._find_ready() & is_stalled
         return needed
 
     def _find_ready(self) -> np.ndarray:

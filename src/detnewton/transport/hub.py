@@ -110,7 +110,7 @@ class Hub:
         """Ask idle workers to load a snapshot. The next assignment cancels the hint."""
         self._preload = None if preload is None else encode_value(preload)
         if self._preload is not None:
-            self._broadcast(self._preload, Preload)
+            self._broadcast_message(self._preload, Preload)
 
     def set_assignment(self, assignment: Assignment | None) -> None:
         """Replace or clear the assignment, and clear the request. Every worker announces itself again."""
@@ -126,7 +126,7 @@ class Hub:
         """Replace or clear the request. `reference_blob` is the one it names, and goes only to clients that lack it."""
         if request is None:
             self._request = None
-            self._broadcast(encode_value(RequestCleared()), RoundRequest)
+            self._broadcast_message(encode_value(RequestCleared()), RoundRequest)
             return
         digest = request.reference_digest
         if digest is not None and (self._reference is None or self._reference[0] != digest):
@@ -144,7 +144,7 @@ class Hub:
         for connection in self._registry.get_connections(rejection.shard, rejection.worker):
             connection.send_rejection(rejection)
 
-    def _broadcast(self, data: bytes, key: type) -> None:
+    def _broadcast_message(self, data: bytes, key: type) -> None:
         for connection in self._registry.connections:
             connection.channel.send(data, key)
 
@@ -156,7 +156,7 @@ class Hub:
             connection.channel.send(data, Reference)
         connection.channel.send(self._request, RoundRequest)
 
-    def _authenticate(self, request: web.Request) -> Claims:
+    def _authenticate_request(self, request: web.Request) -> Claims:
         claims = self._verifier.verify_token(get_bearer_token(request))
         if claims is None or (isinstance(claims, RelayClaims) and not self._accepts_relays):
             self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid or revoked")
@@ -171,7 +171,7 @@ class Hub:
             logger.warning("refused as unauthorized: %s", cause)
 
     async def _handle_upgrade(self, request: web.Request) -> web.StreamResponse:
-        claims = self._authenticate(request)
+        claims = self._authenticate_request(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
         try:
             await websocket.prepare(request)

@@ -82,10 +82,10 @@ class Worker:
         await run_in_daemon_thread(self._host.warm_up)
         while True:
             self._state_changed.clear()
-            should_retry = await self._advance()
+            should_retry = await self._perform_pending_work()
             await wait_for_event(self._state_changed, self._backoff.draw_delay() if should_retry else None)
 
-    async def _advance(self) -> bool:
+    async def _perform_pending_work(self) -> bool:
         """Do what the current state requires. Return True after a failure that a later attempt may not repeat."""
         assignment, preload = self._assignment, self._preload
         try:

@@ -11,12 +11,12 @@ from detnewton.protocol.waiting import WaitPolicy
 
 def remove_fence():
     """A commit still requires the previous version, but no longer that its sender leads."""
-    transact = appender.Appender._transact
+    transact = appender.Appender._transact_with_retries
 
     def transact_without_fence(self, _fence, head, *arguments):
         return transact(self, head.build_condition(), head, *arguments)
 
-    appender.Appender._transact = transact_without_fence
+    appender.Appender._transact_with_retries = transact_without_fence
 
 
 def remove_duplicate_check():

@@ -56,4 +56,6 @@ def install_breakpoints(control):
     wrap_coroutine(RetrainRunner, "_commit_round", before=Stage.ROUND_CLOSED, after=Stage.COMMIT_CONFIRMED)
     wrap_coroutine(VersionLog, "append_commit", before=Stage.STEP_COMPUTED)
     wrap_coroutine(appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED)
-    wrap_coroutine(appender.Appender, "_transact", during=Stage.TRANSACTION_IN_FLIGHT, after=Stage.TRANSACTION_APPLIED)
+    wrap_coroutine(
+        appender.Appender, "_transact_with_retries", during=Stage.TRANSACTION_IN_FLIGHT, after=Stage.TRANSACTION_APPLIED
+    )

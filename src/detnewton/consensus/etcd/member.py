@@ -110,7 +110,7 @@ class EtcdMember:
         self._tls = tls
         self._executable = find_etcd()
 
-    def find_start_obstacle(self) -> str | None:
+    def find_start_problem(self) -> str | None:
         """Return why etcd would fail to start on this machine, whatever its data."""
         used_bytes = sum(path.stat().st_size for path in self.data_directory.glob("member/wal/*"))
         if shutil.disk_usage(self._directory).free + used_bytes < _REQUIRED_BYTES:

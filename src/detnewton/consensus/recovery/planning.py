@@ -56,13 +56,10 @@ def plan_start(name: str, names: Sequence[str], reports: Mapping[str, Report], h
     if sponsors := [other for other in names if other in reports and reports[other].has_quorum]:
         # This disk may still be needed, until the starting members have verified theirs.
         starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
-        return Wait(f"waiting for {_join(starting)} to finish starting") if starting else Rejoin(sponsors)
+        return Wait(f"waiting for {_format_names(starting)} to finish starting") if starting else Rejoin(sponsors)
     if all(disk.is_blank for disk in disks.values()):
-        absent = [other for other in names if other not in disks]
-        if absent:
-            return Wait(
-                f"no data found; a new cluster starts only if all replicas are empty: waiting for {_join(absent)}"
-            )
+        if absent := _format_names([other for other in names if other not in disks]):
+            return Wait(f"no data found; a new cluster starts only if all replicas are empty: waiting for {absent}")
         return Wait("starting a new cluster")
     is_forced = any(report.is_forced for report in reports.values())
     return _plan_restart(name, names, disks, has_waited_for_absent, is_forced)
@@ -103,10 +100,12 @@ def _plan_restart(
     best = usable[ranking[0]]
     is_behind = best.last_index < max(log.commit_index for log in logs.values())
     if not is_forced and (is_behind or not _is_proven(len(names), disks, ranking, has_waited_for_absent)):
-        return Wait(f"no quorum, and the disks of {_join(ranking)} cannot prove that they are current: {summary}")
+        return Wait(
+            f"no quorum, and the disks of {_format_names(ranking)} cannot prove that they are current: {summary}"
+        )
     if name in ranking[:quorum_size] or (name in usable and usable[name].position == best.position):
         return Resume()
-    return Wait(f"waiting for {_join(ranking[:quorum_size])}, whose logs are newer, to form a quorum")
+    return Wait(f"waiting for {_format_names(ranking[:quorum_size])}, whose logs are newer, to form a quorum")
 
 
 def _get_cluster_logs(disks: Mapping[str, Disk]) -> dict[str, LogState]:
@@ -135,7 +134,7 @@ def _describe_disk(name: str, disk: Disk | None) -> str:
     return f"{name} is empty" if disk.log is None else f"{name} holds the data of a former member"
 
 
-def _join(names: Sequence[str]) -> str:
+def _format_names(names: Sequence[str]) -> str:
     return ", ".join(sorted(names))
 
 

@@ -110,10 +110,10 @@ class Supervisor:
             await asyncio.sleep(_MAXIMUM_INTERVAL)
 
     async def _make_plan(self, disk: Disk, waited_seconds: float) -> Plan:
-        obstacle = self._member.find_start_obstacle()
-        self.state.update_report(phase=Phase.WAITING, disk=replace(disk, defect=obstacle or disk.defect))
-        if obstacle:
-            return Wait(obstacle)
+        start_problem = self._member.find_start_problem()
+        self.state.update_report(phase=Phase.WAITING, disk=replace(disk, defect=start_problem or disk.defect))
+        if start_problem:
+            return Wait(start_problem)
         name = self.state.report.name
         reports = await self._peers.collect_reports() | {name: self.state.report}
         return plan_start(name, self._names, reports, waited_seconds > self._timeouts.unresponsive_member)

@@ -46,8 +46,8 @@ def build_ladder(checkpoint: Checkpoint, step: np.ndarray) -> list[np.ndarray]:
     if decrement <= 2 * LONG_STEP_GAP * point.loss:
         # Where one extreme row dominates a column's curvature, a Newton step moves its margin by only about 1.
         has_outlier = np.max(np.abs(step[:-1]) * checkpoint.column_ranges, initial=0.0) > MAX_MARGIN_CHANGE
-        is_creeping = has_outlier and decrement < 1e3 * GAP_TOLERANCE * point.loss
-        return [size * step for size in _OUTLIER_LADDER] if is_creeping else [step]
+        is_converging_slowly = has_outlier and decrement < 1e3 * GAP_TOLERANCE * point.loss
+        return [size * step for size in _OUTLIER_LADDER] if is_converging_slowly else [step]
     if not np.array_equal(point.coordinates, checkpoint.cold_start):
         return [size * step for size in _LONG_STEP_LADDER]
     # Spreading the margins raises the mean probability of a rare class, so the intercept falls by half their variance.

@@ -62,13 +62,13 @@ class RoundUpdater:
         if self._kind is RoundKind.POOLED:
             self._pool_hessians(request_digest)
         if index is None and not (self._checkpoint.plan.is_awaited and self._kind is RoundKind.POOLED):
-            return self._backtrack(loss_changes)
+            return self._plan_shorter_step(loss_changes)
         step, blend = compute_step(self._checkpoint, self._responses, index or 0, self._weights, self._solver)
         self._diagnostics = self._diagnostics and replace(self._diagnostics, blend=blend)
         if index == 0:
             self._record_curvature()
         self._record_gap_estimate(index or 0, step)
-        return self._find_optimum(self._checkpoint.history[-1:]) or self._advance(step)
+        return self._find_optimum(self._checkpoint.history[-1:]) or self._plan_next_step(step)
 
     def _record_reporters(self) -> None:
         checkpoint, responses = self._checkpoint, self._responses
@@ -197,7 +197,7 @@ class RoundUpdater:
             stragglers=stragglers.record_influence(checkpoint, optimum),
         )
 
-    def _backtrack(self, loss_changes: list[float]) -> Update:
+    def _plan_shorter_step(self, loss_changes: list[float]) -> Update:
         index = int(np.argmin(loss_changes))
         rejected = self._responses.task.candidates[index]
         steps = ladder.build_backtracking_ladder(self._checkpoint, rejected, loss_changes[index])
@@ -211,7 +211,7 @@ class RoundUpdater:
         )
         return self._plan_round(steps, reason or evidence.find_slow_progress(self._checkpoint), is_stalled=True)
 
-    def _advance(self, step: np.ndarray) -> Update:
+    def _plan_next_step(self, step: np.ndarray) -> Update:
         checkpoint, responses = self._checkpoint, self._responses
         disagreement = evidence.find_disagreement(responses, self._diagnostics, self._uses_reference)
         is_warm_start = checkpoint.round_count == 1 and checkpoint.warm_start is not None
