@@ -1,1 +1,1 @@
-"""Pure functions on arrays. The only I/O is the cache of machine code in `native`."""
+"""Pure functions on arrays. The only I/O compiles the kernels and caches their machine code."""
