@@ -1,6 +1,6 @@
 """Run a month of hourly retrains at speed, and report whether memory and the store stay flat.
 
-    python benchmarks/month_of_retrains.py [--retrains 720] [--replicas 3] [--manifest-shards 4000]
+    python -m benchmarks.month_of_retrains [--retrains 720] [--replicas 3] [--manifest-shards 4000]
 
 The manifest is padded with empty shards, so that each retrain's input is as large as a big deployment's. Every
 retrain must be published once, and each sampled model must be the optimum of its snapshot. Round records
@@ -17,8 +17,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pyarrow.parquet as pq
-from scipy.special import expit
 
+from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton import Model
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.shards import measure_shards
@@ -39,14 +39,9 @@ MIB = 2**20
 def compute_gap(model: Model, directory: Path) -> float:
     """Return half the squared Newton decrement over the objective, computed without the product's numerics."""
     table = pq.read_table(directory)
-    rows = np.column_stack([*(table[name].to_numpy() for name in model.feature_names), np.ones(len(table))])
-    labels, point = table["label"].to_numpy(), np.array([*model.coefficients, model.intercept])
-    penalties, margins = np.append(np.full(len(point) - 1, model.l2), 0), rows @ point
-    probabilities = expit(margins)
-    gradient = rows.T @ (probabilities - labels) / len(rows) + penalties * point
-    hessian = (rows.T * (probabilities * (1 - probabilities))) @ rows / len(rows) + np.diag(penalties)
-    objective = np.mean(np.logaddexp(0, margins) - labels * margins) + penalties @ point**2 / 2
-    return float(gradient @ np.linalg.solve(hessian, gradient) / 2 / objective)
+    features = np.column_stack([table[name].to_numpy() for name in model.feature_names])
+    point = np.append(model.coefficients, model.intercept)
+    return float(estimate_gap(point, model.l2, [sum_derivatives(features, table["label"].to_numpy(), point)]))
 
 
 def measure_sizes(cluster: LocalCluster) -> dict[str, float]:

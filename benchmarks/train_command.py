@@ -10,8 +10,8 @@ import time
 from pathlib import Path
 
 import numpy as np
-from scipy.special import expit
 
+from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton import Model
 from tests.support.commands import COMMAND
 from tests.support.reference import read_dataset
@@ -25,23 +25,11 @@ CASES = {
 }
 
 
-def estimate_gap(model, paths):
-    """Return half the squared Newton decrement over the objective, in float64, reading one file at a time."""
+def estimate_model_gap(model, paths):
+    """Read one file at a time."""
     point = np.append(model.coefficients, model.intercept)
-    loss = gradient = hessian = row_count = 0
-    for path in paths:
-        dataset = read_dataset([path], model.feature_names)
-        design = np.column_stack([dataset.features, np.ones(len(dataset.labels))])
-        margins = design @ point
-        probabilities = expit(margins)
-        loss += np.sum(np.logaddexp(0, margins) - dataset.labels * margins)
-        gradient += design.T @ (probabilities - dataset.labels)
-        hessian += (design.T * (probabilities * (1 - probabilities))) @ design
-        row_count += len(margins)
-    penalties = np.append(np.full(len(model.coefficients), model.l2), 0.0)
-    gradient = gradient / row_count + penalties * point
-    decrement = gradient @ np.linalg.solve(hessian / row_count + np.diag(penalties), gradient)
-    return decrement / 2 / (loss / row_count + penalties @ point**2 / 2)
+    datasets = (read_dataset([path], model.feature_names) for path in paths)
+    return estimate_gap(point, model.l2, (sum_derivatives(data.features, data.labels, point) for data in datasets))
 
 
 def run_case(name, directory, repeat_count):
@@ -55,7 +43,7 @@ def run_case(name, directory, repeat_count):
         durations.append(time.perf_counter() - start)
         models.append(Model.load(directory / "model.json"))
     distinct_models = {tuple(model.coefficients): model for model in models}.values()
-    gap = max(estimate_gap(model, sorted((directory / "data").glob("*.parquet"))) for model in distinct_models)
+    gap = max(estimate_model_gap(model, sorted((directory / "data").glob("*.parquet"))) for model in distinct_models)
     times = ", ".join(f"{duration:.2f}" for duration in durations[1:])
     print(f"{name}: {times} s (warm-up {durations[0]:.2f} s), {models[-1].round_count} rounds, gap {gap:.1e}")
     assert gap <= 1e-8

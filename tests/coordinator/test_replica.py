@@ -18,6 +18,7 @@ from detnewton.coordinator.status import read_recent_retrains, read_retrain_stat
 from detnewton.protocol.retrain import RetrainMachine
 from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.security.authority import create_credentials
+from tests.support.waiting import wait_until_async
 
 HOUR = 3600
 
@@ -37,17 +38,11 @@ def start_replica(tmp_path):
             )
             async with open_replica(config, "one") as replica, asyncio.TaskGroup() as tasks:
                 task = tasks.create_task(replica.run())
-                await wait_until(lambda: replica.leader.term)
+                await wait_until_async(lambda: replica.leader.term)
                 yield replica
                 task.cancel()
 
     return start_replica
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(60):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 @pytest.mark.parametrize("method", ["__init__", "poll", "get_progress"])
@@ -66,7 +61,7 @@ async def test_exception_in_a_retrain_fails_only_that_retrain(start_replica, mon
         assert status.reason == "internal error: ZeroDivisionError('injected')"
         monkeypatch.undo()
         await operations.submit_retrain(term, replica.config.snapshots, retrain)
-        await wait_until(lambda: replica.leader.get_live_state(False).progress)
+        await wait_until_async(lambda: replica.leader.get_live_state(False).progress)
         assert replica.leader.term is term
 
 
@@ -83,7 +78,7 @@ async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_re
         clock = types.SimpleNamespace(time=read_clock, strftime=time.strftime, gmtime=time.gmtime)
         monkeypatch.setattr(schedule, "time", clock)
         async with start_replica(schedule=settings) as replica:
-            await wait_until(lambda readings=readings: len(readings) >= 3)  # The third reading follows a step.
+            await wait_until_async(lambda readings=readings: len(readings) >= 3)  # The third reading follows a step.
             retrains = await read_recent_retrains(replica, 20)
             due_times = replica.leader.term.queue.control.schedule.fired_due_times
     assert due_times == [hour * HOUR for hour in (5, 8, 6, 7, 9)]
@@ -101,7 +96,7 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
 
     monkeypatch.setattr(operations, "find_manifest", find_manifest_during_outage)
     async with start_replica(schedule=settings) as replica:
-        await wait_until(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
+        await wait_until_async(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
         assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]
 
 
@@ -111,8 +106,8 @@ async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(root=str(tmp_path / "data"))) as replica:
         state = replica.leader.term.queue.control.schedule
         (tmp_path / "data" / "next" / "_SUCCESS").touch()
-        await wait_until(lambda: state.last_snapshot == "next")
+        await wait_until_async(lambda: state.last_snapshot == "next")
         (tmp_path / "data" / "upcoming").mkdir()
         (tmp_path / "data" / "upcoming" / "_SUCCESS").touch()
-        await wait_until(lambda: state.preloaded_snapshot == "upcoming")
+        await wait_until_async(lambda: state.preloaded_snapshot == "upcoming")
         assert state.last_snapshot == "next"

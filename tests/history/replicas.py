@@ -1,6 +1,5 @@
 """Replicas in one event loop, with real sockets and directories, around one shared store."""
 
-import asyncio
 import socket
 from contextlib import AsyncExitStack
 
@@ -16,6 +15,7 @@ from detnewton.model import Model
 from detnewton.protocol.codec import compute_digest
 from detnewton.protocol.instructions import Commit
 from detnewton.protocol.reports import Outcome, RoundKind, RoundSummary
+from tests.support.waiting import wait_until_async
 
 FENCE = ValueEquals("leader", b"1")
 
@@ -68,12 +68,6 @@ def build_commit(version, *, state=None, retrain_id="retrain", record_bytes=1000
         reference_digest=None if reference is None else compute_digest(reference),
         dependency_digests=list(blobs),
     )
-
-
-async def wait_until(predicate, timeout_seconds=60):
-    async with asyncio.timeout(timeout_seconds):
-        while not predicate():
-            await asyncio.sleep(0.01)
 
 
 def flip_byte(path):
@@ -167,7 +161,7 @@ class Replica:
         return all(map(self.index.blobs.has_blob, commit.blobs))
 
     async def wait_until_complete(self, version):
-        await wait_until(lambda: self.history.get_statistics().complete_version >= version)
+        await wait_until_async(lambda: self.history.get_statistics().complete_version >= version)
 
 
 async def create_replicas(directory, store, replica_count, **config):

@@ -9,7 +9,8 @@ from detnewton.history.errors import CommitRejectedError, HistoryUnavailableErro
 from detnewton.history.head import HEAD_KEY
 from detnewton.history.log import ResumeState
 from detnewton.protocol.reports import RetrainState
-from tests.history.replicas import FENCE, build_commit, wait_until
+from tests.history.replicas import FENCE, build_commit
+from tests.support.waiting import wait_until_async
 
 
 @pytest.mark.parametrize("replica_count", [1, 3, 5])
@@ -173,7 +174,7 @@ async def test_replica_refuses_a_store_that_is_behind_a_peer(start_replicas):
 
     lagging.store.on_read = return_old_head
     await leader.append_commit()
-    await wait_until(lambda: "holds the committed version 2" in (lagging.history.problem or ""))
+    await wait_until_async(lambda: "holds the committed version 2" in (lagging.history.problem or ""))
     with pytest.raises(HistoryUnavailableError, match="stale"):
         await lagging.log.read_channel(Channel.LATEST)
 

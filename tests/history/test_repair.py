@@ -6,7 +6,8 @@ import pytest
 from detnewton.history.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.history.files import write_checksummed_file
 from detnewton.protocol.reports import RetrainState
-from tests.history.replicas import flip_byte, wait_until
+from tests.history.replicas import flip_byte
+from tests.support.waiting import wait_until_async
 
 
 def read_files(replica):
@@ -46,7 +47,7 @@ async def test_catch_up_waits_for_enough_peers_and_says_why(start_replicas):
     await recovering.stop()
     await recovering.serve_routes()
     catch_up = asyncio.create_task(recovering.history.catch_up())
-    await wait_until(lambda: "replica-1 is unreachable" in (recovering.history.problem or ""))
+    await wait_until_async(lambda: "replica-1 is unreachable" in (recovering.history.problem or ""))
     assert not catch_up.done()
     await stopped.start()
     await catch_up
@@ -92,7 +93,7 @@ async def test_restarted_replica_repairs_every_damaged_file(start_replicas, dama
         if path.is_file():
             damage_file(path)
     await damaged.start()
-    await wait_until(lambda: has_files(damaged, read_files(replicas[0])))
+    await wait_until_async(lambda: has_files(damaged, read_files(replicas[0])))
 
 
 async def test_scrub_repairs_files_that_nobody_reads(start_replicas):
@@ -103,7 +104,7 @@ async def test_scrub_repairs_files_that_nobody_reads(start_replicas):
     flip_byte(replicas[1].index.blobs.get_path(commits[0].record_digest))
     replicas[1].index.get_entry_path(2).unlink()
     replicas[1].index.get_outcome_path("retrain").unlink()
-    await wait_until(lambda: has_files(replicas[1], read_files(replicas[0])))
+    await wait_until_async(lambda: has_files(replicas[1], read_files(replicas[0])))
 
 
 async def test_lost_checkpoint_is_omitted_but_an_unreachable_one_is_an_error(start_replicas):

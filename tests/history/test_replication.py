@@ -15,7 +15,8 @@ from detnewton.history import wire
 from detnewton.history.errors import HistoryUnavailableError
 from detnewton.history.replication import compute_recovery_peer_count
 from detnewton.protocol.codec import compute_digest
-from tests.history.replicas import FENCE, build_commit, wait_until
+from tests.history.replicas import FENCE, build_commit
+from tests.support.waiting import wait_until_async
 
 FULL_DISK = HistoryConfig(min_free_bytes=2**62)
 
@@ -70,7 +71,7 @@ async def test_full_disk_acknowledges_nothing_and_says_why(start_replicas):
     full.config = FULL_DISK
     await full.start()
     commit = await leader.append_commit()
-    await wait_until(lambda: "the disk is full" in (full.history.problem or ""))
+    await wait_until_async(lambda: "the disk is full" in (full.history.problem or ""))
     assert not full.has_blobs(commit)
     await other.stop()
     with pytest.raises(HistoryUnavailableError, match=r"replica-1 answered 507: .*the disk is full"):
@@ -87,7 +88,7 @@ async def test_problem_clears_when_the_disk_is_writable_again(start_replicas):
         await replica.append_commit()
     assert "cannot write" in replica.history.problem
     temporary_directory.mkdir()
-    await wait_until(lambda: replica.history.problem is None)
+    await wait_until_async(lambda: replica.history.problem is None)
     await replica.append_commit()
 
 
@@ -113,9 +114,9 @@ async def test_memory_and_connections_held_for_a_paused_peer_are_bounded(start_r
             commit.blobs[commit.record_digest] = TrackedBlob(commit.blobs[commit.record_digest])
             references.append(weakref.ref(commit.blobs[commit.record_digest]))
             await leader.log.append_commit(commit, FENCE)
-        await wait_until(lambda: count_blobs() <= 2)
+        await wait_until_async(lambda: count_blobs() <= 2)
         # Two uploads, and one state request from each running replica.
-        await wait_until(lambda: count_connections() <= 4)
+        await wait_until_async(lambda: count_connections() <= 4)
 
 
 async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers_before_the_commit(start_replicas):
@@ -148,7 +149,7 @@ async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers
     leader.on_request = never_respond
     leader.store.on_transaction = record_holders
     append = asyncio.create_task(leader.log.append_commit(commit, FENCE))
-    await wait_until(lambda: wiped.has_blobs(commit))
+    await wait_until_async(lambda: wiped.has_blobs(commit))
     await wiped.stop()
     shutil.rmtree(wiped.data_directory)
     await wiped.start()
@@ -167,7 +168,7 @@ async def test_replica_that_keeps_retrying_its_recovery_does_not_block_commits(s
     catch_up = asyncio.create_task(recovering.history.catch_up())
     for _ in range(10):
         await leader.append_commit()
-    await wait_until(lambda: "the disk is full" in recovering.history.problem)
+    await wait_until_async(lambda: "the disk is full" in recovering.history.problem)
     assert not catch_up.done()
     catch_up.cancel()
 

@@ -9,7 +9,8 @@ from detnewton.history.errors import CommitRejectedError
 from detnewton.history.index import VersionIndex
 from detnewton.history.retention import RetainedVersion, find_expired_version
 from detnewton.protocol.reports import RetrainState
-from tests.history.replicas import FENCE, build_commit, wait_until
+from tests.history.replicas import FENCE, build_commit
+from tests.support.waiting import wait_until_async
 
 FREQUENT_MAINTENANCE = {"maintenance_interval_seconds": 0.1}
 
@@ -31,7 +32,7 @@ async def test_expiry_keeps_models_and_what_the_newest_version_needs(start_repli
     await replicas[0].append_commit(reference=b"third")
     newest = await replicas[0].append_commit()
     expected_digests = {published.checkpoint_digest, published.reference_digest, *newest.blobs}
-    await wait_until(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
     assert (await replicas[1].log.read_version(1)).decode_summary() == first.summary
     entry = await replicas[0].log.republish_version(1, FENCE)
     assert entry.decode_model().coefficients == first.model.coefficients
@@ -42,7 +43,7 @@ async def test_size_limit_expires_the_oldest_records_and_a_rebuilt_replica_agree
     replicas = await start_replicas(max_record_bytes=35_000, **FREQUENT_MAINTENANCE)
     commits = [await replicas[0].append_commit(record_bytes=10_000) for _ in range(8)]
     expected_digests = {digest for commit in commits[5:] for digest in commit.blobs}
-    await wait_until(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
+    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == expected_digests for replica in replicas))
     await replicas[2].stop()
     shutil.rmtree(replicas[2].data_directory)
     await replicas[2].start()
@@ -56,7 +57,7 @@ async def test_blobs_of_a_rejected_commit_are_collected_after_the_timeout(start_
     saved = await replicas[0].append_commit()
     with pytest.raises(CommitRejectedError):
         await replicas[0].log.append_commit(build_commit(2), ValueEquals(FENCE.key, b"superseded"))
-    await wait_until(lambda: all(replica.index.blobs.list_digests() == set(saved.blobs) for replica in replicas))
+    await wait_until_async(lambda: all(replica.index.blobs.list_digests() == set(saved.blobs) for replica in replicas))
 
 
 async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(start_replicas):
@@ -73,7 +74,7 @@ async def test_commit_whose_blobs_were_collected_in_flight_sends_them_again(star
     replicas[0].store.on_transaction = pause_transaction
     append = asyncio.create_task(replicas[0].log.append_commit(commit, FENCE))
     await is_paused.wait()
-    await wait_until(lambda: not any(replica.index.blobs.list_digests() for replica in replicas))
+    await wait_until_async(lambda: not any(replica.index.blobs.list_digests() for replica in replicas))
     may_resume.set()
     await append
     assert sum(replica.has_blobs(commit) for replica in replicas) >= 2

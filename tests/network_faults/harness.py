@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 
 import numpy as np
 import pytest
@@ -35,14 +34,7 @@ from detnewton.transport.uplink import Uplink
 from detnewton.worker.service import Worker
 from detnewton.worker.shard_host import ShardHost
 from detnewton.worker.state import StateStore
-
-
-async def wait_until(predicate, timeout_seconds=60):
-    deadline = time.monotonic() + timeout_seconds
-    while not (value := predicate()):
-        assert time.monotonic() < deadline, f"{predicate} still returned {value!r} after {timeout_seconds} s"
-        await asyncio.sleep(0.005)
-    return value
+from tests.support.waiting import wait_until_async
 
 
 def build_assignment(epoch=1, snapshot="hour-0", **settings):
@@ -134,7 +126,7 @@ class ScriptedWorker:
         self.uplink.send_message(Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian))
 
     async def wait_for_request(self, request):
-        await wait_until(lambda: self.request and self.request.tag == request.tag)
+        await wait_until_async(lambda: self.request and self.request.tag == request.tag)
 
 
 class Network(contextlib.AsyncExitStack):

@@ -6,7 +6,8 @@ from detnewton.data.manifest import build_manifest
 from detnewton.protocol.instructions import Broadcast, CloseRound
 from detnewton.protocol.retrain import RetrainMachine
 from detnewton.protocol.settings import RetrainSpec, TimingSettings, TrainingSettings
-from tests.network_faults.harness import RecordingReplica, wait_until
+from tests.network_faults.harness import RecordingReplica
+from tests.support.waiting import wait_until_async
 
 
 class InMemoryLeader(RecordingReplica):
@@ -34,7 +35,7 @@ class InMemoryLeader(RecordingReplica):
         self.hub.set_assignment(machine.assignment)
         commits = []
         while not (commits and commits[-1].outcome):
-            instruction = await wait_until(lambda: machine.poll(time.monotonic()))
+            instruction = await wait_until_async(lambda: machine.poll(time.monotonic()))
             if isinstance(instruction, Broadcast):
                 self.hub.set_request(instruction.request, instruction.reference_blob)
                 if after_broadcast:

@@ -9,11 +9,12 @@ import pytest
 from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission
 from detnewton.protocol.replay import verify_record
 from detnewton.protocol.settings import Curvature
-from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_shards
+from tests.support.waiting import wait_until_async
 
 
 async def start_site(network, request, worker_names="abc", reference_blob=None):
@@ -21,7 +22,7 @@ async def start_site(network, request, worker_names="abc", reference_blob=None):
     relay_url, _ = network.start_relay("relay", [replica.url])
     workers = [network.start_scripted_worker(name, [], [relay_url]) for name in worker_names]
     replica.hub.set_assignment(build_assignment())
-    await wait_until(lambda: len(replica.get_messages(Announcement)) == len(workers))
+    await wait_until_async(lambda: len(replica.get_messages(Announcement)) == len(workers))
     replica.hub.set_request(request, reference_blob)
     for worker in workers:
         await worker.wait_for_request(request)
@@ -42,7 +43,7 @@ async def test_pooled_round_moves_one_reference_and_one_hessian_between_sites(ne
         assert worker.reference_blob == blob
         worker.submit(np.full(6, 10.0**index, np.float32))
 
-    assert await wait_until(lambda: get_sums(replica)) == [("abc", 111)]
+    assert await wait_until_async(lambda: get_sums(replica)) == [("abc", 111)]
     assert replica.hub.get_byte_counts()[0] // len(blob) == 1
 
 
@@ -50,9 +51,9 @@ async def test_pooled_round_moves_one_reference_and_one_hessian_between_sites(ne
 async def test_straggler_does_not_hold_the_other_replies(network, hessian):
     replica, (fast, straggler) = await start_site(network, build_request(is_pooled=hessian is not None), "ab")
     fast.submit(hessian)
-    await wait_until(lambda: replica.get_messages(Submission))
+    await wait_until_async(lambda: replica.get_messages(Submission))
     straggler.submit(hessian)
-    await wait_until(lambda: len(replica.get_messages(Submission)) == 2)
+    await wait_until_async(lambda: len(replica.get_messages(Submission)) == 2)
 
 
 async def test_overlapping_sum_is_formed_again_without_the_rejected_shard(network):
@@ -71,7 +72,7 @@ async def test_overlapping_sum_is_formed_again_without_the_rejected_shard(networ
     for index, worker in enumerate(workers):
         worker.submit(np.full(6, 10.0**index))
 
-    await wait_until(lambda: len(get_sums(replica)) == 2 and workers[1].rejections)
+    await wait_until_async(lambda: len(get_sums(replica)) == 2 and workers[1].rejections)
     assert get_sums(replica) == [("abc", 111), ("ac", 101)]
     assert [[entry.reason for entry in worker.rejections] for worker in workers] == [[], ["duplicate_shard"], []]
 
@@ -82,7 +83,7 @@ async def test_non_finite_and_late_hessians_do_not_enter_the_sum(network):
     non_finite.submit(np.full(6, np.nan))
     valid.submit(np.full(6, 7.0))
 
-    await wait_until(lambda: len(replica.get_messages(Submission)) == 2 and non_finite.rejections)
+    await wait_until_async(lambda: len(replica.get_messages(Submission)) == 2 and non_finite.rejections)
     submissions = {submission.tag.round_number: submission for submission in replica.get_messages(Submission)}
     assert submissions[1].hessian is None and submissions[2].hessian.tolist() == [7.0] * 6
     assert non_finite.rejections[0].reason is RejectionReason.NON_FINITE
@@ -92,12 +93,12 @@ async def test_connections_are_reported_to_every_replica_also_after_it_reconnect
     replicas = [await network.start_replica() for _ in range(3)]
     relay_url, _ = network.start_relay("relay", [replica.url for replica in replicas])
     workers = [network.start_scripted_worker(name, [], [relay_url]) for name in "ab"]
-    await wait_until(lambda: all(replica.get_routes() == {"a": "relay", "b": "relay"} for replica in replicas))
+    await wait_until_async(lambda: all(replica.get_routes() == {"a": "relay", "b": "relay"} for replica in replicas))
 
     replicas[0].hub.close_connections()
     await workers[0].stop()
 
-    await wait_until(lambda: all(replica.get_routes() == {"b": "relay"} for replica in replicas))
+    await wait_until_async(lambda: all(replica.get_routes() == {"b": "relay"} for replica in replicas))
 
 
 async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(network, caplog):
@@ -108,16 +109,16 @@ async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(net
     proxy.cut()
     replica.hub.set_assignment(build_assignment())
     worker = network.start_scripted_worker("w", [replica.url], [first_url, proxy.url])
-    await wait_until(lambda: replica.get_routes() == {"w": "first"})
+    await wait_until_async(lambda: replica.get_routes() == {"w": "first"})
 
     proxy.heal()
     await stop_first()
-    await wait_until(lambda: replica.get_routes() == {"w": "second"})
+    await wait_until_async(lambda: replica.get_routes() == {"w": "second"})
     proxy.stall()
-    await wait_until(lambda: replica.get_routes() == {"w": None})
+    await wait_until_async(lambda: replica.get_routes() == {"w": None})
     proxy.cut()
     proxy.heal()
-    await wait_until(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
+    await wait_until_async(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
 
     gc.collect()
     assert "Unclosed connection" not in caplog.text
@@ -128,11 +129,11 @@ async def test_relay_cut_off_from_the_replicas_releases_its_workers(network):
     proxy = await network.enter_async_context(TcpProxy(replica.url))
     relay_url, _ = network.start_relay("relay", [proxy.url])
     network.start_scripted_worker("w", [replica.url], [relay_url])
-    await wait_until(lambda: replica.get_routes() == {"w": "relay"})
+    await wait_until_async(lambda: replica.get_routes() == {"w": "relay"})
 
     proxy.cut()
 
-    await wait_until(lambda: replica.get_routes() == {"w": None})
+    await wait_until_async(lambda: replica.get_routes() == {"w": None})
     assert (await network.open_session("").get(relay_url + "/readyz")).status == 503
 
 
@@ -142,17 +143,17 @@ async def test_relay_cut_off_from_only_the_leader_releases_its_workers_but_not_i
     follower_urls = [follower.url for follower in followers]
     relay_url, _ = network.start_relay("relay", [proxy.url, *follower_urls])
     network.start_scripted_worker("w", [leader.url, *follower_urls], [relay_url])
-    await wait_until(lambda: leader.get_routes() == followers[0].get_routes() == {"w": "relay"})
+    await wait_until_async(lambda: leader.get_routes() == followers[0].get_routes() == {"w": "relay"})
 
     proxy.cut()
-    await wait_until(lambda: followers[0].probe_count >= 7)
+    await wait_until_async(lambda: followers[0].probe_count >= 7)
     assert (leader.get_routes(), followers[0].get_routes()) == ({}, {"w": "relay"})
 
     followers[0].health["has_live_leader"] = True
-    await wait_until(lambda: leader.get_routes() == {"w": None})
+    await wait_until_async(lambda: leader.get_routes() == {"w": None})
 
     followers[0].health["is_leader"] = True
-    await wait_until(lambda: followers[0].get_routes() == {"w": "relay"})
+    await wait_until_async(lambda: followers[0].get_routes() == {"w": "relay"})
 
 
 @pytest.mark.parametrize("curvature", [Curvature.POOLED, Curvature.AUTO])

@@ -6,8 +6,9 @@ from detnewton.protocol.messages import Announcement, Rejection, RejectionReason
 from detnewton.protocol.settings import DataSettings
 from detnewton.transport.frames import Preload
 from detnewton.transport.registry import ConnectedWorker
-from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
+from tests.support.waiting import wait_until_async
 
 BLOB_BYTES = 300_000
 
@@ -22,16 +23,16 @@ async def test_late_connection_receives_the_current_state(network):
     worker = network.start_scripted_worker("w", [replica.url], shard="s")
 
     await worker.wait_for_request(request)
-    assert await wait_until(lambda: worker.preload) == preload
+    assert await wait_until_async(lambda: worker.preload) == preload
     assert worker.assignments == [build_assignment()]
     assert replica.hub.get_workers() == [ConnectedWorker("s", "w", "site", None)]
 
     replica.hub.set_request(None)
-    await wait_until(lambda: worker.request is None)
+    await wait_until_async(lambda: worker.request is None)
     replica.hub.set_assignment(None)
-    await wait_until(lambda: worker.assignment is None)
+    await wait_until_async(lambda: worker.assignment is None)
     await worker.stop()
-    await wait_until(lambda: replica.events == [("connect", "w"), ("disconnect", "w")])
+    await wait_until_async(lambda: replica.events == [("connect", "w"), ("disconnect", "w")])
 
 
 async def test_chunked_submission_arrives_intact_and_its_rejection_returns(network):
@@ -40,21 +41,21 @@ async def test_chunked_submission_arrives_intact_and_its_rejection_returns(netwo
     replica.hub.set_request(request := build_request(dimension=1001, is_pooled=True))
     worker = network.start_scripted_worker("w", [replica.url])
     await worker.wait_for_request(request)
-    await wait_until(lambda: replica.messages)
+    await wait_until_async(lambda: replica.messages)
     rejection = Rejection(reason=RejectionReason.ROUND_CLOSED, shard="w", worker="w", tag=request.tag)
     replica.handle = lambda message: [rejection]
     hessian = np.random.default_rng(0).standard_normal(count_hessian_values(1001))
 
     worker.submit(hessian)
 
-    assert await wait_until(lambda: worker.rejections) == [rejection]
+    assert await wait_until_async(lambda: worker.rejections) == [rejection]
     np.testing.assert_array_equal(replica.get_messages(Submission)[0].hessian, hessian)
 
 
 async def test_reference_is_sent_once_across_rounds_reconnections_and_leaders(network):
     first, second = await network.start_replica(), await network.start_replica()
     worker = network.start_scripted_worker("w", [first.url, second.url])
-    await wait_until(lambda: first.events and second.events)
+    await wait_until_async(lambda: first.events and second.events)
     blob = b"r" * BLOB_BYTES
     first.hub.set_assignment(build_assignment())
     for round_number in (1, 2, 3):
@@ -64,7 +65,7 @@ async def test_reference_is_sent_once_across_rounds_reconnections_and_leaders(ne
         if round_number == 2:
             first.hub.close_connections()
     second.hub.set_assignment(build_assignment(epoch=2))
-    await wait_until(lambda: second.get_messages(Announcement))
+    await wait_until_async(lambda: second.get_messages(Announcement))
     second.hub.set_request(request := build_request(4, epoch=2, reference_blob=blob), blob)
     await worker.wait_for_request(request)
 
@@ -80,7 +81,7 @@ async def test_reference_displaced_by_a_stale_leader_is_requested_again(network)
     await worker.wait_for_request(request)
     stale.hub.set_assignment(build_assignment(epoch=1))
     stale.hub.set_request(stale_request := build_request(reference_blob=b"stale"), b"stale")
-    await wait_until(lambda: worker.uplink.reference_digest == stale_request.reference_digest)
+    await wait_until_async(lambda: worker.uplink.reference_digest == stale_request.reference_digest)
 
     current.hub.set_request(request := build_request(2, epoch=2, reference_blob=b"current"), b"current")
 
@@ -96,7 +97,7 @@ async def test_stalled_worker_blocks_no_other_and_skips_superseded_requests(netw
         network.start_scripted_worker("b", [replica.url]),
     )
     replica.hub.set_assignment(build_assignment())
-    await wait_until(lambda: len(replica.messages) == 2)
+    await wait_until_async(lambda: len(replica.messages) == 2)
     proxy.stall()
     task, round_count = bytes(1 << 20), 60
     for round_number in range(round_count):
@@ -112,13 +113,13 @@ async def test_stale_epoch_does_not_displace_a_newer_leader(network):
     current, stale = await network.start_replica(), await network.start_replica()
     worker = network.start_scripted_worker("w", [stale.url, current.url], stale_epoch_timeout_seconds=3600)
     current.hub.set_assignment(build_assignment(epoch=5))
-    await wait_until(lambda: worker.assignment)
+    await wait_until_async(lambda: worker.assignment)
     stale.hub.set_assignment(build_assignment(epoch=4))
     stale.hub.set_request(build_request(epoch=4))
-    await wait_until(lambda: any(link.request for link in worker.uplink.links))
+    await wait_until_async(lambda: any(link.request for link in worker.uplink.links))
     await current.stop()
 
-    await wait_until(lambda: worker.assignment is None)
+    await wait_until_async(lambda: worker.assignment is None)
     assert worker.assignments == [build_assignment(epoch=5), None]
     assert stale.messages == []
 
@@ -127,7 +128,7 @@ async def test_rebuilt_cluster_with_a_lower_epoch_is_followed(network):
     replica = await network.start_replica()
     worker = network.start_scripted_worker("w", [replica.url], stale_epoch_timeout_seconds=0.2)
     replica.hub.set_assignment(build_assignment(epoch=5))
-    await wait_until(lambda: worker.assignment)
+    await wait_until_async(lambda: worker.assignment)
 
     replica.hub.set_assignment(build_assignment(epoch=1))
     replica.hub.set_request(request := build_request(epoch=1))
@@ -138,9 +139,9 @@ async def test_rebuilt_cluster_with_a_lower_epoch_is_followed(network):
 async def test_overlapping_connections_of_one_worker_cause_no_disconnection(network):
     replica = await network.start_replica()
     old, new = (network.start_scripted_worker("w", [replica.url]) for _ in range(2))
-    await wait_until(lambda: old.opened_link_count and new.opened_link_count)
+    await wait_until_async(lambda: old.opened_link_count and new.opened_link_count)
     await old.stop()
     replica.hub.set_assignment(build_assignment())
 
-    await wait_until(lambda: replica.messages)
+    await wait_until_async(lambda: replica.messages)
     assert replica.events == [("connect", "w")]

@@ -2,8 +2,9 @@ import numpy as np
 
 from detnewton.protocol.messages import Submission, count_hessian_values
 from detnewton.transport.channel import Heartbeat
-from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
+from tests.support.waiting import wait_until_async
 
 
 async def test_silent_worker_is_disconnected_and_announces_again(network):
@@ -11,13 +12,13 @@ async def test_silent_worker_is_disconnected_and_announces_again(network):
     proxy = await network.enter_async_context(TcpProxy(replica.url))
     replica.hub.set_assignment(build_assignment())
     network.start_scripted_worker("w", [proxy.url])
-    await wait_until(lambda: replica.messages)
+    await wait_until_async(lambda: replica.messages)
 
     proxy.stall()
-    await wait_until(lambda: ("disconnect", "w") in replica.events)
+    await wait_until_async(lambda: ("disconnect", "w") in replica.events)
     proxy.heal()
 
-    await wait_until(lambda: len(replica.messages) >= 2)
+    await wait_until_async(lambda: len(replica.messages) >= 2)
 
 
 async def test_transfer_longer_than_the_heartbeat_timeout_completes(network):
@@ -31,5 +32,5 @@ async def test_transfer_longer_than_the_heartbeat_timeout_completes(network):
 
     worker.submit(np.ones(count_hessian_values(1000)))
 
-    await wait_until(lambda: replica.get_messages(Submission))
+    await wait_until_async(lambda: replica.get_messages(Submission))
     assert replica.events == [("connect", "w")]

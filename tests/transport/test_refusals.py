@@ -10,7 +10,8 @@ from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
 from detnewton.security.tokens import Role
 from detnewton.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
-from tests.network_faults.harness import build_assignment, build_contribution, build_request, wait_until
+from tests.network_faults.harness import build_assignment, build_contribution, build_request
+from tests.support.waiting import wait_until_async
 
 TAG = build_request().tag
 
@@ -67,14 +68,14 @@ async def test_other_tokens_cannot_connect(network, caplog):
 async def test_bad_frame_is_refused_and_closes_only_its_connection(network, frames, reason):
     replica = await network.start_replica()
     network.start_scripted_worker("healthy", [replica.url])
-    await wait_until(lambda: replica.events)
+    await wait_until_async(lambda: replica.events)
     websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
     for frame in frames:
         await (websocket.send_str if isinstance(frame, str) else websocket.send_bytes)(frame)
 
     assert await receive_rejections(websocket) == [("w", reason)]
     assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
-    await wait_until(lambda: replica.get_routes() == {"healthy": None})
+    await wait_until_async(lambda: replica.get_routes() == {"healthy": None})
     assert replica.hub.refusal_counts == {reason: 1}
     assert replica.messages == []
 
@@ -84,7 +85,7 @@ async def test_oversized_frame_closes_the_connection(network):
     websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
     await websocket.send_bytes(bytes(200_000))
 
-    await wait_until(lambda: ("disconnect", "w") in replica.events)
+    await wait_until_async(lambda: ("disconnect", "w") in replica.events)
     assert replica.hub.refusal_counts == {RejectionReason.OVERSIZED: 1}
 
 
@@ -117,7 +118,7 @@ async def test_relay_speaks_only_for_workers_whose_tokens_it_presented(network):
 async def test_relay_cannot_disconnect_a_direct_worker(network):
     replica = await network.start_replica()
     network.start_scripted_worker("w", [replica.url], shard="s")
-    await wait_until(lambda: replica.events)
+    await wait_until_async(lambda: replica.events)
     websocket = await open_relay_websocket(network, replica)
 
     await websocket.send_bytes(encode_value(WorkerLeft("s", "w")))

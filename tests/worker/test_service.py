@@ -6,10 +6,11 @@ import pytest
 from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, ShardFailure, Submission
 from detnewton.protocol.settings import DataSettings
 from detnewton.transport.frames import Preload
-from tests.network_faults.harness import build_assignment, build_request, wait_until
+from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_shards
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
@@ -21,7 +22,7 @@ def count_loads(caplog):
 async def assign_snapshot(replica, assignment):
     replica.messages.clear()
     replica.hub.set_assignment(assignment)
-    return (await wait_until(lambda: replica.messages))[0]
+    return (await wait_until_async(lambda: replica.messages))[0]
 
 
 async def test_shard_is_reloaded_only_when_its_files_or_settings_change(network, tmp_path, count_loads):
@@ -44,9 +45,9 @@ async def test_preloaded_shard_serves_the_assignment(network, tmp_path, count_lo
         write_shards(tmp_path / f"hour-{hour}", shard_count=1, row_count=100 + hour)
     replica = await network.start_replica()
     network.start_worker("shard-0", tmp_path, [replica.url], preload=Preload("hour-0", DataSettings()))
-    await wait_until(lambda: count_loads() == 1)
+    await wait_until_async(lambda: count_loads() == 1)
     replica.hub.set_preload(Preload("hour-1", DataSettings()))
-    await wait_until(lambda: count_loads() == 2)
+    await wait_until_async(lambda: count_loads() == 2)
 
     assert (await assign_snapshot(replica, build_assignment(snapshot="hour-1"))).summary.row_count == 101
     assert count_loads() == 2
@@ -63,7 +64,7 @@ async def test_preload_hint_waits_for_the_end_of_the_assignment(network, tmp_pat
         leader.hub.set_preload(Preload("hour-1", DataSettings()))
 
     assert (await leader.run_retrain(tmp_path / "hour-0", send_hint))[-1].model.converged
-    await wait_until(lambda: count_loads() == 2)
+    await wait_until_async(lambda: count_loads() == 2)
 
 
 async def test_late_shard_is_reported_and_then_announced(network, tmp_path):
@@ -75,7 +76,7 @@ async def test_late_shard_is_reported_and_then_announced(network, tmp_path):
 
     write_shards(tmp_path / "staging", shard_count=1)
     (tmp_path / "staging").rename(tmp_path / "hour-0")
-    await wait_until(lambda: replica.get_messages(Announcement))
+    await wait_until_async(lambda: replica.get_messages(Announcement))
 
 
 async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(network, tmp_path):
@@ -99,7 +100,7 @@ async def test_worker_survives_an_undecodable_request(network, tmp_path):
 
     leader.hub.set_request(build_request(dimension=6, task=b"\xc1"))
 
-    assert not (await wait_until(lambda: leader.get_messages(ShardFailure)))[0].is_input_error
+    assert not (await wait_until_async(lambda: leader.get_messages(ShardFailure)))[0].is_input_error
     assert (await leader.run_retrain(tmp_path / "hour-0"))[-1].model.converged
 
 
