@@ -134,7 +134,7 @@ class ShardScenario:
         operator.wait_for_state(cancelled_id).expect("queue_rules", state="published")
         operator.wait_for_state(queued_id).expect("queue_rules", state="published")
 
-        older_request = self.session.record.snapshots["hour-0"].build_request(l2=1e-5)
+        older_request = self.session.record.snapshots["hour-0"].build_request(l2=2e-6)
         operator.send("POST", "/v1/retrains", older_request).expect("queue_rules", 409, error="conflict")
         operator.run_retrain({**older_request, "allow_older": True}).expect("queue_rules", state="published")
 
