@@ -50,3 +50,22 @@ formulas exist twice, and the second copy had to follow the first through severa
 | The build without a tag check stalled, and so committed nothing to catch | It answered stale submissions with rejections that carried the current tag | The broken build keeps the original tag in its rejections |
 | A test hung for 18 minutes | The source changed under a running cluster, so every submission failed. The operator retried without a limit, and pytest's timeout did not end the test | Submitting and awaiting a retrain time out after 120 s |
 | No fault outlasted a timeout | Faults lasted at most 4 s; a silent member is replaced after 10 s and a silent connection closed after 25 s | The long run has faults of 12 s and 27 s |
+
+## Independent review of the changes to fault tests
+
+A model that wrote none of these changes read their history. Changes made before a file's first commit left no diff, so
+for those it judged the present code against the journal. The restored and added tests pass without a change to the product.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| Every worker fails | Unknown: the first version was never committed, and the one committed edit only merges two `with` statements | Holding the submissions is a valid way to fail in mid-round. But it checked for a new version at one instant, before the straggler timeout. It now checks again 2 s later |
+| P3: the count of models with missing shards became a check of the second model | Partly: a worker that stalls for 2 s is rightly left out | Weaker, since the first model could omit a shard. Both are asserted now; 5 of 5 runs passed at load average 200 to 310 |
+| P5: the late worker is paused at a stage | Yes, it depended on speed | As strict. However, the test had always ignored every `outcome` violation. Now only a baseline that fails at the round limit is exempt |
+| The recomputation follows four changes of the formulas, and the rule for excluded shards | Yes | As strict: each is a branch or constant of the product, and the tolerance is still a relative 1e-9 |
+| Fencing rule; frames after status 101; a session for each node; the broken build's tags; 120 s timeouts; long faults and a 30 s read timeout | Yes | As strict or stricter |
+| The operator avoids a failing replica | No check had failed | Accepted. It sends fewer writes to that replica, but more commits meet each fault, and readers still poll it |
+| Paused archive peer | Yes, it hid two leaks | Stricter on memory, but it dropped the check that the peer catches up. Restored as its own test |
+| Orphan timeout of 2 s in two retention tests | Yes, the product's rule changed | As strict. A new test beside them had no assertion and no timeout, and now has both |
+| `HTTPException` counts as a failed request; the audit's parallel threshold | Yes | As strict |
+| Acceptance: rounds without a revert's copy; aliases resolved before ids are compared; absent shards from the commit before | Yes | As strict as the design allows |
+| Acceptance: an alias may expire; four of five replicas may wait | The docs promised too much | Both narrow a promise. The wait is right: a new consensus test restarts a former member's disk beside an undetected old copy, where resuming would lose nine versions |

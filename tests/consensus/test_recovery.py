@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 
@@ -11,7 +12,7 @@ from detnewton.consensus.etcd.store import open_etcd_store
 from detnewton.consensus.store import StoreUnavailableError
 from detnewton.security.credentials import CredentialLayout
 from tests.consensus.replica_set import ReplicaSet, RequestError
-from tests.support.waiting import wait_until
+from tests.support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
 MARKER = "a value that is easy to find on disk"
 
@@ -188,6 +189,30 @@ def test_four_of_five_restart_without_an_operator(start_replica_set):
     replicas.replace_disk("c", old_copy)
     replicas.start_replicas("bcde")
     check_version(replicas, "edcb", 10)
+
+
+def test_four_of_five_wait_for_the_fifth_if_one_has_the_disk_of_a_former_member(start_replica_set):
+    """The disk of b is an undetected old copy, so a quorum of b, d and e would roll back to version 1."""
+    replicas = start_replica_set(5, timeouts=ConsensusTimeouts(unresponsive_member=5))
+    former_copy = replicas.copy_disk("c")
+    replicas.kill_replicas("c")
+    replicas.start_replicas("c")
+    replicas.wait_until_ready("abcde")
+    old_copy = replicas.copy_disk("b")
+    replicas.kill_replicas("de")
+    write_versions(replicas, "a")
+    replicas.kill_replicas("abc")
+    replicas.replace_disk("b", old_copy)
+    replicas.replace_disk("c", former_copy)
+    replicas.start_replicas("bcde")
+    for name in "bcde":
+        replicas.wait_for_problem(name, "a has not reported its disk")
+    deadline = time.monotonic() + 2 * replicas.timeouts.unresponsive_member
+    while time.monotonic() < deadline:
+        assert [replicas.get_members(name) for name in "bcde"] == [[]] * 4
+        time.sleep(POLL_INTERVAL_SECONDS)
+    replicas.start_replicas("a")
+    check_version(replicas, "edcba", 10)
 
 
 def test_restart_while_another_replica_is_dead_needs_an_operator(start_replica_set):

@@ -46,6 +46,10 @@ def test_round_in_which_every_worker_fails_is_delayed_and_saves_nothing(tmp_path
             assert (status["state"], status["round_count"], trial.history.highest_version) == ("delayed", 0, 0)
             progress = status["progress"]
             assert (progress["round_number"], progress["coverage"], progress["awaited_shards"]) == (1, 0, SHARDS)
+            # Readers lag behind a commit, and the straggler timeout has not expired yet.
+            await scenarios.wait_for_new_version(trial)
+            status = await trial.wait_for_status(retrain_id, bool)
+            assert (status["state"], status["round_count"], trial.history.highest_version) == ("delayed", 0, 0)
         await trial.clients.wait_for_retrain(retrain_id)
 
     run_passing_trial(tmp_path, kill_every_worker)

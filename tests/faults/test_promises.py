@@ -67,7 +67,8 @@ def test_p3_round_is_delayed_below_90_percent(tmp_path):
         model = await trial.clients.fetch_json(trial.cluster.replicas[0], f"/v1/models/{status['version']}")
         assert model["missing_shards"] == [SHARDS[4], SHARDS[9]]
 
-    run_passing_trial(tmp_path, check_both_sides_of_the_limit)
+    result = run_passing_trial(tmp_path, check_both_sides_of_the_limit)
+    assert result.findings.counts["published models with missing shards"] == 1
 
 
 def test_p4_readers_never_go_back_on_any_replica(tmp_path):

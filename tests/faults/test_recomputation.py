@@ -34,14 +34,27 @@ async def retrain_with_every_curvature(trial):
 
 
 def test_p5_every_kind_of_round_matches_and_an_altered_record_does_not(tmp_path):
-    findings = run_trial(tmp_path, retrain_with_every_curvature).findings
-    # A baseline may end at the round limit, unconverged.
-    assert set(findings.violations) <= {"outcome"}, findings.describe_violations()
+    result = run_trial(tmp_path, retrain_with_every_curvature)
+    assert set(result.findings.violations) <= {"outcome"}, result.findings.describe_violations()
     rounds = Archive(tmp_path).read_rounds()
+    check_outcomes(result, rounds)
     check_variety(rounds)
     check_other_blas_kernels(tmp_path)
     check_altered_contribution_is_detected(rounds)
     check_altered_file_fails_audit(tmp_path)
+
+
+def check_outcomes(result, rounds):
+    """Only a baseline that has run `ROUND_LIMIT` rounds is exempt from the checker's outcome rules."""
+    curvatures = {item.record["summary"]["retrain_id"]: item.parent["settings"]["curvature"] for item in rounds}
+    exempt_ids = [
+        retrain_id
+        for retrain_id, status in result.history.retrains.items()
+        if (status["state"], status["round_count"]) == ("failed", ROUND_LIMIT)
+        and curvatures[retrain_id] not in ("pooled", "auto")
+    ]
+    for message in result.findings.violations["outcome"]:
+        assert any(retrain_id in message for retrain_id in exempt_ids), message
 
 
 def check_variety(rounds):

@@ -119,6 +119,14 @@ async def test_memory_and_connections_held_for_a_paused_peer_are_bounded(start_r
         await wait_until_async(lambda: count_connections() <= 4)
 
 
+async def test_peer_that_answers_no_upload_fetches_every_version(start_replicas):
+    leader, _, unresponsive = await start_replicas(transfer_timeout_seconds=600)
+    unresponsive.on_request = never_respond
+    commits = [await leader.append_commit(record_bytes=100_000) for _ in range(10)]
+    await unresponsive.wait_until_complete(10)
+    assert all(map(unresponsive.has_blobs, commits))
+
+
 async def test_acknowledgement_is_void_if_its_sender_loses_its_disk_and_recovers_before_the_commit(start_replicas):
     """1. Replica 1 acknowledges. 2. It loses its disk. 3. It copies from replicas 2 to 4, which have no blob yet,
     while the leader does not answer it. 4. Replica 2 acknowledges. The commit must not count the first acknowledgement.

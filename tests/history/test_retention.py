@@ -100,5 +100,9 @@ async def test_blobs_of_a_rejected_commit_are_collected_once_a_later_version_is_
     rejected = build_commit(1, seed=1)
     with pytest.raises(CommitRejectedError):
         await replica.log.append_commit(rejected, ValueEquals(FENCE.key, b"superseded"))
-    while replica.index.blobs.has_blob(rejected.record_digest):
-        await replica.append_commit()
+    assert replica.has_blobs(rejected)
+    saved = []
+    async with asyncio.timeout(60):
+        while replica.index.blobs.has_blob(rejected.record_digest):
+            saved.append(await replica.append_commit())
+    assert all(map(replica.has_blobs, saved))
