@@ -19,7 +19,7 @@ small language that emitted LLVM instructions replaced it (`experiments/llvmlite
 nothing over SROA alone: 13.7 against 13.6 GB/s for the gradient, and 7.5 against 7.1 GB/s for the store kernel.
 
 It needed no cache and had no slow first use. It was also a compiler of our own: 300 lines, and a language that every
-reader had to learn, where the design calls for Numba. And its premise was wrong: plain loops are as fast (see
+reader had to learn, unlike Numba. And its premise was wrong: plain loops are as fast (see
 gradient-kernel.md).
 
 ## The choice: plain Numba loops, and cached machine code

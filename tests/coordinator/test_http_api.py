@@ -107,15 +107,15 @@ def test_override_and_revert_publish_higher_versions(start_cluster, tmp_path):
     assert (good.state, bad.state, client.get_model().version) == ("published", "rejected", good.version)
     assert "clicks are missing" in bad.reason and bad.gate.violations
 
-    def post(path, body=None):
+    def send_post(path, body=None):
         return send_request(f"{url}/v1/{path}", cluster.operator_token, "POST", body)
 
-    assert post(f"retrains/{good.id}/override")[0] == post(f"retrains/{good.id}/cancel")[0] == 409
-    assert post("models/revert", {"version": 1})[0] == 409
-    overridden = post(f"retrains/{bad.id}/override")[1]
+    assert send_post(f"retrains/{good.id}/override")[0] == send_post(f"retrains/{good.id}/cancel")[0] == 409
+    assert send_post("models/revert", {"version": 1})[0] == 409
+    overridden = send_post(f"retrains/{bad.id}/override")[1]
     assert overridden["version"] == bad.version + 1
     assert overridden["coefficients"] == client.get_model(bad.version).coefficients
-    assert post(f"retrains/{bad.id}/override") == (200, overridden)
+    assert send_post(f"retrains/{bad.id}/override") == (200, overridden)
     assert client.get_retrain(bad.id).state == "published"
     reverted = client.revert_model(good.version)
     assert reverted == client.get_model()

@@ -25,20 +25,20 @@ class TcpProxy:
 
     async def __aexit__(self, *_exception):
         self._server.close()
-        self.cut()
+        self.cut_connections()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    def stall(self):
+    def stall_traffic(self):
         """Keep the connections open but forward nothing, as a stopped peer does."""
         self._is_forwarding.clear()
 
-    def cut(self):
+    def cut_connections(self):
         """Close every connection and refuse new ones."""
         self._is_refusing = True
         for task in self._tasks:
             task.cancel()
 
-    def heal(self):
+    def restore_traffic(self):
         self._is_refusing = False
         self._is_forwarding.set()
 

@@ -123,7 +123,7 @@ class Simulation:
         self._network, self._initial_model = network or Network(), initial_model
         self._shard_by_worker = {name: name for name in shards} | {f"{name}-standby": name for name in standby_shards}
         self._sites = {name: rows.site for name, rows in shards.items()}
-        self._loaded = dict(zip(shards, self._map(_load_rows, shards.values()), strict=True))
+        self._loaded = dict(zip(shards, self._map_items(_load_rows, shards.values()), strict=True))
         manifest = [
             ManifestEntry(shard=name, row_count=summary.row_count, weight_sum=summary.weight_sum)
             for name, (_, summary) in self._loaded.items()
@@ -135,7 +135,7 @@ class Simulation:
         self._evaluators = {}
         self._elect_leader()
         while self._result.outcome is None and self._now < timeout:
-            self._advance()
+            self._process_due_events()
         self._result.seconds = self._now
         return self._result
 
@@ -157,7 +157,7 @@ class Simulation:
         )
         self._connected, self._broadcast = set(), None
 
-    def _advance(self):
+    def _process_due_events(self):
         if self._network.should_fail_over(self._now):
             self._elect_leader()
         self._update_connections()
@@ -205,7 +205,7 @@ class Simulation:
         request, blob = self._broadcast.request, self._broadcast.reference_blob
         refused_shards = self._machine.get_progress(self._now).shard_errors
         workers = [worker for worker in workers if self._shard_by_worker[worker] not in refused_shards]
-        frames = self._map(lambda worker: encode_value(self._evaluators[worker].evaluate(request, blob)), workers)
+        frames = self._map_items(lambda worker: encode_value(self._evaluators[worker].evaluate(request, blob)), workers)
         for worker, frame in zip(workers, frames, strict=True):
             for delay in self._network.get_delays(worker, request.tag.round_number):
                 heapq.heappush(self._queue, (self._now + delay, next(self._sequence), worker, frame))
@@ -227,7 +227,7 @@ class Simulation:
         if commit.outcome and commit.outcome.state is RetrainState.PUBLISHED:
             self.published = commit
 
-    def _map(self, function, items):
+    def _map_items(self, function, items):
         if self._thread_count == 1:
             return list(map(function, items))
         with ThreadPoolExecutor(self._thread_count) as executor:

@@ -76,7 +76,7 @@ def create_collector(record):
     return Collector(record.inputs.request, decode_value(record.inputs.request.task, RoundTask), [])
 
 
-def submit(collector, submission):
+def add_submission(collector, submission):
     rejections = collector.add_submission(submission, [ROWS_PER_SHARD] * len(submission.contributions))
     return [rejection.reason for rejection in rejections]
 
@@ -93,8 +93,8 @@ def submit(collector, submission):
 def test_each_part_of_the_tag_must_match(history, changes, reason):
     record = history[1][-1]
     collector, submission = create_collector(record), record.inputs.submissions[0]
-    assert submit(collector, replace(submission, tag=replace(submission.tag, **changes))) == [reason]
-    assert submit(collector, submission) == []
+    assert add_submission(collector, replace(submission, tag=replace(submission.tag, **changes))) == [reason]
+    assert add_submission(collector, submission) == []
 
 
 def test_invalid_contributions_do_not_count(history):
@@ -107,10 +107,10 @@ def test_invalid_contributions_do_not_count(history):
         ({"steps": item.steps[1:]}, RejectionReason.MALFORMED),
         ({"scalars": item.scalars * 2}, RejectionReason.MALFORMED),
     ]:
-        assert submit(collector, replace(submission, contributions=[replace(item, **changes)])) == [reason]
-    assert submit(collector, submission) == []
+        assert add_submission(collector, replace(submission, contributions=[replace(item, **changes)])) == [reason]
+    assert add_submission(collector, submission) == []
     other_shard = replace(submission, contributions=[replace(item, shard="shard-0019")])
-    assert submit(collector, other_shard) == [RejectionReason.DUPLICATE_WORKER]
+    assert add_submission(collector, other_shard) == [RejectionReason.DUPLICATE_WORKER]
 
 
 def test_a_hessian_sum_that_overlaps_is_rejected_whole(history):
@@ -119,7 +119,7 @@ def test_a_hessian_sum_that_overlaps_is_rejected_whole(history):
     batch = Submission(
         tag=first.tag, contributions=second.contributions + first.contributions, hessian=first.hessian + second.hessian
     )
-    assert submit(collector, first) == []
-    assert submit(collector, batch) == [RejectionReason.DUPLICATE_SHARD, RejectionReason.OVERLAPPING_SUM]
-    assert submit(collector, second) == []
+    assert add_submission(collector, first) == []
+    assert add_submission(collector, batch) == [RejectionReason.DUPLICATE_SHARD, RejectionReason.OVERLAPPING_SUM]
+    assert add_submission(collector, second) == []
     assert len(collector.submissions) == 2

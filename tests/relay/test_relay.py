@@ -106,18 +106,18 @@ async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(net
     first_url, stop_first = network.start_relay("first", [replica.url])
     second_url, _ = network.start_relay("second", [replica.url])
     proxy = await network.enter_async_context(TcpProxy(second_url))
-    proxy.cut()
+    proxy.cut_connections()
     replica.hub.set_assignment(build_assignment())
     worker = network.start_scripted_worker("w", [replica.url], [first_url, proxy.url])
     await wait_until_async(lambda: replica.get_routes() == {"w": "first"})
 
-    proxy.heal()
+    proxy.restore_traffic()
     await stop_first()
     await wait_until_async(lambda: replica.get_routes() == {"w": "second"})
-    proxy.stall()
+    proxy.stall_traffic()
     await wait_until_async(lambda: replica.get_routes() == {"w": None})
-    proxy.cut()
-    proxy.heal()
+    proxy.cut_connections()
+    proxy.restore_traffic()
     await wait_until_async(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
 
     gc.collect()
@@ -131,7 +131,7 @@ async def test_relay_cut_off_from_the_replicas_releases_its_workers(network):
     network.start_scripted_worker("w", [replica.url], [relay_url])
     await wait_until_async(lambda: replica.get_routes() == {"w": "relay"})
 
-    proxy.cut()
+    proxy.cut_connections()
 
     await wait_until_async(lambda: replica.get_routes() == {"w": None})
     assert (await network.open_session("").get(relay_url + "/readyz")).status == 503
@@ -145,7 +145,7 @@ async def test_relay_cut_off_from_only_the_leader_releases_its_workers_but_not_i
     network.start_scripted_worker("w", [leader.url, *follower_urls], [relay_url])
     await wait_until_async(lambda: leader.get_routes() == followers[0].get_routes() == {"w": "relay"})
 
-    proxy.cut()
+    proxy.cut_connections()
     await wait_until_async(lambda: followers[0].probe_count >= 7)
     assert (leader.get_routes(), followers[0].get_routes()) == ({}, {"w": "relay"})
 
@@ -172,8 +172,8 @@ async def test_each_shard_counts_once_with_standbys_and_a_connection_cut_in_ever
     async def cut_one_proxy(request):
         await asyncio.sleep(0.002 * (request.tag.round_number % 3))
         proxy = [*upstream, *downstream][request.tag.round_number % 4]
-        proxy.cut()
-        proxy.heal()
+        proxy.cut_connections()
+        proxy.restore_traffic()
 
     commits = await leader.run_retrain(tmp_path / "hour-0", cut_one_proxy, curvature=curvature)
 

@@ -98,12 +98,12 @@ async def test_stalled_worker_blocks_no_other_and_skips_superseded_requests(netw
     )
     replica.hub.set_assignment(build_assignment())
     await wait_until_async(lambda: len(replica.messages) == 2)
-    proxy.stall()
+    proxy.stall_traffic()
     task, round_count = bytes(1 << 20), 60
     for round_number in range(round_count):
         replica.hub.set_request(request := build_request(round_number, task=task))
         await healthy.wait_for_request(request)
-    proxy.heal()
+    proxy.restore_traffic()
 
     await stalled.wait_for_request(request)
     assert replica.hub.get_byte_counts()[0] < 1.5 * round_count * len(task)

@@ -14,9 +14,9 @@ async def test_silent_worker_is_disconnected_and_announces_again(network):
     network.start_scripted_worker("w", [proxy.url])
     await wait_until_async(lambda: replica.messages)
 
-    proxy.stall()
+    proxy.stall_traffic()
     await wait_until_async(lambda: ("disconnect", "w") in replica.events)
-    proxy.heal()
+    proxy.restore_traffic()
 
     await wait_until_async(lambda: len(replica.messages) >= 2)
 

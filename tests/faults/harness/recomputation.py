@@ -119,11 +119,11 @@ class Recomputation:
                 scale = pairs[-1][0] @ pairs[-1][1] / (pairs[-1][1] @ pairs[-1][1])
             return _apply_two_loop_recursion(gradient, pairs, lambda target: scale * target)
         if self._kind == "pooled":
-            return _correct_in_span(self._solve(gradient), gradient, pairs[-1:] if index else [])
+            return _correct_in_span(self._solve_system(gradient), gradient, pairs[-1:] if index else [])
         if self._curvature == "reference-bfgs":
             is_unchanged = self._parent["excluded_shards"] == self._stored.record["inputs"]["excluded_shards"]
             pair_count = len(self._parent["gap_estimates"]) * is_unchanged
-            return _apply_two_loop_recursion(gradient, pairs[max(0, len(pairs) - pair_count) :], self._solve)
+            return _apply_two_loop_recursion(gradient, pairs[max(0, len(pairs) - pair_count) :], self._solve_system)
         weights = self._compute_weights()
         step = self._average_steps(index, weights)
         if self._matrix is not None:
@@ -133,7 +133,7 @@ class Recomputation:
         local_pairs = list(itertools.takewhile(lambda pair: pair[0] @ pair[1] < limit, pairs[::-1][:3]))[::-1]
         return _correct_in_span(step, gradient, local_pairs)
 
-    def _solve(self, target):
+    def _solve_system(self, target):
         return solve_system(self._matrix, target)
 
     def _compute_weights(self):
@@ -155,12 +155,12 @@ class Recomputation:
         return weights @ np.array(steps) + late_sum / points.declared_weight
 
     def _blend_with_reference(self, average, target, gradient, pairs):
-        reference_step, target_step = self._solve(gradient), self._solve(target)
+        reference_step, target_step = self._solve_system(gradient), self._solve_system(target)
         correction = average - target_step
         explained, observed = max(0, gradient @ target_step), target @ target_step
         if pairs:
             displacement, change = pairs[-1]
-            error = self._solve(change) - displacement
+            error = self._solve_system(change) - displacement
             explained = error @ self._matrix @ error / (displacement @ change) * (gradient @ reference_step)
             observed = correction @ self._matrix @ correction
         return reference_step + (explained / observed if observed > explained else 1) * correction
