@@ -34,6 +34,9 @@ I had also allowed any bound below 1e-18 to pass; a larger outlier defeats any s
 | 2^31 | **Wrong** | Right, 17 rounds |
 | 1e12 | **Wrong** | Not converged; the reason names the column |
 
+**Separable data was called converged** with `l2 = 0` and a round limit of 3,000: after 276 rounds the loss was 2e-104,
+and the solver's absolute damping passed for curvature. A loss below 1e-18 now ends the retrain as not converged.
+
 **LAPACK's condition estimate missed duplicated columns.** `dpocon` returned 1e-11 where the eigenvalue was 1e-12; its
 first probe is orthogonal to (1, -1). The diagonal of the inverse is exact and was needed for the guard anyway.
 

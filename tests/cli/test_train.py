@@ -12,6 +12,8 @@ from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
 from detnewton import Model
+from tests.protocol.datasets import generate_rows
+from tests.protocol.simulation import split_rows
 from tests.support.commands import COMMAND, is_running, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -186,9 +188,13 @@ def test_data_without_clicks_exits_2(tmp_path, output_path):
 @pytest.fixture
 def blocked_training(tmp_path, output_path):
     """Yield a `train` process whose workers are paused, its descendants and its workers."""
-    write_shards(tmp_path / "data", shard_count=2)
+    # Determinantal rounds on separable data without a penalty never converge, so the run cannot end before the pause.
+    for name, rows in split_rows(generate_rows(400)[0], np.zeros(400), 2).items():
+        columns = {f"x{index}": column for index, column in enumerate(rows.features.T)}
+        write_columns(tmp_path / "data" / f"{name}.parquet", columns | {"label": columns["x0"] > 1})
     (tmp_path / "temporary").mkdir()
-    arguments = ["train", tmp_path / "data", "--output", output_path, "--curvature", "lbfgs"]
+    options = ["--curvature", "determinantal", "--l2", "0", "--max-rounds", "10000"]
+    arguments = ["train", tmp_path / "data", "--output", output_path, *options]
     environment = os.environ | {"TMPDIR": str(tmp_path / "temporary")}
     with subprocess.Popen([*COMMAND, *arguments], env=environment, stderr=subprocess.PIPE, text=True) as process:
         parent = psutil.Process(process.pid)

@@ -10,6 +10,7 @@ from msgspec import structs
 from scipy.special import expit
 
 from detnewton.protocol.reports import RetrainState
+from detnewton.protocol.settings import Curvature
 from tests.protocol.datasets import assert_optimal, generate_hour, generate_rows
 from tests.protocol.simulation import Simulation, split_rows
 
@@ -130,9 +131,11 @@ def test_nearly_separable_data(l2):
     train_optimal(*generate_rows(strength=40), l2=l2)
 
 
-def test_separable_data_without_a_penalty_is_not_called_converged():
+@pytest.mark.parametrize("curvature", [Curvature.AUTO, Curvature.LBFGS])
+def test_separable_data_without_a_penalty_is_not_called_converged(curvature):
     features, _ = generate_rows(2000)
-    result = Simulation().run_retrain(split_rows(features, 1.0 * (features[:, 0] > 1), 4), l2=0.0)
+    shards = split_rows(features, 1.0 * (features[:, 0] > 1), 4)
+    result = Simulation().run_retrain(shards, l2=0.0, curvature=curvature, max_rounds=1000)
     assert result.outcome.state is RetrainState.FAILED
     assert "l2" in result.outcome.reason
 

@@ -14,7 +14,7 @@ from detnewton.protocol.gate import evaluate_gate
 from detnewton.protocol.messages import RoundRequest, Submission
 from detnewton.protocol.optimizer.anchors import apply_exclusion
 from detnewton.protocol.optimizer.checkpoint import Checkpoint
-from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE
+from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, MINIMUM_LOSS
 from detnewton.protocol.optimizer.responses import Responses
 from detnewton.protocol.optimizer.update import RoundUpdater, Update
 from detnewton.protocol.reports import Outcome, RetrainState, RoundSummary
@@ -82,6 +82,9 @@ def combine_round(
         else:
             reason = f"converged in {checkpoint.round_count} rounds"
             outcome = Outcome(state=RetrainState.PUBLISHED, reason=reason, gate=report)
+    elif update.point.is_anchor and update.point.loss < MINIMUM_LOSS:
+        reason = f"not converged: the data is separable and the loss tends to 0; raise l2 from {parent.settings.l2}"
+        outcome = Outcome(state=RetrainState.FAILED, reason=reason)
     elif checkpoint.round_count >= checkpoint.settings.max_rounds:
         outcome = Outcome(state=RetrainState.FAILED, reason=_explain_round_limit(update))
     return update, build_model(update.checkpoint, update.reference, version), outcome

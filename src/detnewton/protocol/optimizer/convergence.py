@@ -18,6 +18,8 @@ from detnewton.protocol.task import RETAINED_SHARE, CandidateScalar, Reference, 
 
 GAP_TOLERANCE = 1e-8
 MAX_MARGIN_CHANGE = 0.5
+MINIMUM_LOSS = 1e-18
+"""Only separable data gets below this loss, and there the solver's damping would pass for curvature."""
 
 
 def needs_float64(responses: Responses) -> bool:
@@ -75,7 +77,7 @@ def compute_reference_floor(
 
 def verify_convergence(checkpoint: Checkpoint, point: Point, reference_solver: CholeskySolver | None) -> float | None:
     """Return an upper bound on the gap at `point`, if one within GAP_TOLERANCE is proven."""
-    if not point.is_anchor:
+    if not point.is_anchor or point.loss < MINIMUM_LOSS:
         return None
     if reference_solver is not None and point.curvature_floor > 0:
         step = reference_solver.solve_refined(point.gradient)
