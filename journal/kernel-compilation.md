@@ -40,7 +40,7 @@ I did not measure overlapping Numba's own start with the coordinator's: nothing 
 
 **The cost is the first start.** Most of it is Numba compiling 36 functions, helpers and overloads included, and no
 single step dominates. `make setup` pays it once. Compiling the five
-signatures in separate processes should about halve it; I did not build that.
+signatures in two processes, added later, saves about a quarter (coordinator-round.md).
 
 **What had to be handled.**
 
