@@ -20,10 +20,12 @@ written from the docs alone. The source was opened only after its first full run
 
 | Finding | How it showed | Cause | Wrong | Fix |
 |---|---|---|---|---|
+| Standard errors were up to 19% too large, with correct coefficients | `standard_errors_match`, in 1 of 17 models of that run | The last pooled round closed without a slow shard that the model still declared, so its Hessian was incomplete | System | That round waits for every declared shard, and the model needs a Hessian from exactly those |
+| With 5 replicas, one dead, and four restarting with one old disk, the cluster waited for the dead one | `recovers`: no read for 6 minutes, and automatic recovery once it returned | The old disk belonged to a former member, so it counts as empty, and three usable disks cannot show that none of them is an old copy | Docs | They promised recovery with one old disk, and now state the wait. Proceeding would be right if that were the only old disk, but could lose versions if there were a second. The check requires recovery with four intact disks, and the wait with an empty one |
 | After an outage, a past due time fired | `schedule_fires_once`: after a 4 s pause of the majority, a due time was submitted 6.1 s late and superseded 0.1 s later | The scheduler chose the due time, then waited for the queue's lock throughout the outage | System | It checks the due time again after the last wait |
 | An override was forgotten after 100 retrains. The retrain read as `rejected`, and a repeated override put its old model back in service | Seen in the source while tracing the alias finding; the `api` scenario now covers it | An expired record is rebuilt from its last round, which knows nothing of a later override | System | The index records each version's first republication |
 | A shard with a missing column made its worker log a shape error, which it also reported in place of the column's name | `nodes_keep_running`: a traceback. The model was right | Requests go to all workers, also to one whose announcement was refused | System | A worker does not evaluate a request of another dimension |
-| Error tracebacks from uvloop (a TLS write after the peer was killed) and aiohttp (a handler ends as the shutdown timeout expires) | `nodes_keep_running`: three times in 18 scenario runs | Races inside the libraries, with no effect on any answer | System, as noise | The log handler drops exactly these two |
+| Error tracebacks from uvloop (a TLS write after the peer was killed) and aiohttp (a handler ends as the shutdown timeout expires) | `nodes_keep_running`: three occurrences in one run | Races inside the libraries, with no effect on any answer | System, as noise | The log handler drops exactly these two |
 | An alias returned 404 after 100 retrains | `outcomes_final` | An alias is a finished record, and expires like one | Docs | They now say so. Nothing is lost, and the check now requires that repeating the request gives the final id and version |
 
 Each fix to the system has a regression test. No run showed a lost or changed version, a decreasing read, a short round,
@@ -37,6 +39,8 @@ or a converged model away from the optimum, except where the run itself was inva
 | Repeated retrains took 6 and 5 rounds | The rule counted a revert's copy as a round | It counts rounds only |
 | A due time was submitted 11 s late | Its snapshot was late. `submitted_at` is when the files were found, and the log showed a firing on time | The upper bound applies to snapshots that were complete when due |
 | Two due times did not fire, with no fault injected | At a load average of 220 on 32 cores, the store stalled for 3 to 5 s of a 4 s interval, which is an outage | A due time may also be skipped if a recorded read stalled for over half of its interval. This is looser than the first rule, which took the absence of injected faults for availability |
+| The gate rejected a queued retrain with `l2 = 1e-3` | Its log-loss was 3.8% worse, so the gate was right | The scenario uses `l2 = 2e-6` |
+| An older snapshot was accepted | The documented rule had changed: only a request with the newer snapshot's settings is refused | The scenario sends those settings |
 
 `absent_shards_not_counted` first assumed that a request follows the previous commit. It can overlap that commit, so the
 rule now starts from the commit before. That was corrected before it reported anything.
@@ -53,3 +57,14 @@ rule now starts from the commit before. That was corrected before it reported an
 
 ## Last run
 
+`python -m acceptance --seeds 4 --jobs 9`, on commit 67120df plus the fix for the standard errors, took about 3 minutes
+on 32 shared cores. Seed 4 had not been used before.
+
+| Scenarios | Exchanges | Node faults | Retrains | Versions | Rules | Comparisons | Violations |
+|---|---|---|---|---|---|---|---|
+| 9 | 63,496 | 315 | 326 | 1,407 | 44 | 93,408 | 0 |
+
+One earlier violation has no fix. With seed 2, at a load average of about 175, each commit took up to 1.5 s, and one due
+time of the 4 s schedule was skipped because the next one passed first. No read stalled for half of that interval, so
+`schedule_fires_once` reported it. The rule was not loosened again: the `schedule` scenario needs a machine on which a
+store operation takes well under a second.
