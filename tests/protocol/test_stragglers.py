@@ -165,3 +165,17 @@ def test_a_shard_with_other_columns_is_declared_missing_or_fails_the_retrain(hou
     outcome = Simulation().run_retrain(shards, minimum_coverage=1.0).outcome
     assert outcome.is_input_error
     assert "shard 'shard-0003': column 'x0' is missing" in outcome.reason
+
+
+@pytest.mark.parametrize(
+    "create_network",
+    [
+        lambda: RandomStragglers(SHARD_NAMES, 0.02, seed=0),
+        lambda: SlowWorkers(SLOW_SHARDS),
+        lambda: SlowWorkers(SLOW_SHARDS, delay_seconds=1e6),
+    ],
+)
+def test_standard_errors_cover_every_declared_shard(simulation, hours, create_network):
+    result = simulation.run_retrain(hours[1], network=create_network(), standard_errors=True)
+    assert_optimal(result, hours[1])
+    assert result.summaries[-1].absent_shards == result.model.missing_shards

@@ -186,8 +186,16 @@ class RoundUpdater:
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Checkpoint:
         checkpoint, reason = self._checkpoint, "standard errors need the Hessian at the optimum"
-        if checkpoint.settings.standard_errors and not optimum.is_pooling_point:
-            plan = Plan(kind=RoundKind.POOLED, reason=reason, candidates=[optimum.coordinates], base_weights=[1.0])
+        declared_shards = {info.shard for info in checkpoint.get_declared_shards()}
+        has_every_hessian = self._reference is not None and set(self._reference.shards) == declared_shards
+        if checkpoint.settings.standard_errors and not (optimum.is_pooling_point and has_every_hessian):
+            plan = Plan(
+                kind=RoundKind.POOLED,
+                reason=reason,
+                candidates=[optimum.coordinates],
+                base_weights=[1.0],
+                is_awaited=True,
+            )
             return replace(checkpoint, plan=plan, history=[replace(optimum, local_bound=None, curvature_floor=0.0)])
         return replace(
             checkpoint,
