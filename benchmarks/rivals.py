@@ -23,9 +23,9 @@ from tests.support.reference import compute_objective, read_dataset, solve_refer
 L2 = 1e-6
 PLOTTED_ROUND_COUNT = 16
 SPECS = {
-    "large shuffled": SyntheticSpec(shard_count=40, rows_per_shard=50_000, seed=101),
-    "small shuffled": SyntheticSpec(shard_count=1000, rows_per_shard=1500, seed=101),
-    "regional": SyntheticSpec(shard_count=40, rows_per_shard=50_000, layout=Layout.REGIONAL, seed=101),
+    "large shuffled": SyntheticSpec(shard_count=40, rows_per_shard=50_000, seed=401),
+    "small shuffled": SyntheticSpec(shard_count=1000, rows_per_shard=1500, seed=401),
+    "regional": SyntheticSpec(shard_count=40, rows_per_shard=50_000, layout=Layout.REGIONAL, seed=401),
 }
 
 

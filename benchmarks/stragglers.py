@@ -1,6 +1,6 @@
 """Slow and dead workers on a running cluster of 3 replicas and 100 workers: 3 s rounds and 60 s delays, times SCALE.
 
-python -m benchmarks.stragglers --layout regional --seed 101
+python -m benchmarks.stragglers --layout regional --seed 401
 """
 
 import argparse
@@ -119,7 +119,7 @@ def run_dead_scenarios(stack, spec):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--layout", type=Layout, default=Layout.REGIONAL)
-    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--seed", type=int, default=401)
     arguments = parser.parse_args()
     spec = SyntheticSpec(shard_count=100, feature_count=40, layout=arguments.layout, seed=arguments.seed)
     for run_scenarios in (run_slow_scenarios, run_unusual_scenarios, run_standby_scenarios, run_dead_scenarios):

@@ -81,7 +81,7 @@ def test_empty_shards_and_shards_without_clicks_are_ordinary():
     labels[:5000] = 0
     shards = split_rows(features, labels, 4)
     shards["empty"] = replace(shards["shard-0000"], features=features[:0], labels=labels[:0])
-    assert_optimal(Simulation().run_retrain(shards, minimum_coverage=1.0), shards)
+    assert_optimal(Simulation().run_retrain(shards, minimum_coverage=1.0, standard_errors=True), shards)
 
 
 @pytest.mark.parametrize(("label", "message"), [(0, "has no clicks: column 'label'"), (1, "has only clicks")])

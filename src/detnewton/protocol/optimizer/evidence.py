@@ -7,7 +7,7 @@ from detnewton.protocol.optimizer.checkpoint import Checkpoint
 from detnewton.protocol.optimizer.convergence import GAP_TOLERANCE, needs_float64
 from detnewton.protocol.optimizer.ladder import LONG_STEP_GAP
 from detnewton.protocol.optimizer.responses import Responses
-from detnewton.protocol.reports import WeightDiagnostics
+from detnewton.protocol.reports import RoundKind, WeightDiagnostics
 from detnewton.protocol.task import RETAINED_SHARE, Scalar
 
 _REPOOLING_GAP = 2e-4
@@ -67,15 +67,19 @@ def _is_reference_slow(checkpoint: Checkpoint) -> bool:
     return projected_count - (len(recent) == 2) > _MAX_REFERENCE_ROUND_COUNT
 
 
-def find_unfit_reference(checkpoint: Checkpoint, was_used: bool) -> str | None:
-    """`was_used` is true if the workers used the reference in this round, and false if the round pooled it."""
+def find_unfit_reference(checkpoint: Checkpoint) -> str | None:
+    """`checkpoint.plan` is still that of the round just combined."""
     if checkpoint.reference_digest is None or not checkpoint.gap_estimates:
         return None
     estimates, point = checkpoint.gap_estimates, checkpoint.history[-1]
-    if estimates[-1] > (LONG_STEP_GAP if was_used else _REPOOLING_GAP):
+    if estimates[-1] > (_REPOOLING_GAP if checkpoint.plan.kind is RoundKind.POOLED else LONG_STEP_GAP):
         return f"the step is long (estimated gap {estimates[-1]:.2g})"
     # Absent shards usually report in time for the check, so they get one more round.
     is_check_due = estimates[-1] < 1e3 * GAP_TOLERANCE if point.is_anchor else max(estimates[-2:]) < GAP_TOLERANCE
-    if was_used and is_check_due and point.curvature_floor < _MIN_CURVATURE_FLOOR:
+    if (
+        checkpoint.plan.kind is RoundKind.DETERMINANTAL
+        and is_check_due
+        and point.curvature_floor < _MIN_CURVATURE_FLOOR
+    ):
         return f"the reference cannot bound the curvature (floor {point.curvature_floor:.2f})"
     return None

@@ -186,7 +186,7 @@ class RoundUpdater:
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Checkpoint:
         checkpoint, reason = self._checkpoint, "standard errors need the Hessian at the optimum"
-        declared_shards = {info.shard for info in checkpoint.get_declared_shards()}
+        declared_shards = {info.shard for info in checkpoint.get_declared_shards() if info.training_weight_sum > 0}
         has_every_hessian = self._reference is not None and set(self._reference.shards) == declared_shards
         if checkpoint.settings.standard_errors and not (optimum.is_pooling_point and has_every_hessian):
             plan = Plan(
@@ -233,7 +233,7 @@ class RoundUpdater:
         else:
             steps = ladder.build_ladder(checkpoint, step)
         slow_progress = evidence.find_slow_progress(checkpoint)
-        reason = disagreement or slow_progress or evidence.find_unfit_reference(checkpoint, self._uses_reference)
+        reason = disagreement or slow_progress or evidence.find_unfit_reference(checkpoint)
         if self._lacks_precision and not solved_locally:
             reason = "nearly collinear columns need a float64 Hessian"
         return self._plan_round(steps, reason, is_stalled=bool(slow_progress))
