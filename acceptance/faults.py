@@ -96,12 +96,12 @@ class FaultInjector:
 
     def inject_data_plane_faults(self, stop_event: threading.Event) -> None:
         """Kill and pause random workers and relays until `stop_event` is set."""
-        while not stop_event.wait(self.rng.uniform(1, 5)):
+        while not stop_event.wait(self.rng.uniform(0.5, 3)):
             relays = self.cluster.list_nodes("relay")
             candidates = relays if relays and self.rng.random() < 0.3 else self.cluster.list_nodes("worker")
             nodes = self.rng.sample(candidates, min(len(candidates), self.rng.choice([1, 1, 2])))
             with self.rng.choice([self.kill_nodes, self.pause_nodes])(nodes):
-                stop_event.wait(self.rng.choice([0.1, 0.1, 0.4, 0.8, 2, 8]))
+                stop_event.wait(self.rng.choice([0.1, 0.8, 2, 8]))
 
     @contextlib.contextmanager
     def _interrupt_recovery(self, replicas: list[Node], disk_faults: dict[str, str]) -> Iterator[None]:

@@ -69,3 +69,12 @@ for those it judged the present code against the journal. The restored and added
 | `HTTPException` counts as a failed request; the audit's parallel threshold | Yes | As strict |
 | Acceptance: rounds without a revert's copy; aliases resolved before ids are compared; absent shards from the commit before | Yes | As strict as the design allows |
 | Acceptance: an alias may expire; four of five replicas may wait | The docs promised too much | Both narrow a promise. The wait is right: a new consensus test restarts a former member's disk beside an undetected old copy, where resuming would lose nine versions |
+| Acceptance: worker and relay faults became shorter and rarer | No reason was recorded | Weaker: a fault was active 39% of the time instead of 61%. Restored |
+| Acceptance: a stalled read excuses a skipped due time | Partly: an overloaded host is an outage | Weaker, since a hung leader would excuse itself. The excuse now also needs a load average above twice the core count |
+| Acceptance: no upper bound on a late snapshot's submission | Yes, the bound cannot count from the due time | Weaker than needed. It is now one interval from the snapshot's completion, extended only by outages |
+| Acceptance: determinantal retrains need not converge | Yes | Weaker: two retrains that failed with no round would have matched. Each must be published, or fail after exactly 12 rounds |
+| Acceptance: the reverting client ignores an empty list of models | No reason was recorded | Weaker. An empty list or an error is a violation again |
+| Acceptance: `l2` of 2e-6 in the queue scenario, twice | Yes: the gate was right, and the rule for older snapshots had changed | As strict on the queue. Accepting an older snapshot with other settings is not checked there |
+
+With these changes, `python -m acceptance --seeds 1 --scenarios faults-3 faults-5 shards schedule` had 272 faults, 910
+versions and no violation, in one run while the load average fell from 23 to 15.

@@ -1,10 +1,13 @@
 """Retrains, publications, the release gate and the schedule."""
 
 import json
-import math
 from collections import Counter
 
+from acceptance.record import ScheduleWindow
 from acceptance.rules.history import Checks, History, Json
+
+# Above this load average per core, the host can stall a correct cluster.
+MAX_LOAD_PER_CORE = 2
 
 
 def is_requested_copy(history: History, entry: Json) -> bool:
@@ -72,17 +75,20 @@ def check_idempotency(history: History) -> Checks:
             yield ids.setdefault(request, retrain_id) == retrain_id, exchange
 
 
-def has_outage(history: History, start: float, end: float) -> bool:
-    """Return whether a replica was down or recovering in the interval, or a read stalled for half of its length."""
+def has_outage(history: History, window: ScheduleWindow, start: float) -> bool:
+    """Return whether a replica was down or recovering in the interval from `start`, or the host stalled a read."""
+    end = start + window.interval_seconds
     ready_times = [exchange.end for exchange in history.select("GET", "/readyz")]
-    return any(
+    has_fault = any(
         fault.role == "replica" and fault.start < end and not any(fault.end < time < start for time in ready_times)
         for fault in history.record.faults
-    ) or any(
-        min(exchange.end, end) - max(exchange.start, start) > (end - start) / 2
+    )
+    has_stalled_read = any(
+        min(exchange.end, end) - max(exchange.start, start) > window.interval_seconds / 2
         for exchange in history.requests
         if exchange.method == "GET" and "wait" not in exchange.query
     )
+    return has_fault or (has_stalled_read and window.load_per_core > MAX_LOAD_PER_CORE)
 
 
 def check_schedule(history: History) -> Checks:
@@ -94,11 +100,14 @@ def check_schedule(history: History) -> Checks:
                 continue
             statuses = [status for status in history.retrains.values() if status["snapshot"] == name]
             allowed_counts = {1} if window.is_enabled else {0}
-            if len(statuses) == 0 and has_outage(history, due_time, next_due_time):
+            if len(statuses) == 0 and has_outage(history, window, due_time):
                 allowed_counts.add(0)
             yield len(statuses) in allowed_counts, f"{name} fired {len(statuses)} times, expected {allowed_counts}"
             # A late snapshot's retrain is submitted again under its final id, when the files are found.
-            latest_submission = math.inf if name in window.late_snapshots else next_due_time
+            start = window.late_snapshots.get(name, due_time)
+            while name in window.late_snapshots and start < window.end and has_outage(history, window, start):
+                start += window.interval_seconds
+            latest_submission = start + window.interval_seconds
             for status in statuses:
                 outcome = "rejected" if history.record.snapshots[name].label_defect else "published"
                 has_outcome = status["state"] == outcome or "supersed" in status["reason"]

@@ -66,7 +66,8 @@ def submit_duplicate(client: Client, request: dict[str, object], stop_event: thr
 def revert_models(client: Client, stop_event: threading.Event) -> None:
     """Revert to a random published model every few seconds, which is usually in the middle of a retrain."""
     while not stop_event.wait(client.rng.uniform(3, 15)):
-        if entries := client.send("GET", "/v1/models", published="true").answer.get("versions"):
+        listing = client.send("GET", "/v1/models", published="true")
+        if entries := listing.expect("override_and_revert", substrings=["is_published"]).answer.get("versions"):
             body = {"version": client.rng.choice(entries)["version"]}
             client.send("POST", "/v1/models/revert", body).expect("override_and_revert")
 

@@ -19,7 +19,7 @@ FAULTS = ["kill", "pause", "damage_disk", "kill_etcd", "restart_all", "pause_maj
 
 
 def write_hours(
-    session: Session, due_times: dict[str, float], late_snapshots: list[str], stop_event: threading.Event
+    session: Session, due_times: dict[str, float], late_snapshots: dict[str, float], stop_event: threading.Event
 ) -> None:
     """Write each due time's snapshot. Every third is a second late, and every fifth has lost most of its clicks."""
     first_due_time = (math.floor(read_clock() / INTERVAL_SECONDS) + 1) * INTERVAL_SECONDS
@@ -32,11 +32,11 @@ def write_hours(
         session.write_snapshot(Snapshot(name, session.seed, hour, ROW_COUNTS, label_defect=defect))
         due_times[name] = due_time
         if read_clock() > due_time:
-            late_snapshots.append(name)
+            late_snapshots[name] = read_clock()
 
 
 def run_pattern_mode(session: Session) -> None:
-    operator, due_times, late_snapshots = session.operator, {}, []
+    operator, due_times, late_snapshots = session.operator, {}, {}
     settings = {"enabled": True, "interval_seconds": INTERVAL_SECONDS, "snapshot_pattern": PATTERN}
 
     def run_window(is_enabled: bool, kinds: list[str]) -> None:

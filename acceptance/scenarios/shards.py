@@ -157,8 +157,11 @@ class ShardScenario:
                     if step == 2:
                         injector.inject_replica_faults("kill")
             statuses.append(session.operator.wait_for_state(retrain_id))
-            for status in statuses if curvature != "determinantal" else []:
-                status.expect("good_hours_published", state="published")
+            for status in statuses:
+                if curvature == "determinantal" and status.answer.get("state") == "failed":
+                    status.expect("unconverged_not_published", round_count=max_rounds)
+                else:
+                    status.expect("good_hours_published", state="published")
             session.record.repeated_snapshots.append((first.name, second.name))
 
 
