@@ -45,3 +45,5 @@ With both changes (I did not measure them apart): 4 to 6 warm rounds, and no poo
   Never renewing would keep that claim and double the wall time.
 - Column variances decide before round 1 whether shards are unlike. Label-sorted shards passed that test, and with 20
   features also the log-determinant test, and then took 7 or 8 rounds at exponent 0.1. Click rates are now compared too.
+- A worker decomposed its estimate only to raise small eigenvalues. It now tries a Cholesky factorization first: 5 ms
+  instead of 15 at 400 features, and 0.37 s instead of 1.5 s at 2,000 (CPU time of that solve, medians of three).

@@ -4,7 +4,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, solve_with_floor, unpack_symmetric
 from detnewton.numerics.summation import sum_rows
 
 
@@ -28,3 +28,12 @@ def test_the_refined_solve_is_accurate_at_condition_1e11():
     assert np.linalg.norm(solver.solve(target) - expected) > 1e-9 * np.linalg.norm(expected)
     assert np.linalg.norm(solver.solve_refined(target) - expected) < 1e-12 * np.linalg.norm(expected)
     assert solver.compute_log_determinant() == pytest.approx(np.linalg.slogdet(solver.matrix)[1], abs=1e-3)
+
+
+@pytest.mark.parametrize("smallest", [-1.0, 0.1, 0.5])
+def test_eigenvalues_below_the_floor_are_raised_to_it(smallest):
+    rotation = np.linalg.qr(np.random.default_rng(0).normal(size=(4, 4)))[0]
+    eigenvalues, expected = np.array([smallest, 1, 2, 3]), np.array([max(smallest, 0.2), 1, 2, 3])
+    inverse, log_determinant = solve_with_floor(rotation * eigenvalues @ rotation.T, np.eye(4), 0.2)
+    assert inverse == pytest.approx(rotation / expected @ rotation.T)
+    assert log_determinant == pytest.approx(np.log(expected).sum())

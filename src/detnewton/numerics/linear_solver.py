@@ -97,3 +97,16 @@ class CholeskySolver:
 
     def multiply(self, vector: np.ndarray) -> np.ndarray:
         return -compute_residual(self.matrix, vector, np.zeros_like(vector))
+
+
+def solve_with_floor(matrix: np.ndarray, targets: np.ndarray, floor: float) -> tuple[np.ndarray, float]:
+    """Raise the symmetric `matrix`'s eigenvalues to `floor`. Return the solutions by row, and the log-determinant."""
+    try:
+        # Two factorizations cost far less than an eigendecomposition, which is needed only below the floor.
+        np.linalg.cholesky(matrix - floor * np.eye(len(matrix)))
+    except np.linalg.LinAlgError:
+        eigenvalues, eigenvectors = np.linalg.eigh(matrix)
+        eigenvalues = np.maximum(eigenvalues, floor)
+        return (targets @ eigenvectors / eigenvalues) @ eigenvectors.T, float(np.log(eigenvalues).sum())
+    solver = CholeskySolver(matrix, np.zeros(len(matrix)))
+    return solver.solve(targets), solver.compute_log_determinant()

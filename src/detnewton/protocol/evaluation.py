@@ -5,7 +5,7 @@ import zlib
 import numpy as np
 
 from detnewton.numerics.incremental_hessian import IncrementalHessian
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, solve_with_floor
 from detnewton.numerics.metrics import compute_statistics
 from detnewton.numerics.shard import ShardData
 from detnewton.protocol.codec import decode_value
@@ -190,14 +190,13 @@ class Evaluator:
             return np.asarray(targets @ reference.whitening.T @ reference.whitening)
         hessian = reference.whiten(self._estimate_hessian(task, scalars))
         own_part = reference.whitened_own_part * (task.reference_scale / self._weight_sum)
-        change_eigenvalues, eigenvectors = np.linalg.eigh(hessian - own_part)
-        eigenvalues = np.maximum(1 + change_eigenvalues, _MINIMUM_RELATIVE_EIGENVALUE)
-        scalars[Scalar.LOG_DETERMINANT] = np.log(eigenvalues).sum()
+        estimate, whitened_targets = np.eye(len(hessian)) + hessian - own_part, targets @ reference.whitening.T
+        steps, log_determinant = solve_with_floor(estimate, whitened_targets, _MINIMUM_RELATIVE_EIGENVALUE)
+        scalars[Scalar.LOG_DETERMINANT] = log_determinant
         scalars[Scalar.SMALLEST_EIGENVALUE] = np.linalg.eigvalsh(hessian - RETAINED_SHARE * own_part)[0]
         scalars[Scalar.HAS_OWN_PART] = 1
         scalars[Scalar.LEVERAGE] = reference.leverage
-        rotated_steps = targets @ reference.whitening.T @ eigenvectors / eigenvalues
-        return np.asarray(rotated_steps @ eigenvectors.T @ reference.whitening)
+        return np.asarray(steps @ reference.whitening)
 
     def _compute_own_part(self, request: RoundRequest, task: RoundTask) -> np.ndarray:
         hessian = self._compute_hessian(task) if self._weight_sum > 0 else np.zeros((request.dimension,) * 2)
