@@ -35,7 +35,8 @@ changed between the two measurements, and the first host was more contended. The
 
 - The convergence proof needs a lower bound on the true Hessian. The worker reports its smallest ratio of true to reused
   curvature as its sampling rate, so the gap bound is up to 10% looser. A bound just under 1e-8 can therefore need one
-  more round. Seed 0 at 400 features is such a case: it took 7 rounds afterwards, and 6 before.
+  more round. Seed 0 at 400 features may be such a case: it took 7 rounds afterwards and 6 before, but the optimizer
+  changed too.
 - Subtracting an outlier's product would leave its float32 rounding error behind. The Hessian is computed anew when a
   diagonal entry falls by half.
 - Shards that sample their rows gain nothing, because each round draws a new sample. That includes full-size workers.

@@ -16,4 +16,5 @@ I expected the fastest at 2M x 400 to need about 24 s, which our 3.7 s would bea
 reaches 1e-8, because its Newton solver has no penalty. Spark's tolerance of 1e-9 was not swept, and stops somewhat later
 than a gap of 1e-8 requires.
 
-Lost runs: Spark at 400 features exceeded my first timeout of 160 s, and a sweep at 400 features exceeded its timeout too.
+Lost runs: Spark at 400 features (153 s for the fit alone) exceeded my first timeout of 160 s,
+and a sweep at 400 features exceeded its timeout too.
