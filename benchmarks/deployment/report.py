@@ -9,6 +9,7 @@ from collections import defaultdict
 from pathlib import Path
 
 import numpy as np
+from threadpoolctl import threadpool_limits
 
 from benchmarks.deployment.plan import load_plan
 from benchmarks.verification import estimate_gap, sum_derivatives
@@ -103,6 +104,7 @@ def main():
     parser.add_argument("log_directory", type=Path)
     arguments = parser.parse_args()
     plan, events = load_plan(arguments.directory), read_events(arguments.log_directory)
+    threadpool_limits(1)  # On a loaded machine, BLAS threads that spin make the check many times slower.
     gaps = []
     for result in events["retrains"]:
         status, model = result["status"], result["model"]
