@@ -68,3 +68,9 @@ One earlier violation has no fix. With seed 2, at a load average of about 175, e
 time of the 4 s schedule was skipped because the next one passed first. No read stalled for half of that interval, so
 `schedule_fires_once` reported it. The rule was not loosened again: the `schedule` scenario needs a machine on which a
 store operation takes well under a second.
+
+## After the last fix
+
+At commit 87c81ce, with the restored fault lengths and a new seed, `python -m acceptance --seeds 5 --jobs 9` recorded
+63,393 exchanges, 295 faults, 343 retrains and 1,500 versions, with no violation. The fault suite's seed 4 on the same
+commit injected 992 faults, with none.
