@@ -42,7 +42,9 @@ With both changes (I did not measure them apart): 4 to 6 warm rounds, and no poo
 - That rule needed a complete sum, so it never fired with stragglers: on real machines, with 2% absent in every round,
   warm rounds went 5, 6, 8, 8, 9, 11. It now also uses estimated gradients, from round 2 on. Under the generator's drift
   it renews the reference about every fifth hour, so "no pooled round in the steady state" holds only between renewals.
-  Never renewing would keep that claim and double the wall time.
+  On real machines the slowest hour fell from 13 rounds to 8, and the median from 16.8 to 14.5 s (one run each, with
+  other changes in between). In memory, on 100 shards of 8,000 x 40 (regional Zipf and skewed, 3 seeds each, 11 warm
+  hours), retrains took 4 to 7 rounds and 12 of 66 pooled; with 2% absent they took 5 to 9.
 - Column variances decide before round 1 whether shards are unlike. Label-sorted shards passed that test, and with 20
   features also the log-determinant test, and then took 7 or 8 rounds at exponent 0.1. Click rates are now compared too.
 - A worker decomposed its estimate only to raise small eigenvalues. It now tries a Cholesky factorization first: 5 ms
