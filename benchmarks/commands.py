@@ -14,7 +14,7 @@ from pathlib import Path
 import aiohttp
 
 from benchmarks.training_runs import generate_shards, time_command
-from detnewton.transport.runtime import raise_descriptor_limit
+from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from tests.support.cluster import RunningCluster
 
 ROWS_PER_SHARD = 1500

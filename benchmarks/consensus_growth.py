@@ -11,8 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from detnewton.consensus.etcd.store import open_etcd_store
-from detnewton.consensus.store import Put
+from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.store import Put
 from tests.consensus.replica_set import ReplicaSet
 
 WRITES_PER_SECOND = 200

@@ -28,16 +28,16 @@ from detnewton.cluster.topology import Topology
 from detnewton.data.loading import summarize_shard
 from detnewton.data.synthetic import compute_true_model, generate_shard
 from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.formats.settings import ManifestEntry
+from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.nodes.transport.uplink import Uplink
 from detnewton.numerics.dense_shard import build_dense_shard
-from detnewton.protocol.evaluation import Evaluator
-from detnewton.protocol.messages import Announcement
-from detnewton.protocol.settings import ManifestEntry
+from detnewton.retrain.evaluation import Evaluator
+from detnewton.retrain.messages import Announcement
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
-from detnewton.transport.dialer import Dialer
-from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
-from detnewton.transport.uplink import Uplink
 from tests.protocol.simulation import MemoryState
 from tests.support.models import build_model
 from tests.support.waiting import wait_until

@@ -20,15 +20,15 @@ from aiohttp import web
 
 from detnewton.config.history import HistoryConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.consensus.sqlite_store import open_sqlite_store
-from detnewton.consensus.store import Put
-from detnewton.history.entry import Channel
-from detnewton.history.index import VersionIndex
-from detnewton.history.service import History
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
+from detnewton.storage.consensus.store import Put
 from tests.history.replicas import FENCE, build_commit
 
 

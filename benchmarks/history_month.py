@@ -12,9 +12,9 @@ from pathlib import Path
 import psutil
 import uvloop
 
-from detnewton.consensus.sqlite_store import open_sqlite_store
-from detnewton.history.entry import Channel
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
 from tests.history.replicas import create_replicas
 
 HOUR_COUNT = 720

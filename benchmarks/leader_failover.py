@@ -19,8 +19,8 @@ from pathlib import Path
 
 from detnewton import Client
 from detnewton.config.consensus import ConsensusTimeouts
-from detnewton.consensus.etcd.gateway import open_gateway
-from detnewton.protocol.settings import TrainingSettings
+from detnewton.formats.settings import TrainingSettings
+from detnewton.storage.consensus.etcd.gateway import open_gateway
 from tests.support.cluster import RunningCluster
 from tests.support.http import send_request
 from tests.support.reference import compute_objective, read_dataset, solve_reference

@@ -27,7 +27,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.data.manifest import build_manifest
 from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import SyntheticSpec
-from detnewton.protocol.settings import DataSettings, ManifestEntry
+from detnewton.formats.settings import DataSettings, ManifestEntry
 
 DISTINCT_SNAPSHOT_COUNT = 24
 SAMPLE_COUNT = 12

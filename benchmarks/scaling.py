@@ -23,7 +23,7 @@ from benchmarks.training_runs import (
     time_command,
     time_training,
 )
-from detnewton.protocol.settings import MAX_FEATURE_COUNT
+from detnewton.formats.settings import MAX_FEATURE_COUNT
 
 SHARD_COUNT = 16
 SAMPLING_INTERVAL_SECONDS = 0.1

@@ -25,7 +25,13 @@ from aiohttp import web
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.protocol.messages import (
+from detnewton.formats.settings import DataSettings
+from detnewton.nodes.relay.process import run_relay
+from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.hub import Hub
+from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.nodes.transport.uplink import Uplink
+from detnewton.retrain.messages import (
     Announcement,
     Assignment,
     Contribution,
@@ -35,16 +41,10 @@ from detnewton.protocol.messages import (
     Submission,
     count_hessian_values,
 )
-from detnewton.protocol.settings import DataSettings
-from detnewton.relay.process import run_relay
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
-from detnewton.transport.dialer import Dialer
-from detnewton.transport.hub import Hub
-from detnewton.transport.runtime import raise_descriptor_limit, run_until_signal
-from detnewton.transport.uplink import Uplink
 
 TASK_BYTES = 16_000
 IDLE_SECONDS = 5

@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 from benchmarks.consensus_failover import format_distribution, move_raft_leader
-from detnewton.consensus.etcd.gateway import open_gateway
+from detnewton.storage.consensus.etcd.gateway import open_gateway
 from tests.consensus.replica_set import ReplicaSet
 
 LEASE_SECONDS = 2

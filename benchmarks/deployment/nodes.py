@@ -17,7 +17,7 @@ _BLOCK_BYTES = 512
 
 def instrument_relay():
     """At each request and assignment, print the bytes exchanged with the replicas so far, before TLS."""
-    from detnewton.relay.service import Relay
+    from detnewton.nodes.relay.service import Relay
 
     channels = []
     handle_link_opened, handle_request = Relay.handle_link_opened, Relay.handle_request
@@ -47,7 +47,7 @@ def instrument_relay():
 
 def instrument_workers(plan):
     """Print each load and evaluation, and delay a random share of the replies in `plan.straggler_hours`."""
-    from detnewton.worker.shard_host import ShardHost
+    from detnewton.nodes.worker.shard_host import ShardHost
     from tests.network_faults.faulty_worker import ReplyFaults, install_reply_filter
 
     load_snapshot, evaluate_request = ShardHost.load_snapshot, ShardHost.evaluate_request

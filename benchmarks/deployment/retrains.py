@@ -11,7 +11,7 @@ import msgspec
 
 from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan
 from detnewton.data.synthetic import compute_row_counts
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
 
 
 def wait_for_workers(client, expected_count, timeout_seconds):

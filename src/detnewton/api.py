@@ -7,9 +7,9 @@ import msgspec
 from msgspec import Meta
 
 from detnewton.config.coordinator import ScheduleSettings
+from detnewton.formats.reports import GateReport, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
+from detnewton.formats.settings import ManifestEntry, TrainingSettings
 from detnewton.model import Model
-from detnewton.protocol.reports import GateReport, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
-from detnewton.protocol.settings import ManifestEntry, TrainingSettings
 
 MAX_BODY_BYTES = 8 * 1024 * 1024
 MAX_WAIT_SECONDS = 300.0

@@ -17,8 +17,8 @@ from sklearn.utils.validation import check_array, check_is_fitted, validate_data
 
 from detnewton.cluster.training import train_model
 from detnewton.errors import InputError
+from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.protocol.settings import TrainingSettings
 from detnewton.scoring import compute_probabilities
 
 _MINIMUM_ROWS_PER_WORKER = 50_000

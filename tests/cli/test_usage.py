@@ -13,7 +13,7 @@ from scipy.special import expit
 from detnewton import Model
 from detnewton.cli import COMMANDS, build_parser
 from detnewton.cli.output import escape_text
-from detnewton.protocol.settings import TrainingSettings
+from detnewton.formats.settings import TrainingSettings
 from tests.support.commands import run_command
 from tests.support.shards import write_shards
 

@@ -18,9 +18,9 @@ from aiohttp import web
 
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
-from detnewton.consensus.service import open_consensus
-from detnewton.consensus.store import Put, StoreError, ValueEquals
 from detnewton.security.credentials import CredentialLayout
+from detnewton.storage.consensus.service import open_consensus
+from detnewton.storage.consensus.store import Put, StoreError, ValueEquals
 
 
 class Replica:

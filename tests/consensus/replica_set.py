@@ -16,8 +16,8 @@ import psutil
 
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
-from detnewton.consensus.etcd.gateway import open_gateway
 from detnewton.security.authority import create_credentials
+from detnewton.storage.consensus.etcd.gateway import open_gateway
 from tests.support.commands import is_running
 from tests.support.waiting import wait_until
 

@@ -9,12 +9,12 @@ import urllib.request
 import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
-from detnewton.consensus.binary import find_etcd
-from detnewton.consensus.etcd.store import open_etcd_store
-from detnewton.consensus.etcd.wal import read_log_state
-from detnewton.consensus.store import Put
 from detnewton.errors import InputError
 from detnewton.security.credentials import CredentialLayout
+from detnewton.storage.consensus.binary import find_etcd
+from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.etcd.wal import read_log_state
+from detnewton.storage.consensus.store import Put
 
 TIMEOUTS = ConsensusTimeouts(raft_election=5, read=30, write=30, unresponsive_member=50)
 

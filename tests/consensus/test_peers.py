@@ -3,9 +3,9 @@ import asyncio
 import pytest
 
 from detnewton.config.consensus import ConsensusConfig, ReplicaConfig
-from detnewton.consensus.recovery.messages import Report
-from detnewton.consensus.recovery.peers import PeerError, Peers
 from detnewton.security.http import create_session
+from detnewton.storage.consensus.recovery.messages import Report
+from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 
 
 async def test_error_after_an_invalid_response_does_not_contain_the_token():

@@ -4,9 +4,9 @@ import itertools
 
 import pytest
 
-from detnewton.consensus.etcd.wal import LogState
-from detnewton.consensus.recovery.messages import Disk, Phase, Report
-from detnewton.consensus.recovery.planning import Found, Rejoin, Resume, Wait, plan_start
+from detnewton.storage.consensus.etcd.wal import LogState
+from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
+from detnewton.storage.consensus.recovery.planning import Found, Rejoin, Resume, Wait, plan_start
 
 WRITE_INDEX = 100
 

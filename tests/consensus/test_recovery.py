@@ -7,10 +7,10 @@ import time
 import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
-from detnewton.consensus.etcd.member import EtcdMember
-from detnewton.consensus.etcd.store import open_etcd_store
-from detnewton.consensus.store import StoreUnavailableError
 from detnewton.security.credentials import CredentialLayout
+from detnewton.storage.consensus.etcd.member import EtcdMember
+from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.store import StoreUnavailableError
 from tests.consensus.replica_set import ReplicaSet, RequestError
 from tests.support.waiting import POLL_INTERVAL_SECONDS, wait_until
 

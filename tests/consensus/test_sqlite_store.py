@@ -4,10 +4,10 @@ import sqlite3
 import pytest
 
 from detnewton.config.consensus import ConsensusConfig, ReplicaConfig
-from detnewton.consensus.service import open_consensus
-from detnewton.consensus.sqlite_store import open_sqlite_store
-from detnewton.consensus.store import Entry, Put
 from detnewton.errors import InputError
+from detnewton.storage.consensus.service import open_consensus
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
+from detnewton.storage.consensus.store import Entry, Put
 
 SINGLE_REPLICA = ConsensusConfig((ReplicaConfig("a", "http://127.0.0.1:1"),))
 

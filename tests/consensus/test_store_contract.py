@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
-from detnewton.consensus.etcd.store import open_etcd_store
-from detnewton.consensus.sqlite_store import open_sqlite_store
-from detnewton.consensus.store import MAX_TRANSACTION_BYTES, Delete, Entry, Put, RevisionEquals, ValueEquals
+from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
+from detnewton.storage.consensus.store import MAX_TRANSACTION_BYTES, Delete, Entry, Put, RevisionEquals, ValueEquals
 from tests.consensus.replica_set import ReplicaSet
 
 # These tests check results, not availability, so a loaded machine must not cause elections or timeouts.

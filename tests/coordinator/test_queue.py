@@ -5,11 +5,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from detnewton.api import ErrorCode
-from detnewton.consensus.store import MAX_OPERATION_COUNT
-from detnewton.coordinator import queue as limits
-from detnewton.coordinator.errors import ApiError
-from detnewton.coordinator.queue import RetrainQueue
-from detnewton.coordinator.records import (
+from detnewton.errors import DetnewtonError
+from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator import queue as limits
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import (
     CONTROL_KEY,
     INPUT_PREFIX,
     RECORD_PREFIX,
@@ -19,10 +21,8 @@ from detnewton.coordinator.records import (
     decode_stored,
     encode_stored,
 )
-from detnewton.coordinator.snapshot_order import is_older
-from detnewton.errors import DetnewtonError
-from detnewton.protocol.reports import Outcome, RetrainState
-from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.storage.consensus.store import MAX_OPERATION_COUNT
 
 PUBLISHED = Outcome(state=RetrainState.PUBLISHED, reason="converged")
 

@@ -11,12 +11,12 @@ from detnewton.cluster.ports import PortReservations
 from detnewton.config.coordinator import CoordinatorConfig, ScheduleSettings, SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.coordinator import operations, schedule
-from detnewton.coordinator.process import open_replica
-from detnewton.coordinator.records import RetrainInput
-from detnewton.coordinator.status import read_recent_retrains, read_retrain_status
-from detnewton.protocol.retrain import RetrainMachine
-from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator import operations, schedule
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.records import RetrainInput
+from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
+from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
 from tests.support.waiting import wait_until_async
 

@@ -3,11 +3,11 @@ import calendar
 import pytest
 
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
-from detnewton.coordinator.schedule import compute_due_time, format_snapshot
-from detnewton.coordinator.snapshots import find_manifest, find_newest_snapshot
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.manifest import build_manifest, write_manifest
-from detnewton.protocol.settings import DataSettings
+from detnewton.formats.settings import DataSettings
+from detnewton.nodes.coordinator.schedule import compute_due_time, format_snapshot
+from detnewton.nodes.coordinator.snapshots import find_manifest, find_newest_snapshot
 from tests.support.shards import write_shards
 
 SHARDS = ("shard-0", "shard-1", "shard-2")

@@ -12,7 +12,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import load_shard
 from detnewton.data.splitting import split_file
 from detnewton.errors import InputError
-from detnewton.protocol.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 
 VALID_COLUMNS = {"x": [1.0, 2.0, 3.0], "y": [4, 5, 6], "w": [1.0, 1.0, 1.0], "o": [0, 0, 0], "label": [0, 1, 0]}
 

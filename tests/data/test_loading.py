@@ -13,8 +13,8 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from detnewton.data.loading import load_shard
 from detnewton.data.splitting import split_file
-from detnewton.protocol.codec import encode_value
-from detnewton.protocol.settings import DataSettings
+from detnewton.formats.codec import encode_value
+from detnewton.formats.settings import DataSettings
 
 
 def generate_table(row_count):

@@ -9,7 +9,7 @@ import pytest
 from detnewton.data.loading import load_shard
 from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
 from detnewton.errors import InputError
-from detnewton.protocol.settings import DataSettings, ManifestEntry
+from detnewton.formats.settings import DataSettings, ManifestEntry
 
 WEIGHTED = DataSettings(weight="w", holdout_fraction=0.5)
 

@@ -19,8 +19,8 @@ from detnewton.data.loading import load_shard
 from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots, resolve_uri
 from detnewton.errors import InputError
-from detnewton.protocol.codec import encode_value
-from detnewton.protocol.settings import DataSettings
+from detnewton.formats.codec import encode_value
+from detnewton.formats.settings import DataSettings
 
 SNAPSHOT = "2027-01-07T03:00"
 

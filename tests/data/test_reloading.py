@@ -12,10 +12,10 @@ from detnewton.data.fingerprint import FULL_HASH_BYTES
 from detnewton.data.loading import load_shard
 from detnewton.data.manifest import build_manifest
 from detnewton.errors import InputError
+from detnewton.formats.settings import DataSettings, RetrainSpec, TrainingSettings
+from detnewton.nodes.worker.shard_host import ShardHost
+from detnewton.nodes.worker.state import StateStore
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.protocol.settings import DataSettings, RetrainSpec, TrainingSettings
-from detnewton.worker.shard_host import ShardHost
-from detnewton.worker.state import StateStore
 from tests.support.shards import build_columns, write_columns
 
 

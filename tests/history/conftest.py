@@ -3,7 +3,7 @@ from contextlib import AsyncExitStack
 
 import pytest
 
-from detnewton.consensus.sqlite_store import open_sqlite_store
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
 from tests.history.replicas import create_replicas
 
 

@@ -8,13 +8,13 @@ import numpy as np
 from aiohttp import web
 
 from detnewton.config.history import HistoryConfig
-from detnewton.consensus.store import Put, Store, ValueEquals
-from detnewton.history.index import VersionIndex
-from detnewton.history.service import History
+from detnewton.formats.codec import compute_digest
+from detnewton.formats.reports import Outcome, RoundKind, RoundSummary
 from detnewton.model import Model
-from detnewton.protocol.codec import compute_digest
-from detnewton.protocol.instructions import Commit
-from detnewton.protocol.reports import Outcome, RoundKind, RoundSummary
+from detnewton.retrain.instructions import Commit
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.store import Put, Store, ValueEquals
 from tests.support.waiting import wait_until_async
 
 FENCE = ValueEquals("leader", b"1")

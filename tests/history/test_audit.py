@@ -7,13 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.errors import AuditError
-from detnewton.history import audit_replay
-from detnewton.history.audit import AuditReport, audit_directory
-from detnewton.history.backup import create_backup, restore_backup
-from detnewton.history.entry import EncodedEntry, build_republish_entry, build_round_entry
-from detnewton.history.index import VersionIndex
-from detnewton.protocol.codec import compute_digest, decode_value, encode_value
-from detnewton.protocol.records import RoundRecord
+from detnewton.formats.codec import compute_digest, decode_value, encode_value
+from detnewton.retrain.records import RoundRecord
+from detnewton.storage.archive import audit_replay
+from detnewton.storage.archive.audit import AuditReport, audit_directory
+from detnewton.storage.archive.backup import create_backup, restore_backup
+from detnewton.storage.archive.entry import EncodedEntry, build_republish_entry, build_round_entry
+from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import FENCE, flip_byte
 from tests.protocol.simulation import Simulation, split_rows
 

@@ -3,11 +3,11 @@ import asyncio
 import pytest
 
 from detnewton.errors import InputError
-from detnewton.history.backup import create_backup, restore_backup
-from detnewton.history.entry import Channel
-from detnewton.history.errors import CorruptFileError
-from detnewton.history.index import VersionIndex
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.backup import create_backup, restore_backup
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import CorruptFileError
+from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import flip_byte
 
 

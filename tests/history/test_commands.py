@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from detnewton.history.index import VersionIndex
+from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import flip_byte
 from tests.support.commands import run_command
 from tests.support.shards import write_shards

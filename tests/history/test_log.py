@@ -3,12 +3,12 @@ import asyncio
 import msgspec
 import pytest
 
-from detnewton.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError, ValueEquals
-from detnewton.history.entry import Channel
-from detnewton.history.errors import CommitRejectedError, HistoryUnavailableError, UnknownVersionError
-from detnewton.history.head import HEAD_KEY
-from detnewton.history.log import ResumeState
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError, UnknownVersionError
+from detnewton.storage.archive.head import HEAD_KEY
+from detnewton.storage.archive.log import ResumeState
+from detnewton.storage.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError, ValueEquals
 from tests.history.replicas import FENCE, build_commit
 from tests.support.waiting import wait_until_async
 

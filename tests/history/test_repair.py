@@ -3,9 +3,9 @@ import shutil
 
 import pytest
 
-from detnewton.history.errors import HistoryUnavailableError, UnsupportedFormatError
-from detnewton.history.files import write_checksummed_file
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
+from detnewton.storage.archive.files import write_checksummed_file
 from tests.history.replicas import flip_byte
 from tests.support.waiting import wait_until_async
 

@@ -11,10 +11,10 @@ import pytest
 
 from detnewton.config.consensus import compute_majority
 from detnewton.config.history import HistoryConfig
-from detnewton.history import wire
-from detnewton.history.errors import HistoryUnavailableError
-from detnewton.history.replication import compute_recovery_peer_count
-from detnewton.protocol.codec import compute_digest
+from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive import wire
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.replication import compute_recovery_peer_count
 from tests.history.replicas import FENCE, build_commit
 from tests.support.waiting import wait_until_async
 

@@ -4,11 +4,11 @@ import shutil
 import pytest
 
 from detnewton.config.history import HistoryConfig
-from detnewton.consensus.store import ValueEquals
-from detnewton.history.errors import CommitRejectedError
-from detnewton.history.index import VersionIndex
-from detnewton.history.retention import RetainedVersion, find_expired_version
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.errors import CommitRejectedError
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.retention import RetainedVersion, find_expired_version
+from detnewton.storage.consensus.store import ValueEquals
 from tests.history.replicas import FENCE, build_commit
 from tests.support.waiting import wait_until_async
 

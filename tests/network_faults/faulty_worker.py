@@ -17,9 +17,9 @@ import time
 
 import msgspec
 
-from detnewton.protocol.codec import compute_digest, encode_value
-from detnewton.protocol.messages import Submission
-from detnewton.transport.uplink import Uplink
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.nodes.transport.uplink import Uplink
+from detnewton.retrain.messages import Submission
 
 
 def install_reply_filter(get_delays):

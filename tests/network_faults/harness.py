@@ -12,8 +12,16 @@ from detnewton.api import Health
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.protocol.codec import compute_digest
-from detnewton.protocol.messages import (
+from detnewton.formats.codec import compute_digest
+from detnewton.formats.settings import DataSettings
+from detnewton.nodes.relay.process import serve_relay
+from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.hub import Hub
+from detnewton.nodes.transport.uplink import Uplink
+from detnewton.nodes.worker.service import Worker
+from detnewton.nodes.worker.shard_host import ShardHost
+from detnewton.nodes.worker.state import StateStore
+from detnewton.retrain.messages import (
     Announcement,
     Assignment,
     Contribution,
@@ -22,18 +30,10 @@ from detnewton.protocol.messages import (
     ShardSummary,
     Submission,
 )
-from detnewton.protocol.settings import DataSettings
-from detnewton.relay.process import serve_relay
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
-from detnewton.transport.dialer import Dialer
-from detnewton.transport.hub import Hub
-from detnewton.transport.uplink import Uplink
-from detnewton.worker.service import Worker
-from detnewton.worker.shard_host import ShardHost
-from detnewton.worker.state import StateStore
 from tests.support.waiting import wait_until_async
 
 

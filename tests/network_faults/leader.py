@@ -3,9 +3,9 @@
 import time
 
 from detnewton.data.manifest import build_manifest
-from detnewton.protocol.instructions import Broadcast, CloseRound
-from detnewton.protocol.retrain import RetrainMachine
-from detnewton.protocol.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.retrain.instructions import Broadcast, CloseRound
+from detnewton.retrain.machine import RetrainMachine
 from tests.network_faults.harness import RecordingReplica
 from tests.support.waiting import wait_until_async
 

@@ -4,7 +4,7 @@ import numpy as np
 from scipy.special import expit
 
 from detnewton.data.synthetic_spec import SyntheticSpec
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
 from tests.protocol.simulation import compute_model_gap, generate_shards
 
 

@@ -10,15 +10,15 @@ import numpy as np
 from detnewton.data.loading import summarize_shard
 from detnewton.data.synthetic import generate_shard
 from detnewton.errors import InputError
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.formats.settings import ManifestEntry, RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.numerics.dense_shard import build_dense_shard
-from detnewton.protocol.codec import decode_value, encode_value
-from detnewton.protocol.evaluation import Evaluator
-from detnewton.protocol.instructions import Broadcast, CloseRound, Finish
-from detnewton.protocol.messages import Announcement, Submission
-from detnewton.protocol.replay import verify_record
-from detnewton.protocol.reports import Outcome, RetrainState
-from detnewton.protocol.retrain import RetrainMachine
-from detnewton.protocol.settings import ManifestEntry, RetrainSpec, TimingSettings, TrainingSettings
+from detnewton.retrain.evaluation import Evaluator
+from detnewton.retrain.instructions import Broadcast, CloseRound, Finish
+from detnewton.retrain.machine import RetrainMachine
+from detnewton.retrain.messages import Announcement, Submission
+from detnewton.retrain.replay import verify_record
 from tests.support.reference import Dataset, compute_gap
 
 ROUND_SECONDS = 3.0

@@ -9,8 +9,8 @@ from hypothesis import strategies as st
 from msgspec import structs
 from scipy.special import expit
 
-from detnewton.protocol.reports import RetrainState
-from detnewton.protocol.settings import Curvature
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import Curvature
 from tests.protocol.datasets import assert_optimal, generate_hour, generate_rows
 from tests.protocol.simulation import Simulation, split_rows
 

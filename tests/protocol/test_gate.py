@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from sklearn.metrics import log_loss, roc_auc_score
 
-from detnewton.protocol.reports import RetrainState
+from detnewton.formats.reports import RetrainState
 from tests.protocol.datasets import assert_optimal, generate_hour
 from tests.protocol.simulation import Rows, Simulation, build_dataset
 

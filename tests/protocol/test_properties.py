@@ -6,10 +6,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from detnewton.data.synthetic_spec import Layout, ShardSizes
-from detnewton.protocol.codec import decode_value
-from detnewton.protocol.messages import RejectionReason
-from detnewton.protocol.records import RoundRecord
-from detnewton.protocol.settings import TimingSettings
+from detnewton.formats.codec import decode_value
+from detnewton.formats.settings import TimingSettings
+from detnewton.retrain.messages import RejectionReason
+from detnewton.retrain.records import RoundRecord
 from tests.protocol.datasets import assert_optimal, generate_hour
 from tests.protocol.simulation import Network, Simulation
 

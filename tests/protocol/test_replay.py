@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from detnewton.data.synthetic_spec import Layout
 from detnewton.errors import AuditError, DetnewtonError
-from detnewton.protocol.codec import compute_digest, decode_value, encode_value
-from detnewton.protocol.collector import Collector
-from detnewton.protocol.messages import RejectionReason, Submission
-from detnewton.protocol.records import RoundRecord
-from detnewton.protocol.replay import verify_record
-from detnewton.protocol.task import RoundTask
+from detnewton.formats.codec import compute_digest, decode_value, encode_value
+from detnewton.retrain.collector import Collector
+from detnewton.retrain.messages import RejectionReason, Submission
+from detnewton.retrain.records import RoundRecord
+from detnewton.retrain.replay import verify_record
+from detnewton.retrain.task import RoundTask
 from tests.protocol.datasets import generate_hour
 from tests.protocol.simulation import Simulation
 

@@ -3,8 +3,8 @@
 import pytest
 
 from detnewton.data.synthetic_spec import Layout, ShardSizes
-from detnewton.protocol.reports import RetrainState, RoundKind
-from detnewton.protocol.settings import Curvature
+from detnewton.formats.reports import RetrainState, RoundKind
+from detnewton.formats.settings import Curvature
 from tests.protocol.datasets import assert_optimal, generate_hour
 from tests.protocol.simulation import Simulation
 

@@ -7,10 +7,10 @@ import pytest
 from msgspec import structs
 
 from detnewton.data.synthetic_spec import Layout
-from detnewton.protocol.evaluation import Evaluator
-from detnewton.protocol.messages import RejectionReason
-from detnewton.protocol.reports import RetrainState
-from detnewton.protocol.settings import Curvature, TimingSettings
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import Curvature, TimingSettings
+from detnewton.retrain.evaluation import Evaluator
+from detnewton.retrain.messages import RejectionReason
 from tests.protocol.datasets import assert_optimal, generate_hour
 from tests.protocol.networks import DELAY_SECONDS, DeadWorkers, RandomStragglers, SlowWorkers, make_unusual
 from tests.protocol.simulation import Simulation, build_dataset, compute_model_gap

@@ -3,8 +3,8 @@ import random
 import numpy as np
 import pytest
 
-from detnewton.protocol.messages import Rejection, RejectionReason
-from detnewton.relay.aggregation import Entry, RoundAggregator, combine_entries
+from detnewton.nodes.relay.aggregation import Entry, RoundAggregator, combine_entries
+from detnewton.retrain.messages import Rejection, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
 
 REQUEST = build_request(dimension=2, is_pooled=True)

@@ -6,9 +6,9 @@ import gc
 import numpy as np
 import pytest
 
-from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission
-from detnewton.protocol.replay import verify_record
-from detnewton.protocol.settings import Curvature
+from detnewton.formats.settings import Curvature
+from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, Submission
+from detnewton.retrain.replay import verify_record
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy

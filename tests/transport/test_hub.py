@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, Submission, count_hessian_values
-from detnewton.protocol.settings import DataSettings
-from detnewton.transport.frames import Preload
-from detnewton.transport.registry import ConnectedWorker
+from detnewton.formats.settings import DataSettings
+from detnewton.nodes.transport.frames import Preload
+from detnewton.nodes.transport.registry import ConnectedWorker
+from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, Submission, count_hessian_values
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async

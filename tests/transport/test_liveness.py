@@ -1,7 +1,7 @@
 import numpy as np
 
-from detnewton.protocol.messages import Submission, count_hessian_values
-from detnewton.transport.channel import Heartbeat
+from detnewton.nodes.transport.channel import Heartbeat
+from detnewton.retrain.messages import Submission, count_hessian_values
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async

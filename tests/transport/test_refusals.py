@@ -4,12 +4,12 @@ import aiohttp
 import numpy as np
 import pytest
 
-from detnewton.protocol.codec import decode_value, encode_value
-from detnewton.protocol.messages import Rejection, RejectionReason, ShardFailure, Submission
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.nodes.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
+from detnewton.retrain.messages import Rejection, RejectionReason, ShardFailure, Submission
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
 from detnewton.security.tokens import Role
-from detnewton.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
 from tests.network_faults.harness import build_assignment, build_contribution, build_request
 from tests.support.waiting import wait_until_async
 

@@ -3,9 +3,9 @@ import logging
 
 import pytest
 
-from detnewton.protocol.messages import Announcement, Rejection, RejectionReason, ShardFailure, Submission
-from detnewton.protocol.settings import DataSettings
-from detnewton.transport.frames import Preload
+from detnewton.formats.settings import DataSettings
+from detnewton.nodes.transport.frames import Preload
+from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, ShardFailure, Submission
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.support.reference import compute_model_gap
@@ -15,7 +15,7 @@ from tests.support.waiting import wait_until_async
 
 @pytest.fixture
 def count_loads(caplog):
-    caplog.set_level(logging.INFO, "detnewton.worker")
+    caplog.set_level(logging.INFO, "detnewton.nodes.worker")
     return lambda: caplog.messages.count("shard loaded")
 
 

@@ -1,4 +1,4 @@
-from detnewton.worker.state import StateStore
+from detnewton.nodes.worker.state import StateStore
 
 
 def test_state_survives_a_restart_and_is_separate_for_each_worker(tmp_path):

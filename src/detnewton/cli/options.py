@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from detnewton.errors import InputError
-from detnewton.protocol.settings import Curvature, TrainingSettings
+from detnewton.formats.settings import Curvature, TrainingSettings
 
 Settings = TypeVar("Settings", bound=msgspec.Struct)
 

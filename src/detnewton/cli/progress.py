@@ -4,8 +4,8 @@ import time
 
 from detnewton.api import RetrainStatus, RoundOverview
 from detnewton.cli.output import print_progress
+from detnewton.formats.reports import RetrainState
 from detnewton.model import Model
-from detnewton.protocol.reports import RetrainState
 
 QUIET_SECONDS = 2.0
 ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>16}  {:>8}  {:>7}"

@@ -14,8 +14,8 @@ from detnewton.client.endpoint import Endpoint
 from detnewton.client.errors import UnavailableError
 from detnewton.client.failover import ReplicaPool
 from detnewton.errors import InputError
+from detnewton.formats.reports import RoundSummary
 from detnewton.model import Model
-from detnewton.protocol.reports import RoundSummary
 
 LONG_POLL_SECONDS = 5.0
 """Short, because a replica that goes silent during a long poll is noticed only when the poll times out."""

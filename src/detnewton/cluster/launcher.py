@@ -25,8 +25,8 @@ from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings,
 from detnewton.cluster.nodes import Node, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import DetnewtonError
+from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from detnewton.observability.logs import configure_logging
-from detnewton.transport.runtime import raise_descriptor_limit
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36

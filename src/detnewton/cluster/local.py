@@ -20,8 +20,8 @@ from detnewton.cluster.processes import NodeGroup, open_node_groups
 from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.config.deployment import DeploymentConfig, write_config
-from detnewton.consensus.binary import find_etcd
 from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.binary import find_etcd
 
 START_TIMEOUT_SECONDS = 180.0
 POLL_INTERVAL_SECONDS = 0.05

@@ -21,7 +21,7 @@ class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
         return _build_command("coordinator", config=config_path, name=self.name, etcd=etcd_path)
 
     def run(self, config: DeploymentConfig) -> None:
-        from detnewton.coordinator.process import run_coordinator
+        from detnewton.nodes.coordinator.process import run_coordinator
 
         run_coordinator(config, self.name, force_recovery=self.force_recovery)
 
@@ -33,7 +33,7 @@ class RelayNode(msgspec.Struct, frozen=True, tag=True):
         return _build_command("relay", config=config_path, name=self.name)
 
     def run(self, config: DeploymentConfig) -> None:
-        from detnewton.relay.process import run_relay
+        from detnewton.nodes.relay.process import run_relay
 
         _configure_node_logging(self.name, config)
         run_relay(config.get_relay(self.name), config.security, replica_urls=config.get_replica_urls())
@@ -53,8 +53,8 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         return _build_command("worker", config=config_path, name=self.name, site=self.site, threads=self.thread_count)
 
     def run(self, config: DeploymentConfig) -> None:
-        from detnewton.transport.frames import Preload
-        from detnewton.worker.process import run_worker
+        from detnewton.nodes.transport.frames import Preload
+        from detnewton.nodes.worker.process import run_worker
 
         if not (data_directory := self.data_directory or config.snapshots.root):
             raise InputError("the worker has no data: pass --data-directory, or set snapshots.root")
@@ -91,7 +91,7 @@ def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
     if not for_workers:
         _import_aiohttp()
-        import_module("detnewton.coordinator.process")
+        import_module("detnewton.nodes.coordinator.process")
         return
     from detnewton.numerics.dense_shard import limit_blas_threads, warm_up_kernels
 
@@ -100,7 +100,7 @@ def preload_libraries(*, for_workers: bool) -> None:
     with ThreadPoolExecutor(1) as executor:
         compilation = executor.submit(warm_up_kernels)  # It mostly releases the GIL.
         _import_aiohttp()
-        import_module("detnewton.worker.process")
+        import_module("detnewton.nodes.worker.process")
         compilation.result()
 
 

@@ -20,7 +20,7 @@ from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE, WorkerConfig
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.protocol.settings import TrainingSettings
+from detnewton.formats.settings import TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
 ADJUSTABLE_SECTIONS = ("consensus", "history", "logging", "schedule", "snapshots", "timing", "training", "worker")

@@ -15,8 +15,8 @@ from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_lo
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.protocol.settings import TrainingSettings
 
 HEALTH_CHECK_SECONDS = 0.5
 

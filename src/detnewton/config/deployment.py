@@ -16,7 +16,7 @@ from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.protocol.settings import TimingSettings, TrainingSettings
+from detnewton.formats.settings import TimingSettings, TrainingSettings
 
 FORMAT_VERSION = 1
 

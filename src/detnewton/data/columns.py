@@ -8,7 +8,7 @@ import pyarrow as pa
 
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
-from detnewton.protocol.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 
 # pandas writes an unnamed row index under these names, to CSV and to Parquet.
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")

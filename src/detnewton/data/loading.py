@@ -17,13 +17,13 @@ from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.snapshots import DataFile, find_shard_files
 from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
+from detnewton.formats.settings import DataSettings
 from detnewton.numerics.dense_shard import DenseShard
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.protocol.messages import ShardSummary
-from detnewton.protocol.settings import DataSettings
+from detnewton.retrain.messages import ShardSummary
 
 _TASK_CELL_COUNT = 2**23
 _HOLDOUT_SEED = 0x686F6C646F7574

@@ -14,8 +14,8 @@ from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.protocol.settings import DataSettings, ManifestEntry
 
 MANIFEST_FILE_NAME = "_manifest.json"
 _FORMAT_VERSION = 1

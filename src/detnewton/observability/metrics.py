@@ -10,9 +10,9 @@ from dataclasses import dataclass, field
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
+from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
 from detnewton.model import Model
-from detnewton.protocol.messages import RejectionReason
-from detnewton.protocol.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
+from detnewton.retrain.messages import RejectionReason
 
 METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

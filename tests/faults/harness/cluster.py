@@ -14,7 +14,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
-from detnewton.protocol.settings import TimingSettings, TrainingSettings
+from detnewton.formats.settings import TimingSettings, TrainingSettings
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import read_token
 from detnewton.security.tokens import Role

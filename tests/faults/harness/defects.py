@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from detnewton.history import appender
-from detnewton.history.log import VersionLog
-from detnewton.protocol.collector import Collector
-from detnewton.protocol.optimizer import update
-from detnewton.protocol.waiting import WaitPolicy
+from detnewton.retrain.collector import Collector
+from detnewton.retrain.optimizer import update
+from detnewton.retrain.waiting import WaitPolicy
+from detnewton.storage.archive import appender
+from detnewton.storage.archive.log import VersionLog
 
 
 def remove_fence():

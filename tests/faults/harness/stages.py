@@ -4,10 +4,10 @@ import asyncio
 import enum
 import signal
 
-from detnewton.coordinator.runner import RetrainRunner
-from detnewton.history import appender
-from detnewton.history.log import VersionLog
-from detnewton.transport.hub import Hub
+from detnewton.nodes.coordinator.runner import RetrainRunner
+from detnewton.nodes.transport.hub import Hub
+from detnewton.storage.archive import appender
+from detnewton.storage.archive.log import VersionLog
 
 _IN_FLIGHT_SECONDS = 0.001
 

@@ -21,7 +21,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def write_backup(arguments: argparse.Namespace) -> None:
-    from detnewton.history.backup import create_backup
+    from detnewton.storage.archive.backup import create_backup
 
     report = create_backup(arguments.state_directory, arguments.output)
     text = f"copied versions up to {report.version} ({report.byte_count} bytes of records) to {arguments.output}"

@@ -19,7 +19,7 @@ from detnewton.cli.output import print_progress
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import REPLICA_COUNTS, Topology
-from detnewton.protocol.settings import TrainingSettings
+from detnewton.formats.settings import TrainingSettings
 
 POLL_INTERVAL_SECONDS = 0.25
 

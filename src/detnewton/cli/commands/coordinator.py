@@ -6,7 +6,7 @@ import os
 from detnewton.cli.options import add_node_options
 from detnewton.cluster.nodes import CoordinatorNode
 from detnewton.config.deployment import load_config
-from detnewton.consensus.binary import ENVIRONMENT_VARIABLE
+from detnewton.storage.consensus.binary import ENVIRONMENT_VARIABLE
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:

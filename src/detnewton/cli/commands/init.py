@@ -14,7 +14,7 @@ from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
 from detnewton.data.names import validate_name
 from detnewton.errors import InputError
-from detnewton.protocol.settings import TrainingSettings
+from detnewton.formats.settings import TrainingSettings
 
 CONFIG_FILE_NAME = "deployment.toml"
 CREDENTIAL_DIRECTORY_NAME = "credentials"

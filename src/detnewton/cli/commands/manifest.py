@@ -5,7 +5,7 @@ import argparse
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.errors import InputError
-from detnewton.protocol.settings import DataSettings
+from detnewton.formats.settings import DataSettings
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:

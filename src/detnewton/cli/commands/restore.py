@@ -24,7 +24,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def restore_replica(arguments: argparse.Namespace) -> None:
-    from detnewton.history.backup import restore_backup
+    from detnewton.storage.archive.backup import restore_backup
 
     report = restore_backup(arguments.backup_directory, arguments.data_directory, arguments.minimum_version)
     text = f"restored versions up to {report.version} in {arguments.data_directory}"

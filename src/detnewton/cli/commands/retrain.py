@@ -17,9 +17,9 @@ from detnewton.cli.output import print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.protocol.reports import RetrainState
-from detnewton.protocol.settings import TrainingSettings
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:

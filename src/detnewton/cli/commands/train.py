@@ -11,8 +11,8 @@ from detnewton.cluster.topology import REPLICA_COUNTS
 from detnewton.cluster.training import train_model
 from detnewton.data.names import parse_file_name
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.protocol.settings import TrainingSettings
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:

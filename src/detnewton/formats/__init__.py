@@ -1,0 +1,1 @@
+"""Stored schemas, their encoding and their migrations."""

@@ -1,0 +1,78 @@
+"""Runs a write on the leader, whichever replica received it."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+
+import aiohttp
+from aiohttp import hdrs, web
+
+from detnewton.api import ErrorCode
+from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.security.http import describe_request_error
+from detnewton.storage.consensus.election import Leader
+
+WriteHandler = Callable[[Call, Term], Awaitable[web.Response]]
+
+EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
+"""Marks a forwarded request. One that lay in a paused leader's socket is refused by any later term."""
+LEADER_WAIT_SECONDS = 10.0
+RETRY_SECONDS = 0.02
+FORWARD_TIMEOUT = aiohttp.ClientTimeout(total=120.0, connect=2.0)
+
+
+async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
+    """Run `handler` here or forward the request, waiting up to `LEADER_WAIT_SECONDS` for a leader that can write."""
+    replica, loop = call.replica, asyncio.get_running_loop()
+    if (epoch := call.request.headers.get(EPOCH_HEADER)) is not None:
+        if replica.leader.term is None or str(replica.leader.term.epoch) != epoch:
+            raise ApiError(ErrorCode.UNAVAILABLE, f"replica {replica.identity.name} does not lead epoch {epoch[:20]}")
+        return await handler(call, replica.leader.term)
+    deadline = loop.time() + LEADER_WAIT_SECONDS
+    while True:
+        term_started = replica.leader.term_starts.get_next_change()
+        try:
+            return await _try_write(call, handler)
+        except (*UNAVAILABLE_ERRORS, _LeaderUnavailableError) as error:
+            if loop.time() >= deadline:
+                raise ApiError(ErrorCode.UNAVAILABLE, f"no leader accepted the request: {error}") from error
+        await wait_for_event(term_started, RETRY_SECONDS)
+
+
+class _LeaderUnavailableError(Exception):
+    pass
+
+
+async def _try_write(call: Call, handler: WriteHandler) -> web.Response:
+    replica = call.replica
+    if replica.leader.term is not None:
+        return await handler(call, replica.leader.term)
+    leader = replica.consensus.election.leader
+    if leader is None or leader.name == replica.identity.name:
+        raise _LeaderUnavailableError(replica.get_health().reason or "an election is in progress")
+    return await run_until_first_exit(_forward_request(call, leader), _raise_when_replaced(call, leader))
+
+
+async def _forward_request(call: Call, leader: Leader) -> web.Response:
+    request, url = call.request, call.replica.consensus.peer_urls[leader.name]
+    headers = {hdrs.AUTHORIZATION: request.headers[hdrs.AUTHORIZATION], EPOCH_HEADER: str(leader.epoch)}
+    try:
+        async with call.replica.peer_session.request(
+            request.method, url + request.path, data=await request.read(), headers=headers, timeout=FORWARD_TIMEOUT
+        ) as response:
+            body = await response.read()
+    except (aiohttp.ClientError, TimeoutError) as error:
+        cause = describe_request_error(error)
+        raise _LeaderUnavailableError(f"the leader {leader.name} does not answer: {cause}") from error
+    if response.status == HTTPStatus.SERVICE_UNAVAILABLE:
+        raise _LeaderUnavailableError(body.decode(errors="replace"))
+    return create_json_response(body, response.status)
+
+
+async def _raise_when_replaced(call: Call, leader: Leader) -> web.Response:
+    while call.replica.consensus.election.leader == leader:
+        await asyncio.sleep(RETRY_SECONDS)
+    raise _LeaderUnavailableError(f"{leader.name} is no longer the leader")

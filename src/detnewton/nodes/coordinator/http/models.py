@@ -1,0 +1,86 @@
+"""Handlers for models and rounds."""
+
+from aiohttp import web
+
+from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, ModelQuery, VersionList, VersionListQuery, VersionOverview
+from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.term import Term
+from detnewton.storage.archive.entry import Channel, Entry
+
+
+def create_model_response(entry: Entry) -> web.Response:
+    response = create_json_response(entry.model_json)
+    response.last_modified = int(entry.committed_at)
+    return response
+
+
+def _answer_model_query(entry: Entry | None, query: ModelQuery, absence_message: str) -> web.Response:
+    if entry is not None and entry.version > (query.after or 0):
+        return create_model_response(entry)
+    if query.after is not None:
+        return web.Response(status=204)
+    raise ApiError(ErrorCode.NOT_FOUND, absence_message)
+
+
+async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
+    query: ModelQuery = call.query
+    log = call.replica.require_log()
+    entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS))
+    return _answer_model_query(entry, query, f"there is no {channel} model yet")
+
+
+async def get_published_model(call: Call) -> web.Response:
+    return await _get_channel_model(call, Channel.PUBLISHED)
+
+
+async def get_latest_model(call: Call) -> web.Response:
+    return await _get_channel_model(call, Channel.LATEST)
+
+
+async def get_model(call: Call) -> web.Response:
+    query: ModelQuery = call.query
+    log, version = call.replica.require_log(), call.get_version()
+    if query.wait:
+        await log.wait_for_channel(Channel.LATEST, version - 1, min(query.wait, MAX_WAIT_SECONDS))
+    return _answer_model_query(await log.read_version(version), query, f"version {version} does not exist")
+
+
+async def get_round(call: Call) -> web.Response:
+    version = call.get_version()
+    entry = await call.replica.require_log().read_version(version)
+    if entry is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
+    if entry.summary_json is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"version {version} has no round: it republishes {entry.source_version}")
+    return create_json_response(entry.summary_json)
+
+
+async def list_versions(call: Call) -> web.Response:
+    query: VersionListQuery = call.query
+    log, before = call.replica.require_log(), query.before
+    entries: list[Entry] = []
+    while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
+        entries += [entry for entry in page if not query.published or entry.published_version == entry.version]
+        before = min(page[-1].version, page[-1].published_version + 1) if query.published else page[-1].version
+    return create_json_response(VersionList([_describe_version(entry) for entry in entries[: query.limit]]))
+
+
+def _describe_version(entry: Entry) -> VersionOverview:
+    model = entry.decode_model()
+    return VersionOverview(
+        version=entry.version,
+        snapshot=model.snapshot,
+        retrain_id=entry.retrain_id,
+        is_published=entry.published_version == entry.version,
+        converged=model.converged,
+        coverage=model.coverage,
+        round_count=model.round_count,
+        source_version=entry.source_version,
+        committed_at=entry.committed_at,
+    )
+
+
+async def revert_model(call: Call, term: Term) -> web.Response:
+    return create_model_response(await operations.revert_model(term, call.body.version))

@@ -1,0 +1,67 @@
+"""Handlers for status, health and metrics. They answer while the replica recovers or has no quorum."""
+
+import shutil
+import time
+from collections import Counter
+
+from aiohttp import web
+
+from detnewton.api import ErrorCode
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.status import read_cluster_status, read_cluster_view
+from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ReplicaState
+
+
+async def get_status(call: Call) -> web.Response:
+    return create_json_response(await read_cluster_status(call.replica))
+
+
+async def get_liveness(call: Call) -> web.Response:
+    return create_json_response(call.replica.get_health())
+
+
+async def get_readiness(call: Call) -> web.Response:
+    health = await call.replica.confirm_health()
+    return create_json_response(health, 200 if health.is_ready else 503)
+
+
+async def get_live_state(call: Call) -> web.Response:
+    """Peers only."""
+    live = call.replica.leader.get_live_state("workers" in call.request.query)
+    if live is None:
+        raise ApiError(ErrorCode.UNAVAILABLE, f"replica {call.replica.identity.name} is not the leader")
+    return create_json_response(live)
+
+
+async def get_metrics(call: Call) -> web.Response:
+    replica = call.replica
+    view = await read_cluster_view(replica, includes_workers=False)
+    stored, disk = view.stored, shutil.disk_usage(replica.identity.data_directory)
+    for reason in list(replica.leader.hub.refusal_counts):
+        for _ in range(replica.leader.hub.refusal_counts.pop(reason)):
+            replica.metrics.record_rejection(reason)
+    state = ReplicaState(
+        is_leader=view.health.is_leader,
+        is_ready=view.health.is_ready,
+        replica_count=len(replica.config.coordinators),
+        live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
+        worker_counts=Counter(worker.site for worker in replica.leader.hub.get_workers()),
+        latest_version=view.health.latest_version,
+        latest_round=stored.latest.decode_summary() if stored.latest else None,
+        published_model=stored.published.decode_model() if stored.published else None,
+        published_time=stored.published.committed_at if stored.published else None,
+        last_outcome=stored.last_finished.state if stored.last_finished else None,
+        progress=view.live.progress if view.live and view.health.is_leader else None,
+        retrain_age_seconds=time.time() - stored.current.submitted_at if stored.current else None,
+        deadline_seconds=replica.config.timing.deadline_seconds,
+        disk_free_bytes=disk.free,
+        disk_size_bytes=disk.total,
+    )
+    return web.Response(body=replica.metrics.render_text(state), headers={"Content-Type": METRICS_CONTENT_TYPE})
+
+
+async def get_shard_count(call: Call) -> web.Response:
+    """Answer with the number of shards that this replica could train on if it led: 0 unless it is ready."""
+    replica = call.replica
+    return create_json_response(replica.leader.count_connected_shards() if replica.get_health().is_ready else 0)

@@ -1,0 +1,97 @@
+"""Handlers for retrains and the schedule."""
+
+import math
+import time
+
+from aiohttp import web
+
+from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainQuery, RetrainRequest
+from detnewton.concurrency.tasks import wait_for_event
+from detnewton.data.names import validate_name
+from detnewton.errors import InputError
+from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.http.models import create_model_response
+from detnewton.nodes.coordinator.records import RetrainInput
+from detnewton.nodes.coordinator.schedule import describe_schedule
+from detnewton.nodes.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
+from detnewton.nodes.coordinator.stored_state import read_control
+from detnewton.nodes.coordinator.term import Term
+
+PROGRESS_POLL_SECONDS = 0.5
+"""A long poll wakes at once for a stored change. The leader's live reason is checked at this interval."""
+MAX_ROW_COUNT = 2**53
+
+
+async def create_retrain(call: Call, term: Term) -> web.Response:
+    body: RetrainRequest = call.body
+    validate_name("snapshot", body.snapshot)
+    _validate_manifest(body.manifest or [])
+    settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
+    spec = RetrainSpec(snapshot=body.snapshot, manifest=body.manifest or [], settings=settings)
+    retrain = RetrainInput(spec=spec, initial_model=body.initial_model, allows_older=body.allow_older)
+    retrain_id = await operations.submit_retrain(term, call.replica.config.snapshots, retrain)
+    return create_json_response(RetrainCreated(retrain_id))
+
+
+def _validate_manifest(manifest: list[ManifestEntry]) -> None:
+    shards = set()
+    for entry in manifest:
+        validate_name("shard", entry.shard)
+        if entry.shard in shards:
+            raise InputError(f"the manifest lists shard {entry.shard!r} twice")
+        if entry.row_count > MAX_ROW_COUNT or not math.isfinite(entry.weight_sum * len(manifest)):
+            raise InputError(f"the manifest's row_count or weight_sum for shard {entry.shard!r} is too large")
+        shards.add(entry.shard)
+
+
+async def get_retrain(call: Call) -> web.Response:
+    query: RetrainQuery = call.query
+    deadline = time.monotonic() + min(query.wait, MAX_WAIT_SECONDS)
+    while True:
+        changed = call.replica.state_changes.get_next_change()
+        status = await read_retrain_status(call.replica, call.get_retrain_id())
+        is_awaited = status.state in FINISHED_STATES or query.after not in (None, status.cursor)
+        if is_awaited or time.monotonic() >= deadline or call.request.transport is None:
+            return create_json_response(status)
+        await wait_for_event(changed, min(PROGRESS_POLL_SECONDS, deadline - time.monotonic()))
+
+
+async def list_retrains(call: Call) -> web.Response:
+    return create_json_response(RetrainList(await read_recent_retrains(call.replica, call.query.limit)))
+
+
+async def cancel_retrain(call: Call, term: Term) -> web.Response:
+    record = await operations.cancel_retrain(term, call.get_retrain_id())
+    return create_json_response(describe_retrain(call.replica, record, None))
+
+
+async def override_gate(call: Call, term: Term) -> web.Response:
+    return create_model_response(await operations.override_gate(term, call.get_retrain_id()))
+
+
+async def get_schedule(call: Call) -> web.Response:
+    call.replica.require_log()
+    control = await read_control(call.replica.consensus.store)
+    return create_json_response(describe_schedule(call.replica.config.schedule, control.schedule, time.time()))
+
+
+async def set_schedule(call: Call, term: Term) -> web.Response:
+    try:
+        call.replica.config.snapshots.validate_schedule(call.body)
+    except ValueError as error:
+        raise InputError(str(error)) from error
+    await operations.set_schedule(term, call.body)
+    return await get_schedule(call)
+
+
+async def reset_schedule(call: Call, term: Term) -> web.Response:
+    await operations.set_schedule(term, None)
+    return await get_schedule(call)
+
+
+async def preload_snapshot(call: Call, term: Term) -> web.Response:
+    validate_name("snapshot", call.body.snapshot)
+    await operations.preload_snapshot(term, call.body.snapshot)
+    return await get_schedule(call)

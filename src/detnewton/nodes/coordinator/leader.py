@@ -1,0 +1,192 @@
+"""The leader loop: campaign, run the queued retrains and the schedule, and resign on any failure to write."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+
+import msgspec
+
+from detnewton.api import WorkerStatus
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_until_first_exit
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
+from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.runner import RetrainRunner, create_machine
+from detnewton.nodes.coordinator.schedule import Scheduler
+from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
+from detnewton.nodes.transport.frames import Preload, WorkerMessage
+from detnewton.nodes.transport.hub import Hub
+from detnewton.nodes.transport.registry import ConnectedWorker
+from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission, reject_contribution
+from detnewton.security.tokens import TokenVerifier
+from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.election import Leadership
+from detnewton.storage.consensus.service import Consensus
+
+logger = logging.getLogger(__name__)
+
+HEALTH_POLL_SECONDS = 0.2
+CAMPAIGN_BACKOFF_SECONDS = 0.5
+COMMIT_PROBLEM_SECONDS = 30.0
+
+
+class LiveState(msgspec.Struct, frozen=True, kw_only=True):
+    """What only the leader knows."""
+
+    retrain_id: str | None
+    progress: Progress | None
+    """None while the active retrain is being started."""
+    commit_problem: str
+    workers: list[WorkerStatus]
+
+
+class Leader:
+    """Exists on every replica, and is the hub's listener. `term` is set while this replica leads."""
+
+    def __init__(
+        self,
+        config: DeploymentConfig,
+        consensus: Consensus,
+        history: History,
+        verifier: TokenVerifier,
+        metrics: CoordinatorMetrics,
+    ) -> None:
+        self.hub = Hub(verifier, self)
+        self.term: Term | None = None
+        self.term_starts = ChangeNotifier()
+        self._commit_problem = ""
+        self._commit_problem_time = 0.0
+        self._config = config
+        self._consensus = consensus
+        self._history = history
+        self._metrics = metrics
+        self._runner: RetrainRunner | None = None
+
+    def handle_connect(self, worker: ConnectedWorker) -> None:
+        if self._runner:
+            self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.shard, worker.worker, now))
+
+    def handle_disconnect(self, worker: ConnectedWorker) -> None:
+        if self._runner:
+            self._runner.apply_event(lambda machine, now: machine.disconnect_worker(worker.shard, worker.worker, now))
+
+    def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
+        rejections: list[Rejection] = []
+        if self._runner:
+            rejections = self._runner.apply_event(lambda machine, now: machine.handle_message(message, now)) or []
+        elif isinstance(message, Submission):
+            reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
+            rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
+        for rejection in rejections:
+            self._metrics.record_rejection(rejection.reason)
+        return rejections
+
+    def get_commit_problem(self) -> str:
+        """Return why this replica resigned, if that was recent and it has saved no round since."""
+        return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
+
+    def list_workers(self) -> list[WorkerStatus]:
+        return [WorkerStatus(worker=w.worker, shard=w.shard, site=w.site) for w in self.hub.get_workers()]
+
+    def count_connected_shards(self) -> int:
+        return len({worker.shard for worker in self.hub.get_workers()})
+
+    def get_live_state(self, includes_workers: bool) -> LiveState | None:
+        """Return None unless this replica leads."""
+        if self.term is None:
+            return None
+        record = self._runner.record if self._runner else self.term.queue.get_active()
+        return LiveState(
+            retrain_id=record.id if record else None,
+            progress=self._runner.get_progress() if self._runner else None,
+            commit_problem=self.get_commit_problem(),
+            workers=self.list_workers() if includes_workers else [],
+        )
+
+    async def run(self, log: VersionLog) -> None:
+        """Runs until it is cancelled."""
+        while True:
+            while self._history.problem is not None:
+                await asyncio.sleep(HEALTH_POLL_SECONDS)
+            async with self._consensus.election.acquire_leadership() as leadership:
+                logger.info("elected as the leader", extra={"epoch": leadership.epoch})
+                self._metrics.record_election()
+                try:
+                    await self._run_term(leadership, log)
+                    logger.warning("leadership lost", extra={"epoch": leadership.epoch})
+                except Exception as error:
+                    is_expected = isinstance(error, DetnewtonError)
+                    self._commit_problem = str(error) if is_expected else repr(error)
+                    self._commit_problem_time = time.monotonic()
+                    logger.warning("resigning", extra={"reason": self._commit_problem}, exc_info=not is_expected)
+            await asyncio.sleep(CAMPAIGN_BACKOFF_SECONDS)
+
+    async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
+        store = self._consensus.store
+        term = self.term = Term(leadership, store, log, await read_queue(store), self._metrics)
+        self.term_starts.notify_waiters()
+        try:
+            await run_until_first_exit(
+                leadership.wait_until_lost(),
+                term.raise_when_ended(),
+                self._raise_when_unhealthy(),
+                self._consensus.separate_leaders(term.lock_queue),
+                self._run_queue(term),
+                resolve_waiting_retrains(term, self._config.snapshots),
+                Scheduler(term, self._config).run(),
+            )
+        finally:
+            term.end("this replica is no longer the leader")
+            self.term = None
+            self.hub.set_preload(None)
+
+    async def _raise_when_unhealthy(self) -> None:
+        while self._history.problem is None:
+            await asyncio.sleep(HEALTH_POLL_SECONDS)
+        raise TermEndedError(self._history.problem)
+
+    async def _run_queue(self, term: Term) -> None:
+        while True:
+            changed = term.changes.get_next_change()
+            async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
+                record, snapshot = queue.get_active(), queue.control.schedule.preloaded_snapshot
+            if record is not None:
+                await self._run_retrain(term, record)
+                continue
+            self._clear_commit_problem()
+            self.hub.set_preload(Preload(snapshot, self._config.training.get_data_settings()) if snapshot else None)
+            await changed.wait()
+
+    async def _run_retrain(self, term: Term, record: RetrainRecord) -> None:
+        logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
+        try:
+            machine = await create_machine(term, record, self._config.timing)
+            self._runner = RetrainRunner(term, record, machine, self.hub, self._clear_commit_problem)
+            await self._runner.run()
+        except UNAVAILABLE_ERRORS:
+            raise
+        except Exception as error:
+            await _fail_retrain(term, record, error)
+        finally:
+            self._runner = None
+            self.hub.set_assignment(None)
+
+    def _clear_commit_problem(self) -> None:
+        self._commit_problem = ""
+
+
+async def _fail_retrain(term: Term, record: RetrainRecord, error: Exception) -> None:
+    reason = str(error) if isinstance(error, DetnewtonError) else f"internal error: {error!r}"
+    outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
+    async with term.lock_queue() as queue:
+        if term.is_active(record):
+            logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
+            queue.finish(record.id, outcome, time.time())
+            await term.save_changes()

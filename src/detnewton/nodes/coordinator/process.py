@@ -1,0 +1,107 @@
+"""The replica process."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from ssl import SSLContext
+
+from aiohttp import web
+
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.errors import InputError
+from detnewton.nodes.coordinator.http.application import create_application
+from detnewton.nodes.coordinator.leader import Leader
+from detnewton.nodes.coordinator.replica import Replica
+from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.observability.logs import LogFormat, configure_logging
+from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.security.credentials import load_replica_credentials
+from detnewton.security.http import create_peer_session
+from detnewton.security.tls import create_server_context
+from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.service import open_consensus
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 4096
+SHUTDOWN_SECONDS = 0.05
+"""How long requests in progress may delay the exit. Most are long polls, which another replica can answer."""
+
+
+def run_coordinator(config: DeploymentConfig, name: str, *, force_recovery: bool = False) -> None:
+    """Run the replica `name` until SIGINT or SIGTERM.
+
+    `force_recovery` lets it proceed without proof that the disks present are current, which can lose saved versions.
+    """
+    configure_logging(name, config.logging.level, LogFormat(config.logging.format))
+    raise_descriptor_limit()
+    run_until_signal(_run_replica(config, name, force_recovery))
+    logger.info("stopped")
+
+
+async def _run_replica(config: DeploymentConfig, name: str, force_recovery: bool) -> None:
+    async with open_replica(config, name) as replica:
+        if force_recovery:
+            replica.consensus.force_recovery()
+        if len(config.coordinators) == 1:  # With several replicas, consensus calls this before its member votes.
+            await replica.history.catch_up(force=force_recovery)
+        await replica.run()
+
+
+@asynccontextmanager
+async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Replica]:
+    """Open the replica's files and serve HTTP. It recovers and takes part in the cluster during `Replica.run`."""
+    identity = config.get_coordinator(name)
+    host, port = identity.get_listen_address()
+    credentials = load_replica_credentials(config.security, name)
+    ssl_context = create_server_context(credentials.tls, host)
+    async with AsyncExitStack() as stack:
+        session = await stack.enter_async_context(create_peer_session(credentials, config.get_replica_urls()))
+        # Consensus locks the data directory, so the history is opened second, and its first use waits for that.
+        opened_history: asyncio.Future[History] = asyncio.get_running_loop().create_future()
+
+        async def catch_up_history(force: bool) -> None:
+            await (await asyncio.shield(opened_history)).catch_up(force=force)
+
+        consensus = await stack.enter_async_context(
+            open_consensus(
+                config.get_consensus_config(),
+                name,
+                identity.data_directory,
+                session=session,
+                certificates=credentials.etcd_tls,
+                before_voting=catch_up_history,
+            )
+        )
+        history = History(identity.data_directory, consensus.peer_urls, session, config.history)
+        opened_history.set_result(history)
+        metrics = CoordinatorMetrics()
+        replica = Replica(
+            config=config,
+            identity=identity,
+            consensus=consensus,
+            history=history,
+            leader=Leader(config, consensus, history, credentials.verifier, metrics),
+            metrics=metrics,
+            peer_session=session,
+        )
+        await stack.enter_async_context(_serve_http(create_application(replica, credentials), host, port, ssl_context))
+        logger.info("listening", extra={"url": identity.url})
+        yield replica
+
+
+@asynccontextmanager
+async def _serve_http(
+    application: web.Application, host: str, port: int, ssl_context: SSLContext | None
+) -> AsyncIterator[None]:
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_SECONDS)
+    await runner.setup()
+    try:
+        try:
+            await web.TCPSite(runner, host, port, ssl_context=ssl_context, backlog=LISTEN_BACKLOG).start()
+        except OSError as error:
+            raise InputError(f"cannot listen on {host}:{port}: {error}") from error
+        yield
+    finally:
+        await runner.cleanup()

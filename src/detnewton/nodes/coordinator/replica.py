@@ -1,0 +1,107 @@
+"""The parts of one replica, as its HTTP handlers see them."""
+
+import asyncio
+from dataclasses import dataclass, field
+from http import HTTPStatus
+
+import aiohttp
+import msgspec
+
+from detnewton.api import ErrorCode, Health
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.config.coordinator import CoordinatorConfig
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.handover import resign_when_isolated
+from detnewton.nodes.coordinator.leader import Leader, LiveState
+from detnewton.nodes.coordinator.records import KEY_PREFIX
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
+from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.archive.service import History
+from detnewton.storage.consensus.service import Consensus
+
+LIVE_STATE_PATH = "/peer/v1/coordinator/live"
+HEALTH_PATH = "/peer/v1/coordinator/health"
+SHARD_COUNT_PATH = "/peer/v1/coordinator/shard-count"
+PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+
+
+@dataclass(kw_only=True)
+class Replica:
+    config: DeploymentConfig
+    identity: CoordinatorConfig
+    consensus: Consensus
+    history: History
+    leader: Leader
+    metrics: CoordinatorMetrics
+    peer_session: aiohttp.ClientSession
+    log: VersionLog | None = None
+    """None while the replica recovers."""
+    state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
+    """Notified when a stored retrain or the schedule may have changed."""
+
+    async def run(self) -> None:
+        """Recover, then follow the store and campaign. Runs until it is cancelled."""
+        await self.consensus.wait_until_ready()
+        async with self.history.open_log(self.consensus.store) as log, asyncio.TaskGroup() as tasks:
+            self.log = log
+            tasks.create_task(self._watch_state())
+            tasks.create_task(self.leader.run(log))
+            tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_shard_count))
+
+    async def _watch_state(self) -> None:
+        async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
+            self.state_changes.notify_waiters()
+
+    def require_log(self) -> VersionLog:
+        if self.log is None:
+            raise ApiError(ErrorCode.UNAVAILABLE, f"replica {self.identity.name}: {self.get_health().reason}")
+        return self.log
+
+    def get_health(self) -> Health:
+        """Return what the replica knows about itself, without I/O."""
+        reason = self.history.problem or self.consensus.problem or ("" if self.log else "starting")
+        return Health(
+            replica=self.identity.name,
+            is_ready=not reason,
+            reason=reason,
+            is_leader=self.leader.term is not None,
+            has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
+            latest_version=self.history.get_statistics().version or None,
+        )
+
+    async def confirm_health(self) -> Health:
+        """Return the health, which is ready only if a majority confirms that this replica is current."""
+        health = self.get_health()
+        if not health.is_ready:
+            return health
+        try:
+            head = await self.require_log().confirm_head()
+        except UNAVAILABLE_ERRORS as error:
+            return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
+        return msgspec.structs.replace(health, latest_version=head.version if head else None)
+
+    async def fetch_peer_health(self, name: str) -> Health | None:
+        """Return None if the peer does not answer."""
+        body = await self._fetch_from_peer(name, HEALTH_PATH)
+        return None if body is None else msgspec.json.decode(body, type=Health)
+
+    async def fetch_live_state(self, *, includes_workers: bool = False) -> LiveState | None:
+        """Return None if there is no leader, or if it does not answer."""
+        leader = self.consensus.election.leader
+        if self.leader.term is not None or leader is None or leader.name == self.identity.name:
+            return self.leader.get_live_state(includes_workers)
+        body = await self._fetch_from_peer(leader.name, LIVE_STATE_PATH + ("?workers=1" if includes_workers else ""))
+        return None if body is None else msgspec.json.decode(body, type=LiveState)
+
+    async def _fetch_best_peer_shard_count(self) -> int:
+        requests = (self._fetch_from_peer(name, SHARD_COUNT_PATH) for name in self.consensus.peer_urls)
+        return max((int(body) for body in await asyncio.gather(*requests) if body is not None), default=0)
+
+    async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
+        try:
+            async with self.peer_session.get(self.consensus.peer_urls[name] + path, timeout=PEER_TIMEOUT) as response:
+                return await response.read() if response.status == HTTPStatus.OK else None
+        except (aiohttp.ClientError, TimeoutError):
+            return None

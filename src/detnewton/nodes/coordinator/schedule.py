@@ -1,0 +1,141 @@
+"""The built-in schedule.
+
+A due time is recorded in the transaction that submits its retrain, so it fires once whichever replica leads.
+The record is a set of recent due times rather than the highest one, so that a leader whose clock runs ahead does
+not suppress the retrains in between.
+"""
+
+import asyncio
+import logging
+import math
+import time
+
+from detnewton.api import ScheduleStatus
+from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.errors import DetnewtonError
+from detnewton.formats.settings import RetrainSpec
+from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
+from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.snapshots import find_newest_snapshot, is_complete
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.storage.archive.entry import Channel
+
+logger = logging.getLogger(__name__)
+
+RECORDED_DUE_TIME_COUNT = 100
+MAX_POLL_SECONDS = 1.0
+
+
+def compute_due_time(settings: ScheduleSettings, now: float, interval_count: int = 0) -> float:
+    """Return the latest due time at or before `now`, moved forward by `interval_count` intervals."""
+    index = math.floor((now - settings.offset_seconds) / settings.interval_seconds) + interval_count
+    return index * settings.interval_seconds + settings.offset_seconds
+
+
+def format_snapshot(settings: ScheduleSettings, due_at: float) -> str | None:
+    """Return the name of the snapshot that is due at `due_at`, or None if the schedule discovers snapshots."""
+    if settings.snapshot_pattern is None:
+        return None
+    return time.strftime(settings.snapshot_pattern, time.gmtime(due_at - settings.snapshot_lag_seconds))
+
+
+def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: float) -> ScheduleStatus:
+    settings = state.override or configured
+    has_fired = compute_due_time(settings, now) in state.fired_due_times
+    return ScheduleStatus(
+        settings=settings,
+        last_snapshot=state.last_snapshot,
+        last_retrain_id=state.last_retrain_id,
+        last_due_at=state.fired_due_times[-1] if state.fired_due_times else None,
+        next_due_at=compute_due_time(settings, now, int(has_fired)) if settings.enabled else None,
+        preloaded_snapshot=state.preloaded_snapshot,
+    )
+
+
+class Scheduler:
+    def __init__(self, term: Term, config: DeploymentConfig) -> None:
+        self._term = term
+        self._config = config
+        self._last_problem = ""
+
+    @property
+    def _state(self) -> ScheduleState:
+        return self._term.queue.control.schedule
+
+    async def run(self) -> None:
+        """Runs until the term ends."""
+        while True:
+            changed = self._term.changes.get_next_change()
+            settings = self._state.override or self._config.schedule
+            if not settings.enabled:
+                await changed.wait()
+                continue
+            now = time.time()
+            await self._process_due_times(settings, now)
+            remaining_seconds = compute_due_time(settings, now, 1) - time.time()
+            await asyncio.sleep(max(0.001, min(MAX_POLL_SECONDS, remaining_seconds)))
+
+    async def _process_due_times(self, settings: ScheduleSettings, now: float) -> None:
+        try:
+            due_at, next_due_at = compute_due_time(settings, now), compute_due_time(settings, now, 1)
+            if due_at not in self._state.fired_due_times:
+                await self._submit_due_retrain(settings, due_at)
+            if next_due_at - now <= settings.preload_seconds:
+                await self._preload_snapshot(settings, next_due_at)
+        except UNAVAILABLE_ERRORS:
+            raise
+        except Exception as error:  # An unreadable data root or a full queue is retried at the next step.
+            if str(error) != self._last_problem:
+                logger.warning("the schedule cannot proceed", extra={"reason": repr(error)})
+            self._last_problem = str(error)
+
+    async def _find_snapshot(self, settings: ScheduleSettings, due_at: float) -> str | None:
+        root = self._config.snapshots.root
+        if (snapshot := format_snapshot(settings, due_at)) or root is None:
+            return snapshot
+        return await run_in_daemon_thread(find_newest_snapshot, root, settings.marker, self._state.last_snapshot)
+
+    async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
+        snapshot = await self._find_snapshot(settings, due_at)
+        if snapshot is None or await self._is_clock_behind(snapshot, due_at):
+            return
+
+        def check_still_due() -> None:
+            # The queue's lock, the store or the data root may have blocked for the whole of an outage.
+            if format_snapshot(settings, compute_due_time(settings, time.time())) not in (None, snapshot):
+                raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because a later due time has passed")
+
+        def record_firing(retrain_id: str) -> None:
+            state = self._state
+            state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
+            state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
+
+        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=self._config.training)
+        # Due times order the schedule's snapshots, whose names may wrap around, as those of the pattern `%H` do.
+        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=True)
+        retrain_id = await operations.submit_retrain(
+            self._term,
+            self._config.snapshots,
+            retrain,
+            waits_on=Exception,
+            before_submit=check_still_due,
+            on_submit=record_firing,
+        )
+        logger.info("scheduled retrain submitted", extra={"retrain": retrain_id, "snapshot": snapshot})
+
+    async def _is_clock_behind(self, snapshot: str, due_at: float) -> bool:
+        """Return whether a later due time has fired and a snapshot newer than `snapshot` is in service."""
+        if due_at > max(self._state.fired_due_times, default=-math.inf):
+            return False
+        published = await self._term.log.read_channel(Channel.PUBLISHED)
+        return published is not None and is_older(snapshot, published.decode_model().snapshot)
+
+    async def _preload_snapshot(self, settings: ScheduleSettings, due_at: float) -> None:
+        snapshot, root = await self._find_snapshot(settings, due_at), self._config.snapshots.root
+        if snapshot is None or snapshot in (self._state.preloaded_snapshot, self._state.last_snapshot):
+            return
+        if root is None or await run_in_daemon_thread(is_complete, root, snapshot, settings.marker):
+            await operations.preload_snapshot(self._term, snapshot)

@@ -1,0 +1,76 @@
+"""Confirmed reads of the coordinator's stored state, on any replica."""
+
+from collections.abc import Sequence
+
+from detnewton.api import ErrorCode
+from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_override, summarize_round
+from detnewton.nodes.coordinator.records import (
+    CONTROL_KEY,
+    INPUT_PREFIX,
+    RECORD_PREFIX,
+    ControlState,
+    RetrainInput,
+    RetrainRecord,
+    decode_stored,
+)
+from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.consensus.store import MAX_OPERATION_COUNT, StoreReader
+
+
+async def read_control(store: StoreReader) -> ControlState:
+    entry = await store.get(CONTROL_KEY)
+    return decode_stored(entry.value, ControlState) if entry else ControlState()
+
+
+async def read_records(store: StoreReader, retrain_ids: Sequence[str]) -> list[RetrainRecord]:
+    """Return the records that are still stored, in the order of `retrain_ids`."""
+    keys = [RECORD_PREFIX + retrain_id for retrain_id in retrain_ids]
+    records = []
+    for start in range(0, len(keys), MAX_OPERATION_COUNT):
+        entries = await store.get_many(keys[start : start + MAX_OPERATION_COUNT])
+        records += [decode_stored(entry.value, RetrainRecord) for entry in entries if entry]
+    return records
+
+
+async def read_queue(store: StoreReader) -> RetrainQueue:
+    """Only the leader may call this: the two reads are consistent because no other replica writes."""
+    control = await read_control(store)
+    records = await read_records(store, control.runnable_ids + control.waiting_ids + control.finished_ids)
+    return RetrainQueue(control, {record.id: record for record in records})
+
+
+async def read_input(store: StoreReader, retrain_id: str) -> RetrainInput | None:
+    """Return None if the retrain has finished."""
+    entry = await store.get(INPUT_PREFIX + retrain_id)
+    return decode_stored(entry.value, RetrainInput) if entry else None
+
+
+async def read_record(store: StoreReader, log: VersionLog, retrain_id: str) -> RetrainRecord:
+    """Return a retrain's record, following an alias, and falling back to the version log for an expired one."""
+    records = await read_records(store, [retrain_id])
+    record = records[0] if records else await rebuild_expired_record(log, retrain_id)
+    if record is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"retrain {retrain_id!r} does not exist")
+    return record if record.resolved_id is None else await read_record(store, log, record.resolved_id)
+
+
+async def rebuild_expired_record(log: VersionLog, retrain_id: str) -> RetrainRecord | None:
+    """Rebuild a record from the retrain's last round, which the version log keeps indefinitely."""
+    entry = await log.read_outcome(retrain_id)
+    if entry is None or entry.outcome is None or (summary := entry.decode_summary()) is None:
+        return None
+    record = RetrainRecord(
+        id=retrain_id,
+        snapshot=entry.decode_model().snapshot,
+        settings=None,
+        submitted_at=entry.committed_at,
+        round_count=summary.round_number,
+        rounds=[summarize_round(summary, entry.committed_at)],
+        version=entry.version,
+    )
+    record = apply_outcome(record, entry.outcome, entry.committed_at)
+    if record.state == RetrainState.REJECTED and (version := await log.read_republished_version(entry.version)):
+        return apply_override(record, version)
+    return record

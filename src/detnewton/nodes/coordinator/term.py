@@ -1,0 +1,145 @@
+"""One leader term's copy of the stored state, and the only path by which it is written."""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager, contextmanager
+
+from msgspec.structs import replace
+
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.errors import DetnewtonError
+from detnewton.formats.reports import Outcome, RoundSummary
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.retrain.instructions import Commit
+from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
+from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.consensus.election import Leadership
+from detnewton.storage.consensus.store import Store, StoreError, build_operations
+
+logger = logging.getLogger(__name__)
+
+
+class TermEndedError(DetnewtonError):
+    """This replica no longer leads."""
+
+
+UNAVAILABLE_ERRORS = (StoreError, HistoryUnavailableError, CommitRejectedError, TermEndedError)
+"""Failures of the replica or of the cluster, as opposed to those of one retrain or one request."""
+
+
+class Term:
+    """Change the queue only inside `lock_queue`, and call one of the `save_*` methods before leaving it.
+
+    A failed write may still be applied later, so it ends the term. The next term has a new fence, which excludes the
+    write from then on, and reads the state from the store again.
+    """
+
+    def __init__(
+        self, leadership: Leadership, store: Store, log: VersionLog, queue: RetrainQueue, metrics: CoordinatorMetrics
+    ) -> None:
+        self.epoch = leadership.epoch
+        self.store = store
+        self.log = log
+        self.queue = queue
+        self.changes = ChangeNotifier()
+        """Notified after each saved change."""
+        self._fence = leadership.fence
+        self._metrics = metrics
+        self._lock = asyncio.Lock()
+        self._ended = asyncio.Event()
+        self._end_reason = ""
+
+    def end(self, reason: str) -> None:
+        self._end_reason = self._end_reason or reason
+        self._ended.set()
+
+    async def raise_when_ended(self) -> None:
+        await self._ended.wait()
+        raise TermEndedError(self._end_reason)
+
+    def is_active(self, record: RetrainRecord) -> bool:
+        """Return whether this attempt of the retrain is at the head of the queue."""
+        active = self.queue.get_active()
+        return active is not None and (active.id, active.attempt) == (record.id, record.attempt)
+
+    @asynccontextmanager
+    async def lock_queue(self) -> AsyncIterator[RetrainQueue]:
+        """Serialize writes, including the choice of the next version number."""
+        async with self._lock:
+            if self._ended.is_set():
+                raise TermEndedError(self._end_reason)
+            yield self.queue
+
+    async def read_head_version(self) -> int:
+        return await self.log.get_next_version() - 1
+
+    async def save_changes(self) -> None:
+        """Save the queue's changes. With none, this still confirms that the term is current."""
+        writes = self.queue.take_writes()
+        operations = build_operations(writes)
+        with self._guard_write():
+            if await self.store.transact([self._fence], operations) is None:
+                raise TermEndedError("another replica has become the leader")
+
+    async def save_commit(self, commit: Commit, combine_seconds: float) -> None:
+        """Save a version, its round and its retrain's outcome in one transaction."""
+        started_at, now = time.monotonic(), time.time()
+        summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
+        self.queue.add_round(summary, now)
+        if commit.outcome is not None:
+            self.queue.finish(summary.retrain_id, commit.outcome, now)
+        with self._guard_write(UNAVAILABLE_ERRORS):
+            try:
+                await self.log.append_commit(commit, self._fence, writes=self.queue.take_writes())
+            except UNAVAILABLE_ERRORS:
+                raise
+            except Exception:
+                # The commit itself is invalid and would be in the next term too. Keep the term, to fail the retrain.
+                self.queue = await read_queue(self.store)
+                raise
+            self._report_round(summary, time.monotonic() - started_at)
+
+    async def save_republication(self, source_version: int, overridden: RetrainRecord | None = None) -> Entry:
+        """Publish the model of `source_version` as the next version; `overridden` is its rejected retrain."""
+
+        def get_writes(version: int) -> dict[str, bytes | None]:
+            if overridden is not None:
+                self.queue.override(overridden, version)
+            return self.queue.take_writes()
+
+        with self._guard_write():
+            entry = await self.log.republish_version(source_version, self._fence, writes=get_writes)
+        logger.info("model republished", extra={"version": entry.version, "source_version": source_version})
+        return entry
+
+    @contextmanager
+    def _guard_write(self, fatal_errors: tuple[type[Exception], ...] = (Exception,)) -> Iterator[None]:
+        try:
+            yield
+        except BaseException as error:
+            if isinstance(error, (asyncio.CancelledError, *fatal_errors)):
+                self.end(str(error) or repr(error))
+            raise
+        for record in self.queue.take_finished():
+            self._report_finished(record)
+        self.changes.notify_waiters()
+
+    def _report_round(self, summary: RoundSummary, commit_seconds: float) -> None:
+        self._metrics.record_round(summary, commit_seconds)
+        fields = {"retrain": summary.retrain_id, "round": summary.round_number, "version": summary.version}
+        seconds = {stage: round(value, 4) for stage, value in (summary.timings | {"commit": commit_seconds}).items()}
+        logger.info(
+            "round saved", extra=fields | {"kind": summary.kind, "coverage": summary.coverage, "seconds": seconds}
+        )
+
+    def _report_finished(self, record: RetrainRecord) -> None:
+        duration_seconds = max(0.0, time.time() - record.submitted_at)
+        self._metrics.record_outcome(Outcome(state=record.state, reason=record.reason), duration_seconds)
+        fields = {"retrain": record.id, "snapshot": record.snapshot, "state": record.state, "reason": record.reason}
+        logger.info("retrain finished", extra=fields | {"version": record.version, "seconds": duration_seconds})

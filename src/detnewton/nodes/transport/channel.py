@@ -1,0 +1,222 @@
+"""One WebSocket connection: a send queue that never blocks its caller, bounded messages, and liveness.
+
+A message is MessagePack: one tagged value, or an array of them. Up to 128 KiB it is one binary frame. A longer
+one is a text frame with its length in decimal, followed by binary chunks. The receiver can thus refuse a message
+before buffering it, and a long transfer on a slow link shows progress. A heartbeat is an unsolicited pong frame.
+"""
+
+import asyncio
+import socket
+import sys
+from collections import OrderedDict
+from collections.abc import Callable, Hashable
+from typing import Any, Generic, NamedTuple, TypeVar
+
+import msgspec
+from aiohttp import ClientWebSocketResponse, WebSocketError, WSCloseCode, WSMessage, WSMsgType, web
+
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.retrain.messages import RejectionReason
+
+MessageT = TypeVar("MessageT")
+
+_SINGLE_FRAME_BYTES = 128 << 10
+MAX_FRAME_BYTES = _SINGLE_FRAME_BYTES + 1024
+_CHUNK_BYTES = 16_000
+"""Fits in one TLS record, and arrives within the heartbeat timeout even at a few kilobytes per second."""
+_CHUNKS_PER_YIELD = 8
+"""A broadcast to peers that read fast would otherwise block the event loop until it ends."""
+_MAX_BATCH_LENGTH = 128
+_MAX_LENGTH_DIGITS = 12
+_UNREACHABLE_TIMEOUT_SECONDS = 5
+_BULK_TIMEOUT_SECONDS = 60
+_KEEPALIVE_IDLE_SECONDS = 2
+
+
+class Heartbeat(NamedTuple):
+    """Detects a stopped process. The kernel detects an unreachable host sooner; see journal/liveness.md."""
+
+    interval_seconds: float = 5.0
+    """Time between checks; a heartbeat is sent at each."""
+    max_silent_intervals: int = 4
+    """Silence is counted in checks, not in seconds, so that a pause of this process does not expire its peers."""
+
+
+class FrameError(Exception):
+    """The peer violated the framing, the schema or a size limit. The connection must be closed."""
+
+    def __init__(self, reason: RejectionReason, detail: str) -> None:
+        super().__init__(detail)
+        self.reason = reason
+
+
+class Channel(Generic[MessageT]):
+    def __init__(
+        self,
+        websocket: web.WebSocketResponse | ClientWebSocketResponse,
+        transport: asyncio.Transport,
+        message_type: Any,
+        heartbeat: Heartbeat,
+    ) -> None:
+        """`websocket` must be opened with `autoping=False`, no compression and `max_msg_size=MAX_FRAME_BYTES`."""
+        self._websocket = websocket
+        self._transport = transport
+        self._payload_type = message_type | list[message_type]
+        self._heartbeat = heartbeat
+        self._queue: OrderedDict[Hashable, bytes] = OrderedDict()
+        self._has_output = asyncio.Event()
+        self._silent_interval_count = 0
+        self._loop = asyncio.get_running_loop()
+        self.sent_byte_count = 0
+        self.received_byte_count = 0
+        self._bulk_end_time: float | None = None
+        _set_unreachable_timeout(transport, _UNREACHABLE_TIMEOUT_SECONDS)
+        self._timer = self._loop.call_later(heartbeat.interval_seconds, self._check_liveness)
+        self._sender = self._loop.create_task(self._run_sender())
+
+    @property
+    def queue_length(self) -> int:
+        return len(self._queue)
+
+    def send(self, data: bytes, key: Hashable | None = None) -> None:
+        """Queue an encoded message last. An unsent message with the same `key` is discarded."""
+        if key is None:
+            key = object()
+        self._queue[key] = data
+        self._queue.move_to_end(key)
+        self._has_output.set()
+
+    def discard(self, key: Hashable) -> None:
+        self._queue.pop(key, None)
+
+    def abort(self) -> None:
+        """Close without waiting for the peer. A pending `receive` returns None."""
+        self._timer.cancel()
+        self._sender.cancel()
+        self._transport.abort()
+
+    async def release(self) -> None:
+        """Abort, and free aiohttp's connection object."""
+        self.abort()
+        await self._websocket.close()
+
+    async def close_with(self, data: bytes) -> None:
+        """Send one last message and close, waiting at most one heartbeat interval for the peer."""
+        self._sender.cancel()
+        try:
+            async with asyncio.timeout(self._heartbeat.interval_seconds):
+                await self._websocket.send_bytes(data)
+                await self._websocket.close()
+        except (OSError, RuntimeError):
+            self.abort()
+
+    async def receive(self, get_size_limit: Callable[[], int]) -> list[MessageT] | None:
+        """Return the next messages, or None once the connection is closed. Raise `FrameError` on a violation."""
+        frame = await self._receive_frame()
+        if frame is None:
+            return None
+        data = (
+            frame.data if frame.type is WSMsgType.BINARY else await self._receive_chunks(frame.data, get_size_limit())
+        )
+        if data is None:
+            return None
+        self.received_byte_count += len(data)
+        try:
+            payload = decode_value(data, self._payload_type)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
+            raise FrameError(RejectionReason.MALFORMED, f"cannot decode a message: {error!s:.200}") from error
+        return payload if isinstance(payload, list) else [payload]
+
+    async def _receive_frame(self) -> WSMessage | None:
+        while True:
+            frame = await self._websocket.receive()
+            self._silent_interval_count = 0
+            if frame.type is WSMsgType.BINARY or frame.type is WSMsgType.TEXT:
+                return frame
+            if frame.type is WSMsgType.ERROR and isinstance(frame.data, WebSocketError):
+                is_oversized = frame.data.code == WSCloseCode.MESSAGE_TOO_BIG
+                reason = RejectionReason.OVERSIZED if is_oversized else RejectionReason.MALFORMED
+                raise FrameError(reason, str(frame.data))
+            if frame.type is not WSMsgType.PONG and frame.type is not WSMsgType.PING:
+                return None
+
+    async def _receive_chunks(self, header: str, size_limit: int) -> bytes | None:
+        if not header.isdecimal() or len(header) > _MAX_LENGTH_DIGITS:
+            raise FrameError(RejectionReason.MALFORMED, f"expected a message length, got {header[:40]!r}")
+        remaining = int(header)
+        if remaining > size_limit:
+            raise FrameError(RejectionReason.OVERSIZED, f"message of {remaining} bytes exceeds the limit {size_limit}")
+        chunks = []
+        while remaining:
+            self._note_bulk_transfer()
+            frame = await self._receive_frame()
+            if frame is None:
+                return None
+            expected_size = min(remaining, _CHUNK_BYTES)
+            if frame.type is not WSMsgType.BINARY or len(frame.data) != expected_size:
+                raise FrameError(RejectionReason.MALFORMED, f"expected a binary chunk of {expected_size} bytes")
+            chunks.append(frame.data)
+            remaining -= expected_size
+        return b"".join(chunks)
+
+    def _note_bulk_transfer(self) -> None:
+        """Leave liveness to the heartbeats: bulk transfers congest a link, and TCP then stalls for seconds."""
+        if self._bulk_end_time is None:
+            _set_unreachable_timeout(self._transport, _BULK_TIMEOUT_SECONDS)
+        self._bulk_end_time = self._loop.time() + _BULK_TIMEOUT_SECONDS
+
+    def _check_liveness(self) -> None:
+        if self._bulk_end_time is not None and self._loop.time() > self._bulk_end_time:
+            self._bulk_end_time = None
+            _set_unreachable_timeout(self._transport, _UNREACHABLE_TIMEOUT_SECONDS)
+        self._silent_interval_count += 1
+        if self._silent_interval_count > self._heartbeat.max_silent_intervals:
+            self.abort()
+            return
+        self._has_output.set()
+        self._timer = self._loop.call_later(self._heartbeat.interval_seconds, self._check_liveness)
+
+    async def _run_sender(self) -> None:
+        try:
+            while True:
+                await self._has_output.wait()
+                self._has_output.clear()
+                if not self._queue:
+                    await self._websocket.pong()
+                while self._queue:
+                    await self._write_message(self._pop_batch())
+        except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
+            self.abort()
+
+    def _pop_batch(self) -> bytes:
+        """Remove as many queued messages as fit in one frame, and at least one."""
+        batch = [self._queue.popitem(last=False)[1]]
+        size = len(batch[0])
+        while self._queue and len(batch) < _MAX_BATCH_LENGTH:
+            size += len(next(iter(self._queue.values())))
+            if size > _SINGLE_FRAME_BYTES:
+                break
+            batch.append(self._queue.popitem(last=False)[1])
+        return batch[0] if len(batch) == 1 else encode_value([msgspec.Raw(data) for data in batch])
+
+    async def _write_message(self, data: bytes) -> None:
+        self.sent_byte_count += len(data)
+        if len(data) <= _SINGLE_FRAME_BYTES:
+            await self._websocket.send_bytes(data)
+            return
+        await self._websocket.send_str(str(len(data)))
+        for index, start in enumerate(range(0, len(data), _CHUNK_BYTES), 1):
+            self._note_bulk_transfer()
+            await self._websocket.send_bytes(data[start : start + _CHUNK_BYTES])
+            if index % _CHUNKS_PER_YIELD == 0:
+                await asyncio.sleep(0)
+
+
+def _set_unreachable_timeout(transport: asyncio.Transport, timeout_seconds: int) -> None:
+    """Let the kernel close the connection when the peer's kernel stops acknowledging, however busy its process is."""
+    if sys.platform == "linux" and not transport.is_closing():
+        tcp_socket = transport.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_SECONDS)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * timeout_seconds)

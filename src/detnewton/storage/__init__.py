@@ -1,0 +1,1 @@
+"""What a replica stores: the archive of versions, and the replicated store."""

@@ -1,0 +1,119 @@
+"""Verified reads that fall back to the peers and repair the local copy."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
+from functools import partial
+from typing import TypeVar
+
+from detnewton.config.consensus import compute_majority
+from detnewton.storage.archive.entry import EncodedEntry
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.local import LocalArchive
+from detnewton.storage.archive.peer import PeerArchive
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class Archive:
+    def __init__(self, local: LocalArchive, peers: Sequence[PeerArchive]) -> None:
+        self.local = local
+        self.index = local.index
+        self.peers = peers
+        self.repaired_count = 0
+        """Blobs and entries that were copied from a peer because the local file was absent or corrupt."""
+
+    async def read_blob(self, digest: str) -> bytes | None:
+        """Return a blob, or None if a majority of replicas has no valid copy and no other replica sent one."""
+        data = await self.local.read_blob(digest)
+        if data is None:
+            data = await self._fetch_blob(digest)
+            if data is not None:
+                with suppress(HistoryUnavailableError):
+                    await self.store_fetched_blob(digest, data)
+        return data
+
+    async def repair_blob(self, digest: str) -> bool:
+        """Replace the local blob with a peer's copy. Return whether there was one."""
+        if self.local.disk_problem is not None:
+            raise HistoryUnavailableError(self.local.disk_problem)
+        data = await self._fetch_blob(digest)
+        if data is not None:
+            await self.store_fetched_blob(digest, data)
+        return data is not None
+
+    async def read_entry(self, version: int) -> EncodedEntry:
+        """Return the entry of a version that the index covers."""
+        try:
+            return await asyncio.to_thread(self.index.read_entry, version)
+        except CorruptFileError as error:
+            page = await self._fetch_page(version)
+            if not page:
+                raise HistoryUnavailableError(f"{error}, and no peer has version {version}") from error
+            logger.warning("repairing from a peer: %s", error)
+        with suppress(HistoryUnavailableError):
+            await self.local.run_write(partial(self.index.repair_entry, page[0]))
+            self.repaired_count += 1
+        return page[0]
+
+    async def find_entry(self, version: int, digest: str) -> EncodedEntry:
+        """Return a committed entry that the index does not cover yet. A majority stored it as a blob."""
+        data = await self.local.read_blob(digest) or await self._query_peers(
+            lambda peer: peer.fetch_entry(version, digest)
+        )
+        if data is None:
+            raise HistoryUnavailableError(f"no reachable replica has the entry of version {version}")
+        return EncodedEntry.decode_bytes(data, f"the entry of version {version}")
+
+    async def copy_entries(self, peer: PeerArchive) -> None:
+        """Extend the index with every entry that `peer` has indexed."""
+        while page := await peer.fetch_page(self.index.state.version + 1):
+            await self.local.run_write(partial(self.index.append_entries, page))
+
+    async def store_fetched_blob(self, digest: str, data: bytes) -> None:
+        await self.local.store_blobs({digest: data})
+        self.repaired_count += 1
+
+    async def _fetch_page(self, version: int) -> list[EncodedEntry] | None:
+        async def fetch_nonempty_page(peer: PeerArchive) -> list[EncodedEntry] | None:
+            page = await peer.fetch_page(version)
+            return page if page and page[0].entry.version == version else None
+
+        return await self._query_peers(fetch_nonempty_page)
+
+    async def _fetch_blob(self, digest: str) -> bytes | None:
+        """Download from the first peer that reports the blob, and from the next only if that download fails."""
+        download_lock = asyncio.Lock()
+        data: bytes | None = None
+
+        async def download_blob(peer: PeerArchive) -> bytes | None:
+            nonlocal data
+            if await peer.has_blob(digest):
+                async with download_lock:
+                    data = data or await peer.fetch_blob(digest)
+            return data
+
+        return await self._query_peers(download_blob)
+
+    async def _query_peers(self, query: Callable[[PeerArchive], Awaitable[T | None]]) -> T | None:
+        """Query all peers at once and return the first value. None requires a negative answer from a majority."""
+        tasks = [asyncio.ensure_future(query(peer)) for peer in self.peers]
+        failures: list[str] = []
+        try:
+            for answer in asyncio.as_completed(tasks):
+                try:
+                    if (value := await answer) is not None:
+                        return value
+                except HistoryUnavailableError as error:
+                    failures.append(str(error))
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        replica_count = len(self.peers) + 1
+        if replica_count - len(failures) < compute_majority(replica_count):
+            raise HistoryUnavailableError("; ".join(failures))
+        return None

@@ -1,0 +1,109 @@
+"""The offline audit of the version chain and the round records. It only reads, so the cluster may be running."""
+
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from detnewton.errors import AuditError
+from detnewton.storage.archive.audit_chain import check_entry, check_equal
+from detnewton.storage.archive.audit_replay import replay_versions
+from detnewton.storage.archive.entry import EncodedEntry, Entry
+from detnewton.storage.archive.errors import CorruptFileError
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.offline import is_required, iterate_chain, open_indexes
+
+
+class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
+    replica_count: int
+    version_count: int
+    replayed_count: int
+    expired_count: int
+    """Rounds whose record has expired on every replica. Only their entries were checked."""
+    lagging_replicas: dict[str, int]
+    """For each replica that is behind, the version up to which it holds every file."""
+
+
+def audit_directory(directory: Path) -> AuditReport:
+    """Check a replica's data directory, a directory of replicas or a backup. Raise `AuditError` on a violation."""
+    try:
+        indexes = sorted(open_indexes(directory), key=lambda index: -index.state.version)
+        if not indexes or indexes[0].state.version == 0:
+            raise AuditError(f"{directory} holds no saved version")
+        return _audit_indexes(indexes)
+    except CorruptFileError as error:
+        raise AuditError(str(error)) from error
+
+
+def _audit_indexes(indexes: Sequence[VersionIndex]) -> AuditReport:
+    """`indexes[0]` has the longest chain."""
+    expired_version = min(index.state.expired_version for index in indexes if index.state.version > 0)
+    retained_rounds: list[int] = []
+    expired_count = 0
+    versions_by_digest: dict[str, int] = {}
+    parent: Entry | None = None
+    for encoded in iterate_chain(indexes[:1]):
+        entry = encoded.entry
+        check_entry(entry, parent, lambda version: indexes[0].read_entry(version).entry)
+        for index in indexes:
+            _check_replica_copy(index, encoded)
+        if entry.record_digest is not None and entry.version > expired_version:
+            retained_rounds.append(entry.version)
+            for digest in entry.get_blob_digests():
+                versions_by_digest.setdefault(digest, entry.version)
+        elif entry.record_digest is not None:
+            expired_count += 1
+        parent = entry
+    _verify_blob_files(indexes, versions_by_digest)
+    version_count = indexes[0].state.version
+    return AuditReport(
+        replica_count=len(indexes),
+        version_count=version_count,
+        replayed_count=replay_versions(indexes, retained_rounds),
+        expired_count=expired_count,
+        lagging_replicas={
+            index.path.parent.resolve().name: index.state.complete_version
+            for index in indexes
+            if index.state.complete_version < version_count
+        },
+    )
+
+
+def _check_replica_copy(index: VersionIndex, expected: EncodedEntry) -> None:
+    """Check that the replica holds what its state claims about one version."""
+    entry, version = expected.entry, expected.entry.version
+    if version > index.state.version:
+        return
+    try:
+        digest = index.read_entry(version).digest
+    except CorruptFileError as error:
+        raise AuditError(f"version {version}: {error}") from error
+    if digest != expected.digest:
+        raise AuditError(f"version {version} violates P2: {index.get_entry_path(version)} differs from another replica")
+    if version == index.state.version:
+        check_equal(version, f"the digest in {index.state_path}", index.state.digest, digest)
+    if entry.outcome is not None and index.read_final_version(entry.retrain_id) < version:
+        raise AuditError(f"version {version}: {index.get_outcome_path(entry.retrain_id)} is missing or altered")
+    if version > index.state.expired_version:
+        for blob_digest in sorted(entry.get_blob_digests()):
+            if not index.blobs.has_blob(blob_digest) and is_required(index, version):
+                raise AuditError(f"version {version}: {index.blobs.get_path(blob_digest)} is missing")
+
+
+def _verify_blob_files(indexes: Sequence[VersionIndex], versions_by_digest: dict[str, int]) -> None:
+    """Verify every blob on every replica, including those that no retained version needs."""
+
+    def verify_blob(index: VersionIndex, digest: str) -> None:
+        try:
+            index.blobs.verify_blob(digest)
+        except CorruptFileError as error:
+            prefix = f"version {versions_by_digest[digest]}: " if digest in versions_by_digest else ""
+            raise AuditError(f"{prefix}{error}") from error
+
+    with ThreadPoolExecutor() as executor:
+        for index in indexes:
+            present_digests = index.blobs.list_digests() if index.blobs.path.is_dir() else set()
+            digests = sorted(present_digests, key=lambda digest: versions_by_digest.get(digest, 0))
+            list(executor.map(partial(verify_blob, index), digests))

@@ -1,0 +1,54 @@
+"""The audit's checks of each entry against its predecessors. They need no record, so they cover expired rounds."""
+
+from collections.abc import Callable
+
+import msgspec
+
+from detnewton.errors import AuditError
+from detnewton.formats.reports import RetrainState, RoundSummary
+from detnewton.formats.settings import MINIMUM_COVERAGE
+from detnewton.storage.archive.entry import Entry
+
+
+def check_equal(version: int, description: str, actual: object, expected: object) -> None:
+    if actual != expected:
+        raise AuditError(f"version {version}: {description} is {actual!r}, expected {expected!r}")
+
+
+def check_entry(entry: Entry, parent: Entry | None, read_entry: Callable[[int], Entry]) -> None:
+    try:
+        model, summary = entry.decode_model(), entry.decode_summary()
+    except msgspec.DecodeError as error:
+        raise AuditError(f"version {entry.version}: the model or the summary is malformed: {error}") from error
+    check_equal(entry.version, "the model's version", model.version, entry.version)
+    if entry.source_version is None and summary is not None and entry.record_digest is not None:
+        _check_summary(entry.version, summary)
+        _check_round(entry, parent)
+    elif entry.source_version is not None and parent is not None and 1 <= entry.source_version < entry.version:
+        _check_republish(entry, parent, read_entry(entry.source_version))
+    else:
+        raise AuditError(f"version {entry.version} is neither a recorded round nor a republished earlier version")
+
+
+def _check_summary(version: int, summary: RoundSummary) -> None:
+    check_equal(version, "the summary's version", summary.version, version)
+    if len(set(summary.shards)) != len(summary.shards):
+        raise AuditError(f"version {version} violates P1: its summary counts a shard twice")
+    if not summary.coverage >= MINIMUM_COVERAGE:
+        raise AuditError(f"version {version} violates P3: coverage {summary.coverage} is below {MINIMUM_COVERAGE}")
+
+
+def _check_round(entry: Entry, parent: Entry | None) -> None:
+    check_equal(entry.version, "the checkpoint's version", entry.checkpoint and entry.checkpoint.version, entry.version)
+    expected = (parent.published_version, parent.published_checkpoint) if parent else (0, None)
+    if entry.outcome is not None and entry.outcome.state is RetrainState.PUBLISHED:
+        expected = (entry.version, entry.checkpoint)
+    actual = (entry.published_version, entry.published_checkpoint)
+    check_equal(entry.version, "the published version and checkpoint", actual, expected)
+
+
+def _check_republish(entry: Entry, parent: Entry, source: Entry) -> None:
+    check_equal(entry.version, "the published version", entry.published_version, entry.version)
+    check_equal(entry.version, "the checkpoint", entry.checkpoint, parent.checkpoint)
+    if entry.decode_model() != msgspec.structs.replace(source.decode_model(), version=entry.version):
+        raise AuditError(f"version {entry.version}: the model differs from its source, version {source.version}")

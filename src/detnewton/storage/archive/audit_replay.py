@@ -1,0 +1,77 @@
+"""The audit's replay of the round records, in parallel processes when that saves time."""
+
+import multiprocessing
+import os
+import time
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from detnewton.errors import AuditError
+from detnewton.retrain.replay import VerifiedRound, verify_record
+from detnewton.storage.archive.audit_chain import check_equal
+from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.index import IndexState, VersionIndex
+from detnewton.storage.archive.offline import read_blob
+
+_MAX_SERIAL_SECONDS = 1.5
+"""About the time that a pool of processes takes to start."""
+_MAX_PROCESS_COUNT = 16
+
+
+def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
+    """Replay `versions` and return how many had a record on disk. `indexes[0]` holds the entries of them all."""
+    replay = partial(_replay_version, {index.path.parent: index.state for index in indexes})
+    replayed_count = 0
+    started_at = time.monotonic()
+    for finished_count, version in enumerate(versions, start=1):
+        replayed_count += replay(version)
+        remaining_count = len(versions) - finished_count
+        process_count = min(remaining_count, os.cpu_count() or 1, _MAX_PROCESS_COUNT)
+        remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
+        if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
+            with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+                return replayed_count + sum(executor.map(replay, versions[finished_count:]))
+    return replayed_count
+
+
+def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
+    indexes = [VersionIndex(data_directory, state) for data_directory, state in states.items()]
+    entry = indexes[0].read_entry(version).entry
+    blobs = {digest: read_blob(indexes, version, digest) for digest in entry.dependency_digests}
+    if entry.record_digest is None or None in blobs.values():
+        return False
+
+    def get_dependency(digest: str) -> bytes:
+        if (data := blobs.get(digest)) is None:
+            raise AuditError(f"the record reads the blob {digest}, which the entry does not list as a dependency")
+        return data
+
+    try:
+        with threadpool_limits(1):
+            verified = verify_record(entry.record_digest, get_dependency)
+    except AuditError as error:
+        raise AuditError(f"version {version}: {error}") from error
+    _compare_with_entry(verified, entry, indexes[0].read_entry(version - 1).entry if version > 1 else None)
+    return True
+
+
+def _compare_with_entry(verified: VerifiedRound, entry: Entry, parent: Entry | None) -> None:
+    version = entry.version
+    if verified.model != entry.decode_model():
+        raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
+    if msgspec.to_builtins(verified.summary) != msgspec.to_builtins(entry.decode_summary()):
+        raise AuditError(f"version {version}: the served summary differs from the recorded one")
+    checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
+    check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
+    if verified.parent_checkpoint_digest is not None:
+        previous = parent.checkpoint if parent else None
+        is_resumable = previous is not None and not previous.is_final and previous.retrain_id == entry.retrain_id
+        expected_digest = previous.digest if previous is not None and is_resumable else None
+        check_equal(
+            version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
+        )

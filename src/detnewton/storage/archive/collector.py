@@ -1,0 +1,78 @@
+"""Expiry of old records, and deletion of the blobs that no retained version needs."""
+
+import asyncio
+import time
+from functools import partial
+
+import msgspec
+
+from detnewton.config.history import HistoryConfig
+from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.follower import Follower
+from detnewton.storage.archive.head import replace_head
+from detnewton.storage.archive.retention import collect_digests, find_expired_version, scan_versions
+from detnewton.storage.consensus.store import Store
+
+
+class _Observation(msgspec.Struct, frozen=True):
+    """The head's version and the monotonic time at which a blob was first found unreferenced."""
+
+    version: int
+    time: float
+
+
+class GarbageCollector:
+    """Deletes safely whatever the clocks say, and however long a commit is delayed.
+
+    A pass lists the blobs, then increments the head's `collection_count`. A commit that sent a listed blob earlier
+    is either in the chain up to that head, or fails and sends its blobs again. A blob sent again is not deleted.
+    """
+
+    def __init__(self, store: Store, archive: Archive, follower: Follower, config: HistoryConfig) -> None:
+        self.record_bytes = 0
+        """The size of the blobs on disk after the last pass."""
+        self._store = store
+        self._local = archive.local
+        self._index = archive.index
+        self._follower = follower
+        self._config = config
+        self._expired_digests: set[str] = set()
+        self._orphans: dict[str, _Observation] = {}
+
+    async def collect_garbage(self) -> None:
+        blobs = self._index.blobs
+        candidates = await asyncio.to_thread(blobs.begin_collection)
+        await self._follower.confirm_head()
+        await self._local.run_write(self._expire_records)
+        garbage = self._select_garbage(await self._select_unreferenced(candidates))
+        if garbage and await self._fail_commits_in_flight():
+            await self._local.run_write(partial(blobs.collect_blobs, await self._select_unreferenced(garbage)))
+        remaining_digests = await asyncio.to_thread(blobs.list_digests)
+        self._expired_digests &= remaining_digests
+        self.record_bytes = await asyncio.to_thread(lambda: sum(map(blobs.get_size, remaining_digests)))
+
+    def _expire_records(self) -> None:
+        versions = scan_versions(self._index, self._index.state.get_retained_versions()).versions
+        expired_version = find_expired_version(versions, self._index.blobs, self._config, time.time())
+        self._index.expire_records(expired_version)
+        self._expired_digests |= collect_digests(item for item in versions if item.version <= expired_version)
+
+    async def _select_unreferenced(self, digests: set[str]) -> set[str]:
+        retained = await asyncio.to_thread(scan_versions, self._index, self._index.state.get_retained_versions())
+        return set() if retained.unreadable_versions else digests - collect_digests(retained.versions)
+
+    def _select_garbage(self, unreferenced: set[str]) -> set[str]:
+        """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
+        now = _Observation(self._follower.head.version, time.monotonic())
+        self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - self._expired_digests}
+        return (unreferenced & self._expired_digests) | {
+            digest
+            for digest, first in self._orphans.items()
+            if now.version > first.version or now.time - first.time >= self._config.orphan_timeout_seconds
+        }
+
+    async def _fail_commits_in_flight(self) -> bool:
+        """Return whether the head was replaced. If so, the index covers every version up to it."""
+        head = self._follower.head
+        new_head = msgspec.structs.replace(head, collection_count=head.collection_count + 1)
+        return await replace_head(self._store, head, new_head)

@@ -1,0 +1,79 @@
+"""Durable file writes, checksummed files and format versions. All functions block."""
+
+import os
+import uuid
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+
+from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormatError
+
+FORMAT_VERSION = 1
+DIGEST_PATTERN = "[0-9a-f]{64}"
+
+Digest = Annotated[str, msgspec.Meta(pattern=rf"\A{DIGEST_PATTERN}\Z")]
+Buffer = bytes | memoryview
+
+
+class Document(msgspec.Struct, frozen=True, kw_only=True):
+    """A stored JSON object."""
+
+    format_version: int = FORMAT_VERSION
+
+
+DocumentT = TypeVar("DocumentT", bound=Document)
+
+
+def decode_document(data: bytes, document_type: type[DocumentT], source: object) -> DocumentT:
+    """Decode `data`, naming `source` in errors."""
+    try:
+        format_version = msgspec.json.decode(data, type=Document).format_version
+        if format_version != FORMAT_VERSION:
+            raise UnsupportedFormatError(
+                f"{source} has format version {format_version}; this release reads format version {FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(data, type=document_type)
+    except msgspec.DecodeError as error:
+        raise CorruptFileError(f"{source} is malformed: {error}") from error
+
+
+@contextmanager
+def write_temporary_file(directory: Path, chunks: Iterable[Buffer]) -> Iterator[Path]:
+    """Yield a fsynced file in `directory` that holds `chunks`. It is removed on exit unless it was renamed."""
+    path = directory / uuid.uuid4().hex
+    try:
+        with path.open("xb") as file:
+            file.writelines(chunks)
+            file.flush()
+            os.fsync(file.fileno())
+        yield path
+    finally:
+        path.unlink(missing_ok=True)
+
+
+def read_file(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise CorruptFileError(f"{path} cannot be read: {error.strerror}") from error
+
+
+def check_digest(actual_digest: str, expected_digest: str, source: object) -> None:
+    if actual_digest != expected_digest:
+        raise CorruptFileError(f"{source} is altered or truncated: its SHA-256 digest is {actual_digest}")
+
+
+def write_checksummed_file(path: Path, data: bytes, temporary_directory: Path) -> None:
+    """Atomically replace `path` with a line holding the digest of `data`, then `data`. The caller syncs the parent."""
+    with write_temporary_file(temporary_directory, [f"{compute_digest(data)}\n".encode(), data]) as temporary_path:
+        temporary_path.replace(path)
+
+
+def read_checksummed_file(path: Path) -> bytes:
+    digest_line, _, data = read_file(path).partition(b"\n")
+    check_digest(compute_digest(data), digest_line.decode("latin-1"), path)
+    return data

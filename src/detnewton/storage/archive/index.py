@@ -1,0 +1,191 @@
+"""One replica's durable copy of the committed chain of entries. All methods block and are thread-safe."""
+
+import logging
+import shutil
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from detnewton.files import create_directory, sync_path
+from detnewton.formats.codec import compute_digest
+from detnewton.storage.archive.blobs import BlobDirectory
+from detnewton.storage.archive.entry import EncodedEntry, Entry
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.files import (
+    Digest,
+    Document,
+    decode_document,
+    read_checksummed_file,
+    write_checksummed_file,
+)
+
+logger = logging.getLogger(__name__)
+
+HISTORY_DIRECTORY_NAME = "history"
+
+
+class IndexState(Document, frozen=True, kw_only=True):
+    """What a replica claims to hold. It is written after the files that it covers, and before any is deleted."""
+
+    version: int = 0
+    """The replica holds the entries of versions 1 to `version`, all known to be committed."""
+    digest: Digest | None = None
+    expired_version: int = 0
+    """The records up to this version may be deleted."""
+    complete_version: int = 0
+    """The replica holds the blobs of every version above `expired_version` up to this one."""
+    is_authoritative: bool = False
+    """Set by a restore or a forced recovery: the replica advances a store that is behind it."""
+
+    def get_retained_versions(self) -> range:
+        return range(self.expired_version + 1, self.version + 1)
+
+
+class VersionIndex:
+    """The `history` directory inside `data_directory`. Until `open_for_writing` is called, nothing is modified."""
+
+    def __init__(self, data_directory: Path, state: IndexState | None = None) -> None:
+        self.path = data_directory / HISTORY_DIRECTORY_NAME
+        self.state_path = self.path / "state"
+        self.versions_path = self.path / "versions"
+        self._outcomes_path = self.path / "outcomes"
+        self._temporary_directory = self.path / "incoming"
+        self.blobs = BlobDirectory(self.path / "blobs", self._temporary_directory)
+        self.state = state or IndexState()
+        self._lock = threading.RLock()
+
+    def get_entry_path(self, version: int) -> Path:
+        return self.versions_path / f"{version:012d}"
+
+    def read_state(self) -> IndexState:
+        return decode_document(read_checksummed_file(self.state_path), IndexState, self.state_path)
+
+    def read_entry(self, version: int) -> EncodedEntry:
+        path = self.get_entry_path(version)
+        encoded = EncodedEntry.decode_bytes(read_checksummed_file(path), path)
+        if encoded.entry.version != version:
+            raise CorruptFileError(f"{path} holds version {encoded.entry.version}, expected version {version}")
+        return encoded
+
+    def get_outcome_path(self, retrain_id: str) -> Path:
+        return self._outcomes_path / compute_digest(retrain_id.encode())
+
+    def read_final_version(self, retrain_id: str) -> int:
+        """Return the newest version that holds an outcome of `retrain_id`, or 0 if none is recorded."""
+        return _read_version_file(self.get_outcome_path(retrain_id))
+
+    def read_republished_version(self, source_version: int) -> int:
+        """Return the first version that republishes `source_version`, or 0 if none is recorded."""
+        return _read_version_file(self._get_republication_path(source_version))
+
+    def _get_republication_path(self, source_version: int) -> Path:
+        return self._outcomes_path / f"republished-{source_version}"
+
+    def open_for_writing(self) -> None:
+        """Create the directory or recover it after a crash. A lost or corrupt state is rebuilt from the entries."""
+        state = IndexState()
+        if self.state_path.exists():
+            try:
+                state = self.read_state()
+            except CorruptFileError as error:
+                logger.warning("rebuilding the index state: %s", error)
+        shutil.rmtree(self._temporary_directory, ignore_errors=True)
+        for directory in (self.versions_path, self._outcomes_path, self.blobs.path, self._temporary_directory):
+            create_directory(directory)
+        self.state = self._find_trailing_entries(state)
+        try:
+            sync_path(self.versions_path)
+            self._write_state(self.state)
+        except OSError as error:
+            logger.warning("cannot write %s: %s", self.state_path, error)
+
+    def append_entries(self, entries: Sequence[EncodedEntry]) -> None:
+        """Add consecutive committed entries. Those that the index already holds are skipped."""
+        with self._lock:
+            state = self.state
+            new_entries = [encoded for encoded in entries if encoded.entry.version > state.version]
+            if not new_entries:
+                return
+            for encoded in new_entries:
+                state = self._extend_state(state, encoded)
+                self._write_entry(encoded)
+            sync_path(self.versions_path)
+            self._write_state(state)
+        for encoded in new_entries:
+            self.blobs.get_path(encoded.digest).unlink(missing_ok=True)
+
+    def repair_entry(self, encoded: EncodedEntry) -> None:
+        self._write_entry(encoded)
+        sync_path(self.versions_path)
+
+    def record_outcome(self, entry: Entry) -> None:
+        """Make `read_final_version` and `read_republished_version` cover `entry`."""
+        source_version = entry.source_version
+        with self._lock:
+            if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
+                path = self.get_outcome_path(entry.retrain_id)
+            elif source_version is not None and not 0 < self.read_republished_version(source_version) <= entry.version:
+                path = self._get_republication_path(source_version)
+            else:
+                return
+            write_checksummed_file(path, str(entry.version).encode(), self._temporary_directory)
+            sync_path(self._outcomes_path)
+
+    def mark_complete(self, version: int) -> None:
+        with self._lock:
+            self.update_state(complete_version=max(self.state.complete_version, version))
+
+    def expire_records(self, version: int) -> None:
+        """Allow the records up to `version` to be deleted, except the newest."""
+        with self._lock:
+            expired_version = max(self.state.expired_version, min(version, self.state.version - 1))
+            complete_version = max(self.state.complete_version, expired_version)
+            self.update_state(expired_version=expired_version, complete_version=complete_version)
+
+    def update_state(self, **changes: int) -> None:
+        with self._lock:
+            state = msgspec.structs.replace(self.state, **changes)
+            if state != self.state:
+                self._write_state(state)
+
+    def _find_trailing_entries(self, state: IndexState) -> IndexState:
+        try:
+            while True:
+                state = self._extend_state(state, self.read_entry(state.version + 1))
+        except (CorruptFileError, HistoryUnavailableError):
+            return state
+
+    def _extend_state(self, state: IndexState, encoded: EncodedEntry) -> IndexState:
+        entry = encoded.entry
+        if (entry.version, entry.parent_digest) != (state.version + 1, state.digest):
+            raise HistoryUnavailableError(
+                f"the history diverges: version {entry.version} has parent {entry.parent_digest}, "
+                f"but {self.path} ends at version {state.version} with digest {state.digest}"
+            )
+        is_complete = state.complete_version == state.version and all(
+            map(self.blobs.has_blob, entry.get_blob_digests())
+        )
+        return msgspec.structs.replace(
+            state,
+            version=entry.version,
+            digest=encoded.digest,
+            complete_version=entry.version if is_complete else state.complete_version,
+        )
+
+    def _write_entry(self, encoded: EncodedEntry) -> None:
+        self.record_outcome(encoded.entry)
+        write_checksummed_file(self.get_entry_path(encoded.entry.version), encoded.data, self._temporary_directory)
+
+    def _write_state(self, state: IndexState) -> None:
+        write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
+        sync_path(self.path)
+        self.state = state
+
+
+def _read_version_file(path: Path) -> int:
+    try:
+        return int(read_checksummed_file(path))
+    except CorruptFileError:
+        return 0

@@ -1,0 +1,115 @@
+"""This replica's archive, as the event loop sees it."""
+
+import asyncio
+import logging
+import uuid
+from collections import deque
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from typing import Any, TypeVar
+
+from detnewton.concurrency.tasks import start_task
+from detnewton.config.history import HistoryConfig
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.files import Buffer
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.wire import ReplicaState
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+
+class LocalArchive:
+    """Runs every write in a thread, and reports a disk that cannot be written."""
+
+    def __init__(self, index: VersionIndex, config: HistoryConfig) -> None:
+        self.index = index
+        self.disk_problem: str | None = None
+        self.process_id = uuid.uuid4().hex
+        self.inventory_token = uuid.uuid4().hex
+        self._recovering_process_ids: deque[str] = deque(maxlen=64)
+        self._config = config
+        self._writes: set[asyncio.Task[Any]] = set()
+        self._is_closed = False
+        self._refused_bytes = 0
+
+    def get_state(self) -> ReplicaState:
+        state = self.index.state
+        return ReplicaState(
+            inventory_token=self.inventory_token,
+            version=state.version,
+            digest=state.digest,
+            expired_version=state.expired_version,
+        )
+
+    async def take_inventory(self, process_id: str) -> set[str]:
+        """List the blobs for a recovering replica, after changing the token: see `replication`.
+
+        The token changes once for each `process_id`, so that a replica that keeps retrying cannot block commits.
+        """
+        if process_id not in self._recovering_process_ids:
+            self._recovering_process_ids.append(process_id)
+            self.inventory_token = uuid.uuid4().hex
+        return await asyncio.to_thread(self.index.blobs.list_digests)
+
+    async def run_write(self, write: Callable[[], T]) -> T:
+        """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""
+        if self._is_closed:
+            raise HistoryUnavailableError("this replica is stopping")
+        task = start_task(self._run_in_thread(write))
+        self._writes.add(task)
+        task.add_done_callback(self._writes.discard)
+        return await asyncio.shield(task)
+
+    async def close(self) -> None:
+        """Refuse further writes, and wait for those in progress, so that the directory can be released."""
+        self._is_closed = True
+        if self._writes:
+            await asyncio.wait(self._writes, timeout=self._config.transfer_timeout_seconds)
+
+    async def _run_in_thread(self, write: Callable[[], T]) -> T:
+        try:
+            return await asyncio.to_thread(write)
+        except OSError as error:
+            problem = f"cannot write to {self.index.path}: {error.strerror or error}"
+            if self.disk_problem is None:
+                logger.error("%s", problem)
+            self.disk_problem = problem
+            raise HistoryUnavailableError(problem) from error
+
+    async def store_chunks(self, chunks_by_digest: Mapping[str, Iterable[Buffer]], byte_count: int) -> ReplicaState:
+        """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread."""
+
+        def write_blobs() -> None:
+            self.index.blobs.check_free_space(byte_count + self._config.min_free_bytes)
+            self.index.blobs.write_blobs(chunks_by_digest)
+
+        try:
+            await self.run_write(write_blobs)
+        except HistoryUnavailableError:
+            self._refused_bytes = byte_count
+            raise
+        return self.get_state()
+
+    async def store_blobs(self, blobs: Mapping[str, bytes]) -> ReplicaState:
+        return await self.store_chunks(
+            {digest: [data] for digest, data in blobs.items()}, sum(map(len, blobs.values()))
+        )
+
+    async def read_blob(self, digest: str) -> bytes | None:
+        """Return a verified blob, or None if it is absent or corrupt."""
+        try:
+            return await asyncio.to_thread(self.index.blobs.read_blob, digest)
+        except CorruptFileError:
+            return None
+
+    async def recheck_disk(self) -> None:
+        """Clear `disk_problem` once a write succeeds and the last refused blobs would fit."""
+        if self.disk_problem is not None:
+            with suppress(OSError):
+                await asyncio.to_thread(
+                    self.index.blobs.check_writable, self._refused_bytes + self._config.min_free_bytes
+                )
+                self.disk_problem = None
+                logger.info("%s is writable again", self.index.path)

@@ -1,0 +1,193 @@
+"""The version log: the interface through which the coordinator saves and reads versions."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from detnewton.formats.reports import RetrainState
+from detnewton.model import Model
+from detnewton.retrain.instructions import Commit
+from detnewton.storage.archive.appender import Appender
+from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.entry import (
+    Channel,
+    CheckpointReference,
+    Entry,
+    build_republish_entry,
+    build_round_entry,
+)
+from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError, UnknownVersionError
+from detnewton.storage.archive.follower import Follower
+from detnewton.storage.consensus.store import Condition, Writes
+
+logger = logging.getLogger(__name__)
+
+MAX_PAGE_LENGTH = 1000
+
+
+class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
+    """The arguments of the same names of `RetrainMachine`."""
+
+    published_model: Model | None
+    checkpoint: bytes | None
+    previous_checkpoint: bytes | None
+    reference_blob: bytes | None
+
+
+class VersionLog:
+    """Every read confirms the head with the store first, or raises `HistoryUnavailableError`."""
+
+    def __init__(self, archive: Archive, follower: Follower, appender: Appender) -> None:
+        self._archive = archive
+        self._follower = follower
+        self._appender = appender
+
+    async def confirm_head(self) -> Entry | None:
+        return await self.read_channel(Channel.LATEST)
+
+    async def read_channel(self, channel: Channel) -> Entry | None:
+        await self._follower.confirm_head()
+        return self._follower.get_channel(channel)
+
+    async def wait_for_channel(self, channel: Channel, after: int, timeout_seconds: float) -> Entry | None:
+        """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`."""
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        await self._follower.confirm_head()
+        has_timed_out = timeout_seconds <= 0
+        while (entry := self._follower.get_channel(channel)) is None or entry.version <= after:
+            if has_timed_out:
+                return None
+            try:
+                async with asyncio.timeout_at(deadline):
+                    await self._follower.wait_for_change()
+            except TimeoutError:
+                has_timed_out = True
+            if has_timed_out or not self._follower.is_confirmed:
+                await self._follower.confirm_head()
+        return entry
+
+    async def read_version(self, version: int) -> Entry | None:
+        await self._follower.confirm_head()
+        return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
+
+    async def read_page(self, before: int | None, limit: int) -> list[Entry]:
+        """Return up to `limit` entries with versions below `before`, newest first."""
+        await self._follower.confirm_head()
+        newest = self._follower.head.version if before is None else min(self._follower.head.version, before - 1)
+        oldest = max(newest - min(limit, MAX_PAGE_LENGTH) + 1, 1)
+        return [await self._read_entry(version) for version in range(newest, oldest - 1, -1)]
+
+    async def read_outcome(self, retrain_id: str) -> Entry | None:
+        """Return the newest round of `retrain_id` that has an outcome."""
+        await self._follower.confirm_head()
+        version = await asyncio.to_thread(self._archive.index.read_final_version, retrain_id)
+        return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
+
+    async def read_republished_version(self, source_version: int) -> int | None:
+        """Return the first version that republishes `source_version`, as of the last confirmed head."""
+        version = await asyncio.to_thread(self._archive.index.read_republished_version, source_version)
+        return version if 1 <= version <= self._follower.head.version else None
+
+    async def load_resume_state(self, retrain_id: str, after_version: int = 0) -> ResumeState:
+        """Return what the leader needs to start `retrain_id`, or to resume it from a round above `after_version`.
+
+        A checkpoint that no replica can supply is omitted: the retrain recomputes what it held.
+        """
+        latest = await self.confirm_head()
+        published = self._follower.published
+        previous = latest.published_checkpoint if latest else None
+        current = latest.checkpoint if latest else None
+        if current and (current.retrain_id != retrain_id or current.is_final or current.version <= after_version):
+            current = None
+        previous_checkpoint, previous_reference_blob = await self._read_checkpoint(previous)
+        checkpoint, reference_blob = await self._read_checkpoint(current)
+        return ResumeState(
+            published_model=published.decode_model() if published else None,
+            checkpoint=checkpoint,
+            previous_checkpoint=previous_checkpoint,
+            reference_blob=previous_reference_blob if checkpoint is None else reference_blob,
+        )
+
+    async def get_next_version(self) -> int:
+        """Return the number for the next commit, without a store read: `append_commit` rejects an outdated one."""
+        await self._appender.finish_indexing()
+        if not self._follower.is_confirmed:
+            await self._follower.confirm_head()
+        return self._follower.head.version + 1
+
+    def get_published_snapshot(self) -> str | None:
+        """Return the published model's snapshot without a store read. It is current after `get_next_version`."""
+        published = self._follower.published
+        return published.decode_model().snapshot if published else None
+
+    async def append_commit(self, commit: Commit, fence: Condition, writes: Writes | None = None) -> Entry:
+        """Save `commit` and `writes` in one transaction, if `fence` holds and the version follows the head.
+
+        Raises `CommitRejectedError` if nothing was saved, and `HistoryUnavailableError` if the outcome is unknown.
+        """
+        next_version = await self.get_next_version()
+        if commit.model.version != next_version:
+            raise CommitRejectedError(f"version {commit.model.version} was not saved: the next is {next_version}")
+        parent = self._follower.latest
+        encoded = build_round_entry(commit, parent, time.time())
+        # The parent's blobs are on a majority, and no replica deletes the blobs of the newest version.
+        stored_digests = parent.entry.get_blob_digests() if parent else set()
+        older_blobs = await self._read_blobs(encoded.entry.get_blob_digests() - stored_digests - commit.blobs.keys())
+        if older_blobs is None:
+            raise HistoryUnavailableError(f"version {next_version} depends on a blob that no replica has")
+        await self._appender.append_entry(encoded, commit.blobs | older_blobs, fence, writes or {})
+        return encoded.entry
+
+    async def republish_version(
+        self, source_version: int, fence: Condition, writes: Writes | Callable[[int], Writes] | None = None
+    ) -> Entry:
+        """Publish the model of `source_version` as the next version. A callable `writes` receives that number.
+
+        The source's checkpoint becomes the published one if its retrain converged and its blobs are still retained.
+        """
+        source = await self.read_version(source_version)
+        parent = self._follower.latest
+        if source is None or parent is None:
+            raise UnknownVersionError(f"version {source_version} does not exist")
+        checkpoint = _get_converged_checkpoint(source)
+        blobs = await self._read_blobs(checkpoint.get_blob_digests()) if checkpoint else None
+        if blobs is None:
+            checkpoint, blobs = parent.entry.published_checkpoint, {}
+        encoded = build_republish_entry(source, parent, checkpoint, time.time())
+        writes = writes(encoded.entry.version) if callable(writes) else writes
+        await self._appender.append_entry(encoded, blobs, fence, writes or {})
+        return encoded.entry
+
+    async def _read_entry(self, version: int) -> Entry:
+        for channel in Channel:
+            if (entry := self._follower.get_channel(channel)) is not None and entry.version == version:
+                return entry
+        return (await self._archive.read_entry(version)).entry
+
+    async def _read_blobs(self, digests: Iterable[str]) -> dict[str, bytes] | None:
+        """Return the blobs by digest, or None if one of them no longer exists."""
+        blobs = {}
+        for digest in digests:
+            if (data := await self._archive.read_blob(digest)) is None:
+                return None
+            blobs[digest] = data
+        return blobs
+
+    async def _read_checkpoint(self, checkpoint: CheckpointReference | None) -> tuple[bytes | None, bytes | None]:
+        """Return the checkpoint's blob and its reference blob."""
+        if checkpoint is None:
+            return None, None
+        blobs = await self._read_blobs(checkpoint.get_blob_digests())
+        if blobs is None:
+            logger.error("no replica has the checkpoint of version %d; continuing without it", checkpoint.version)
+            return None, None
+        return blobs[checkpoint.digest], blobs[checkpoint.reference_digest] if checkpoint.reference_digest else None
+
+
+def _get_converged_checkpoint(entry: Entry) -> CheckpointReference | None:
+    if entry.published_version == entry.version:
+        return entry.published_checkpoint
+    return entry.checkpoint if entry.outcome is not None and entry.outcome.state is RetrainState.REJECTED else None

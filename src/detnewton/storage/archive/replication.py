@@ -1,0 +1,63 @@
+"""Storing blobs on a majority of replicas.
+
+An acknowledgement is void if its sender then loses its disk and finishes recovery without the blobs. A recovering
+replica copies the inventories of enough peers to include another member of every majority, and a peer changes its
+inventory token before it lists its blobs. Therefore that other member either lists the blobs, or acknowledges them
+with a token that differs from the one known before the blobs were sent. In the second case they are sent again.
+"""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+
+from detnewton.concurrency.tasks import start_task
+from detnewton.config.consensus import compute_majority
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.local import LocalArchive
+from detnewton.storage.archive.peer import PeerArchive
+from detnewton.storage.archive.wire import MAX_BLOB_BYTES, ReplicaState
+
+_MAX_ATTEMPT_COUNT = 8
+
+
+def compute_recovery_peer_count(replica_count: int) -> int:
+    """Return how many peers include another member of every majority that contains the recovering replica."""
+    return min(replica_count - compute_majority(replica_count) + 1, replica_count - 1)
+
+
+async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> None:
+    """Return once a majority has fsynced `blobs`. The uploads to slower peers continue in the background."""
+    largest_bytes = max(map(len, blobs.values()))
+    if largest_bytes > MAX_BLOB_BYTES:
+        raise HistoryUnavailableError(f"a blob has {largest_bytes} bytes; the limit is {MAX_BLOB_BYTES}")
+    # Smallest first, so that the fsyncs of the small blobs overlap with the transfer of the large one.
+    ordered_blobs = dict(sorted(blobs.items(), key=lambda item: len(item[1])))
+    for _ in range(_MAX_ATTEMPT_COUNT):
+        if await _attempt_replication(ordered_blobs, local, peers):
+            return
+    raise HistoryUnavailableError(f"replicas kept recovering during {_MAX_ATTEMPT_COUNT} attempts to store the blobs")
+
+
+async def _attempt_replication(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> bool:
+    """Return False if an inventory token changed. Raise if too many replicas failed."""
+    local_write = start_task(local.store_blobs(blobs))
+    expected_tokens: dict[asyncio.Task[ReplicaState], str | None] = {local_write: local.inventory_token}
+    expected_tokens |= {peer.start_upload(blobs): peer.inventory_token for peer in peers}
+    majority = compute_majority(len(expected_tokens))
+    pending = set(expected_tokens)
+    acknowledgement_count = 0
+    failures: list[str] = []
+    # The local write is awaited even after a majority, because the leader indexes the entry next.
+    while acknowledgement_count < majority or local_write in pending:
+        if acknowledgement_count + len(pending) < majority:
+            raise HistoryUnavailableError(
+                f"{majority} of {len(expected_tokens)} replicas must store the version: {'; '.join(failures)}"
+            )
+        done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        for task in done:
+            if task.cancelled() or isinstance(task.exception(), HistoryUnavailableError):
+                failures.append("an upload was superseded" if task.cancelled() else str(task.exception()))
+            elif task.result().inventory_token == expected_tokens[task]:
+                acknowledgement_count += 1
+            else:
+                return False
+    return True

@@ -1,0 +1,158 @@
+"""One replica's history: its parts wired together, and their background tasks."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from detnewton.concurrency.tasks import start_task
+from detnewton.config.history import HistoryConfig
+from detnewton.errors import DetnewtonError
+from detnewton.storage.archive.appender import Appender
+from detnewton.storage.archive.archive import Archive
+from detnewton.storage.archive.collector import GarbageCollector
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.follower import Follower
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.local import LocalArchive
+from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.archive.peer import PeerArchive
+from detnewton.storage.archive.recovery import copy_from_peers
+from detnewton.storage.archive.repair import Repairer
+from detnewton.storage.archive.replication import compute_recovery_peer_count
+from detnewton.storage.archive.routes import PeerRoutes
+from detnewton.storage.consensus.store import Store
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 1.0
+_MIN_CATCH_UP_DELAY_SECONDS = 0.01
+_MAX_CATCH_UP_DELAY_SECONDS = 0.5
+
+
+class HistoryStatistics(msgspec.Struct, frozen=True, kw_only=True):
+    version: int
+    complete_version: int
+    expired_version: int
+    record_bytes: int
+    repaired_count: int
+
+
+class History:
+    """Serve `get_routes`, then await `catch_up`, then let the store member vote, then enter `open_log`."""
+
+    def __init__(
+        self, data_directory: Path, peer_urls: Mapping[str, str], session: aiohttp.ClientSession, config: HistoryConfig
+    ) -> None:
+        """Open the files under `data_directory`. `peer_urls` names the other replicas; their URLs may change."""
+        self._index = VersionIndex(data_directory)
+        self._index.open_for_writing()
+        self._config = config
+        self._local = LocalArchive(self._index, config)
+        self._peers = [PeerArchive(name, peer_urls, session, config) for name in peer_urls]
+        self._archive = Archive(self._local, self._peers)
+        self._routes = PeerRoutes(self._local, config)
+        self._catch_up_problem: str | None = None
+        self._follower: Follower | None = None
+        self._collector: GarbageCollector | None = None
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica cannot store or serve versions, apart from an unavailable store."""
+        follower_problem = self._follower.problem if self._follower else None
+        return self._catch_up_problem or self._local.disk_problem or follower_problem
+
+    def get_routes(self) -> list[web.RouteDef]:
+        """Return the routes under `wire.ROUTE_PREFIX`. The application must require the peer credential for them."""
+        return self._routes.get_routes()
+
+    def get_statistics(self) -> HistoryStatistics:
+        return HistoryStatistics(
+            version=self._index.state.version,
+            complete_version=self._index.state.complete_version,
+            expired_version=self._index.state.expired_version,
+            record_bytes=self._collector.record_bytes if self._collector else 0,
+            repaired_count=self._archive.repaired_count,
+        )
+
+    async def catch_up(self, *, force: bool = False) -> None:
+        """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.
+
+        `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
+        """
+        required_peer_count = 0 if force else compute_recovery_peer_count(len(self._peers) + 1)
+        delay_seconds = _MIN_CATCH_UP_DELAY_SECONDS
+        self._catch_up_problem = "copying the archive from the peers"
+        while True:
+            try:
+                await copy_from_peers(self._archive, required_peer_count)
+                break
+            except HistoryUnavailableError as error:
+                self._catch_up_problem = str(error)
+            await asyncio.sleep(delay_seconds)
+            if delay_seconds < _MAX_CATCH_UP_DELAY_SECONDS <= delay_seconds * 1.2:
+                logger.warning("%s", self._catch_up_problem)
+            delay_seconds = min(delay_seconds * 1.2, _MAX_CATCH_UP_DELAY_SECONDS)
+        if force:
+            await self._local.run_write(partial(self._index.update_state, is_authoritative=True))
+        self._catch_up_problem = None
+
+    @asynccontextmanager
+    async def open_log(self, store: Store) -> AsyncIterator[VersionLog]:
+        """Yield the version log, and follow the store, repair, scrub and collect garbage until the block exits.
+
+        After that, the replica stores nothing more.
+        """
+        follower = self._follower = Follower(store, self._archive)
+        collector = self._collector = GarbageCollector(store, self._archive, follower, self._config)
+        appender = Appender(store, self._archive, follower)
+        repairer = Repairer(self._archive)
+        maintenance_seconds = self._config.maintenance_interval_seconds
+        coroutines = [
+            follower.follow_store(),
+            follower.confirm_periodically(),
+            _run_periodically(self._local.recheck_disk, _POLL_INTERVAL_SECONDS),
+            _run_periodically(partial(self._repair_recent_versions, repairer), _POLL_INTERVAL_SECONDS),
+            _run_periodically(repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
+            _run_periodically(collector.collect_garbage, maintenance_seconds, maintenance_seconds),
+            _run_periodically(repairer.scrub_files, self._config.scrub_interval_hours * 3600),
+            *(_run_periodically(peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
+        ]
+        tasks = [start_task(coroutine) for coroutine in coroutines]
+        try:
+            yield VersionLog(self._archive, follower, appender)
+        finally:
+            for task in tasks:
+                task.cancel()
+            with suppress(HistoryUnavailableError):
+                await appender.finish_indexing()
+            await asyncio.gather(*tasks, *(peer.cancel_uploads() for peer in self._peers), return_exceptions=True)
+            await self._local.close()
+
+    async def _repair_recent_versions(self, repairer: Repairer) -> None:
+        """An upload in progress probably carries the missing blobs, so they are not also downloaded."""
+        if self._index.state.complete_version < self._index.state.version and self._routes.upload_count == 0:
+            await repairer.repair_recent_versions()
+
+
+async def _run_periodically(
+    action: Callable[[], Awaitable[None]], interval_seconds: float, first_delay_seconds: float = 0.0
+) -> None:
+    """Run `action` until cancelled. A failure is logged when it differs from the previous run's."""
+    await asyncio.sleep(first_delay_seconds)
+    previous_failure = None
+    while True:
+        try:
+            await action()
+            previous_failure = None
+        except (DetnewtonError, OSError) as error:
+            if str(error) != previous_failure:
+                logger.warning("archive maintenance will be retried: %s", error)
+            previous_failure = str(error)
+        await asyncio.sleep(interval_seconds)

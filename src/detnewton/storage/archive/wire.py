@@ -1,0 +1,27 @@
+"""Paths, limits and bodies of the requests between replicas."""
+
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from detnewton.storage.archive.files import Digest
+
+ROUTE_PREFIX = "/peer/v1/history"
+CHUNK_BYTES = 2**20
+MAX_BLOB_BYTES = 8 * 2**30
+MAX_RESPONSE_BYTES = 256 * 2**20
+MAX_ENTRY_PAGE_BYTES = 4 * 2**20
+
+UploadManifest = Annotated[dict[Digest, Annotated[int, Meta(ge=0, le=MAX_BLOB_BYTES)]], Meta(max_length=8192)]
+"""Blob sizes by digest. An upload is a 4-byte big-endian length, the manifest, then the blobs in its order."""
+MANIFEST_LENGTH_BYTES = 4
+MAX_MANIFEST_BYTES = 2**20
+
+
+class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
+    inventory_token: str
+    """Changes when the process starts and when a recovering replica first asks for its inventory."""
+    version: int
+    digest: Digest | None
+    expired_version: int

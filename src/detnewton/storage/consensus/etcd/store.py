@@ -1,0 +1,213 @@
+"""The store of several replicas, on the local etcd member."""
+
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Sequence
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+from typing import Any, TypeVar
+
+from detnewton.concurrency.coalescing import ReadCoalescer
+from detnewton.concurrency.notification import ChangeNotifier
+from detnewton.concurrency.tasks import run_in_background
+from detnewton.config.consensus import ConsensusTimeouts
+from detnewton.storage.consensus.etcd.encoding import (
+    CorruptValueError,
+    decode_entry,
+    encode_condition,
+    encode_operation,
+)
+from detnewton.storage.consensus.etcd.gateway import (
+    Gateway,
+    GatewayError,
+    KeyValue,
+    NotConnectedError,
+    RangeResponse,
+    TransactionResponse,
+    open_gateway,
+)
+from detnewton.storage.consensus.store import (
+    RESERVED_PREFIX,
+    Condition,
+    Delete,
+    Entry,
+    Operation,
+    Store,
+    StoreUnavailableError,
+    UnknownOutcomeError,
+    get_key_bounds,
+)
+
+T = TypeVar("T")
+
+_PAGE_SIZE = 256
+_OVERTAKING_LIMIT = 4
+"""Without an election, a single read may overtake a proposal that is merely slow."""
+_RECONNECT_INTERVAL = 0.05
+
+# etcd appends a transaction to the Raft log if either branch contains a write. This one deletes a key that never
+# exists, so it creates no revision. It avoids ReadIndex, which can return stale data after a pause before etcd 3.5.28.
+_EMPTY_WRITE = [encode_operation(Delete(f"{RESERVED_PREFIX}unused"))]
+
+
+class EtcdStore(Store):
+    def __init__(self, gateway: Gateway, timeouts: ConsensusTimeouts) -> None:
+        self.gateway = gateway
+        self.corruption: str | None = None
+        """Set when a read finds a corrupt value. The supervisor then replaces the member."""
+        self._timeouts = timeouts
+        self._problem: str | None = None
+        self._problem_changes = ChangeNotifier()
+        self._raft_term = 0
+        self._reads = ReadCoalescer(self._read_through_log, retry_interval=timeouts.raft_election / 2)
+
+    def set_problem(self, problem: str | None) -> None:
+        """While `problem` is not None, every request fails at once with that message, and watches are silent."""
+        self._problem = problem
+        self._problem_changes.notify_waiters()
+
+    async def confirm_quorum(self) -> None:
+        """Return once the member has applied every write that was acknowledged before the call."""
+        async with self._limit_read():
+            await self._reads.read_shared(())
+
+    async def verify_checksums(self) -> None:
+        """Raises `CorruptValueError` if any local value is corrupt."""
+        await self._read_pages(*get_key_bounds(""), limit=None, reverse=False)
+
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[Entry | None]:
+        self._check_ready()
+        async with self._limit_read():
+            if allow_stale:
+                response = await self._send_transaction({"success": _encode_reads(keys)})
+            else:
+                response = await self._reads.read_shared(tuple(keys))
+        ranges = (item.response_range for item in response.responses)
+        return [self._decode_entry(result.kvs[0]) if result and result.kvs else None for result in ranges]
+
+    async def get_range(
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
+        allow_stale: bool = False,
+    ) -> list[Entry]:
+        self._check_ready()
+        if not allow_stale:
+            await self.confirm_quorum()
+        return await self._read_pages(*get_key_bounds(prefix, after, reverse), limit, reverse)
+
+    async def watch_prefix(self, prefix: str) -> AsyncGenerator[None, None]:
+        changed = asyncio.Event()
+        async with run_in_background(self._follow_changes(prefix, changed)):
+            while True:
+                await changed.wait()
+                while self._problem is not None:
+                    await self._problem_changes.get_next_change().wait()
+                changed.clear()
+                yield
+
+    async def _follow_changes(self, prefix: str, changed: asyncio.Event) -> None:
+        """Every watch starts at the current revision and notifies on creation, so compaction cannot affect it."""
+        while True:
+            with suppress(GatewayError):
+                async for _ in self.gateway.stream_changes(*get_key_bounds(prefix)):
+                    changed.set()
+            await asyncio.sleep(_RECONNECT_INTERVAL)
+
+    async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
+        self._check_ready()
+        body = {
+            "compare": list(map(encode_condition, conditions)),
+            "success": list(map(encode_operation, operations)),
+            "failure": _EMPTY_WRITE,
+        }
+        response = await self.submit_proposal(self._send_transaction(body))
+        return response.header.revision if response.succeeded else None
+
+    async def submit_proposal(self, request: Coroutine[Any, Any, T]) -> T:
+        """Await a request that goes through the Raft log, and raise the errors that `transact` documents."""
+        try:
+            async with (
+                asyncio.timeout(self._timeouts.write) as deadline,
+                run_in_background(self._expire_when_lost(deadline, self._raft_term)),
+            ):
+                return await request
+        except NotConnectedError as error:
+            raise StoreUnavailableError(str(error)) from error
+        except GatewayError as error:
+            raise UnknownOutcomeError(f"the outcome of a write is unknown: {error}") from error
+        except TimeoutError as error:
+            raise UnknownOutcomeError("the outcome of a write is unknown: etcd did not answer") from error
+
+    async def _expire_when_lost(self, deadline: asyncio.Timeout, raft_term: int) -> None:
+        """etcd does not report a lost proposal. Later reads that overtake it end the wait before the write timeout."""
+        overtaking_count = 0
+        while overtaking_count < (1 if self._raft_term > raft_term > 0 else _OVERTAKING_LIMIT):
+            await asyncio.sleep(self._timeouts.raft_election / 2)
+            with suppress(StoreUnavailableError):
+                await self.confirm_quorum()
+                overtaking_count += 1
+        if not deadline.expired():
+            deadline.reschedule(asyncio.get_running_loop().time() + self._timeouts.raft_election / 4)
+
+    async def _read_through_log(self, keys: tuple[str, ...]) -> TransactionResponse:
+        while True:
+            try:
+                return await self._send_transaction({"success": _encode_reads(keys), "failure": _EMPTY_WRITE})
+            except NotConnectedError:
+                raise
+            except GatewayError:
+                await asyncio.sleep(self._timeouts.raft_election / 4)
+
+    async def _send_transaction(self, body: dict[str, Any]) -> TransactionResponse:
+        response = await self.gateway.call_method("kv/txn", body, TransactionResponse)
+        self._raft_term = response.header.raft_term
+        return response
+
+    async def _read_pages(self, start: bytes, end: bytes, limit: int | None, reverse: bool) -> list[Entry]:
+        entries: list[Entry] = []
+        request: dict[str, Any] = {"serializable": True, "sort_order": "DESCEND" if reverse else "NONE"}
+        while start < end and len(entries) != limit:
+            page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(entries))
+            async with self._limit_read():
+                body = {**request, "key": start, "range_end": end, "limit": page_size}
+                page = await self.gateway.call_method("kv/range", body, RangeResponse)
+            entries.extend(map(self._decode_entry, page.kvs))
+            if not page.more:
+                break
+            request.setdefault("revision", page.header.revision)
+            start, end = (start, page.kvs[-1].key) if reverse else (page.kvs[-1].key + b"\0", end)
+        return entries
+
+    def _decode_entry(self, item: KeyValue) -> Entry:
+        try:
+            return decode_entry(item)
+        except CorruptValueError as error:
+            self.corruption = str(error)
+            raise
+
+    def _check_ready(self) -> None:
+        if self._problem is not None:
+            raise StoreUnavailableError(self._problem)
+
+    @asynccontextmanager
+    async def _limit_read(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(self._timeouts.read):
+                yield
+        except TimeoutError as error:
+            raise StoreUnavailableError(f"etcd did not confirm a read within {self._timeouts.read} s") from error
+        except GatewayError as error:
+            raise StoreUnavailableError(str(error)) from error
+
+
+def _encode_reads(keys: Sequence[str]) -> list[dict[str, Any]]:
+    return [{"request_range": {"key": key.encode(), "serializable": True}} for key in keys]
+
+
+@asynccontextmanager
+async def open_etcd_store(directory: Path, timeouts: ConsensusTimeouts) -> AsyncIterator[EtcdStore]:
+    async with open_gateway(directory) as gateway:
+        yield EtcdStore(gateway, timeouts)

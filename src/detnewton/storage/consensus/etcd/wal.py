@@ -1,0 +1,174 @@
+"""Reads the position and the membership of a stopped etcd member from its write-ahead log.
+
+etcd reports neither without joining elections. A segment is a sequence of frames: an 8-byte header with the record's
+size and padding, then a `walpb.Record`, whose CRC-32C continues that of the previous record. Only the records since
+the last snapshot are decoded. The integers passed to `Message` are the field numbers of raft.proto and record.proto.
+"""
+
+import math
+import struct
+from collections.abc import Iterator
+from enum import IntEnum
+from pathlib import Path
+
+import google_crc32c
+import msgspec
+
+from detnewton.storage.consensus.etcd.protobuf import Message
+
+_FRAME_HEADER = struct.Struct("<Q")
+_SECTOR_SIZE = 512
+_UNSYNCED_RECORD_LIMIT = 1000
+"""A power loss can drop any sector of the last batch of records, not only its last ones."""
+_CONFIGURATION_ENTRY = 1
+
+
+class _RecordType(IntEnum):
+    METADATA = 1
+    ENTRY = 2
+    HARD_STATE = 3
+    CHECKSUM_SEED = 4
+    SNAPSHOT = 5
+
+
+class _ChangeType(IntEnum):
+    ADD_VOTER = 0
+    REMOVE = 1
+
+
+class LogState(msgspec.Struct, frozen=True):
+    cluster_id: int
+    member_id: int
+    last_term: int
+    last_index: int
+    commit_index: int
+    voter_ids: frozenset[int]
+    """The voting members as of `commit_index`."""
+
+    @property
+    def position(self) -> tuple[int, int]:
+        """Raft's order of logs: the greatest of a quorum contains every committed entry."""
+        return self.last_term, self.last_index
+
+
+class _Segment:
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._data = data = path.read_bytes()
+        self._spans: list[tuple[int, int]] = []
+        offset = 0
+        while offset + 8 <= len(data) and (header := _FRAME_HEADER.unpack_from(data, offset)[0]):
+            size = header & (2**56 - 1)
+            self._spans.append((offset + 8, offset + 8 + size))
+            offset += 8 + size + (header >> 56 & 7)
+
+    def drop_torn_tail(self) -> None:
+        """Like etcd, end the log at a record that an interrupted write left incomplete. It was never acknowledged."""
+        for index in range(len(self._spans))[-_UNSYNCED_RECORD_LIMIT:]:
+            try:
+                self.read_record(index)
+            except ValueError:
+                if not self._is_torn(*self._spans[index]):
+                    raise
+                del self._spans[index:]
+                return
+
+    def read_backwards(self) -> Iterator[tuple[int, Message]]:
+        return map(self.read_record, reversed(range(1, len(self._spans))))
+
+    def read_record(self, index: int) -> tuple[int, Message]:
+        """Return the type and the content of a record, after verifying its checksum."""
+        if index >= len(self._spans):
+            raise ValueError(f"{self._path.name} has only {len(self._spans)} records")
+        record = self._parse_frame(index)
+        if index > 0:
+            previous_checksum = self._parse_frame(index - 1).get_integer(2)
+            if google_crc32c.extend(previous_checksum, record.get_bytes(3)) != record.get_integer(2):
+                raise ValueError(f"record {index} of {self._path.name} does not match its checksum")
+        return record.get_integer(1), record.get_message(3)
+
+    def _parse_frame(self, index: int) -> Message:
+        start, end = self._spans[index]
+        return Message(self._data[start:end])
+
+    def _is_torn(self, start: int, end: int) -> bool:
+        if end > len(self._data):
+            return True
+        sectors = range(start - start % _SECTOR_SIZE, end, _SECTOR_SIZE)
+        return any(not any(self._data[max(start, sector) : min(end, sector + _SECTOR_SIZE)]) for sector in sectors)
+
+
+def read_log_state(data_directory: Path) -> LogState | None:
+    """Return None if `data_directory` holds no log. Raises `ValueError` or `OSError` if the log is unreadable."""
+    paths = sorted(data_directory.glob("member/wal/*.wal"))
+    if not paths:
+        return None
+    newest = _Segment(paths[-1])
+    newest.drop_torn_tail()
+    record_type, metadata = newest.read_record(1)
+    if record_type != _RecordType.METADATA:
+        raise ValueError(f"{paths[-1].name} does not start with a metadata record")
+    commit_index, snapshot, entries = _read_since_snapshot(_read_backwards(newest, paths[:-1]))
+    snapshot_position = (snapshot.get_integer(2), snapshot.get_integer(1))
+    last_term, last_index = (entries[-1].get_integer(2), entries[-1].get_integer(3)) if entries else snapshot_position
+    committed = [entry for entry in entries if entry.get_integer(3) <= commit_index]
+    voter_ids = _replay_membership(_read_snapshot_membership(data_directory, snapshot), committed)
+    return LogState(metadata.get_integer(2), metadata.get_integer(1), last_term, last_index, commit_index, voter_ids)
+
+
+def _read_backwards(newest: _Segment, older_paths: list[Path]) -> Iterator[tuple[int, Message]]:
+    yield from newest.read_backwards()
+    for path in reversed(older_paths):
+        yield from _Segment(path).read_backwards()
+
+
+def _read_since_snapshot(records: Iterator[tuple[int, Message]]) -> tuple[int, Message, list[Message]]:
+    """Return the commit index, the last committed snapshot and the entries after it. `records` is newest first."""
+    commit_index = 0
+    lowest_index = math.inf
+    snapshots: list[Message] = []
+    snapshot: Message | None = None
+    entries: list[Message] = []
+    for record_type, content in records:
+        if record_type == _RecordType.HARD_STATE:
+            commit_index = max(commit_index, content.get_integer(3))
+        elif record_type == _RecordType.SNAPSHOT:
+            snapshots.append(content)
+        elif record_type == _RecordType.ENTRY and content.get_integer(3) < lowest_index:
+            # An entry that was written later replaces those at its own and higher indexes.
+            lowest_index = content.get_integer(3)
+            entries.append(content)
+        # A snapshot from the leader is recorded before the hard state that commits it, and is void without that.
+        snapshot = next((item for item in snapshots if item.get_integer(1) <= commit_index), None)
+        if snapshot and lowest_index <= snapshot.get_integer(1):
+            break
+    if snapshot is None:
+        raise ValueError("the log contains no snapshot record")
+    snapshot_index = snapshot.get_integer(1)
+    return commit_index, snapshot, [entry for entry in reversed(entries) if entry.get_integer(3) > snapshot_index]
+
+
+def _read_snapshot_membership(data_directory: Path, snapshot: Message) -> Message:
+    """Return the `ConfState`, which the log's snapshot record contains only since etcd 3.5."""
+    index, term = snapshot.get_integer(1), snapshot.get_integer(2)
+    if index == 0 or snapshot.get_bytes(3):
+        return snapshot.get_message(3)
+    path = data_directory / "member" / "snap" / f"{term:016x}-{index:016x}.snap"
+    envelope = Message(path.read_bytes())
+    if google_crc32c.value(envelope.get_bytes(2)) != envelope.get_integer(1):
+        raise ValueError(f"{path.name} does not match its checksum")
+    return envelope.get_message(2).get_message(2).get_message(1)
+
+
+def _replay_membership(configuration: Message, entries: list[Message]) -> frozenset[int]:
+    voter_ids, removed_ids = set(configuration.get_integers(1)), set()
+    for entry in entries:
+        if entry.get_integer(1) != _CONFIGURATION_ENTRY:
+            continue
+        change = entry.get_message(4)
+        change_type, member_id = change.get_integer(2), change.get_integer(3)
+        if change_type == _ChangeType.ADD_VOTER:
+            voter_ids.add(member_id)
+        elif change_type == _ChangeType.REMOVE:
+            removed_ids.add(member_id)
+    return frozenset(voter_ids - removed_ids)

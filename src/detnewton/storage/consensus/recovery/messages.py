@@ -1,0 +1,67 @@
+"""What the replicas' supervisors tell each other."""
+
+from enum import StrEnum
+
+import msgspec
+
+from detnewton.storage.consensus.etcd.wal import LogState
+
+
+class Phase(StrEnum):
+    PREPARING = "preparing"
+    """The member is stopped, and its disk has not been inspected."""
+    WAITING = "waiting"
+    """The member is stopped, and `Report.disk` describes its disk."""
+    STARTING = "starting"
+    """The member runs, in a new cluster or from its own disk, and has not yet reached a quorum."""
+    LEARNING = "learning"
+    """The member catches up as a learner, which does not vote."""
+    VOTING = "voting"
+
+
+class Disk(msgspec.Struct, frozen=True):
+    log: LogState | None
+    """None if the disk is empty or the log is unreadable."""
+    defect: str | None = None
+    """Why the member cannot start from this disk."""
+    is_continuous: bool = False
+    """Whether the supervisor has run since the member last voted, so that the disk cannot be an old copy."""
+
+    @property
+    def is_blank(self) -> bool:
+        """Whether the disk has never stored an entry from a leader. Term 1 holds only the initial membership."""
+        return self.defect is None and (self.log is None or self.log.last_term <= 1)
+
+
+class Report(msgspec.Struct, frozen=True):
+    name: str
+    incarnation: str
+    """Random, and replaced whenever the member stops. An incarnation starts its member at most once."""
+    phase: Phase
+    disk: Disk | None = None
+    """Set in the phases WAITING and STARTING."""
+    has_quorum: bool = False
+    is_forced: bool = False
+    founders: dict[str, str] = {}
+    """The incarnations, by name, that form the new cluster which this member has started."""
+
+
+class Caller(msgspec.Struct, frozen=True):
+    name: str
+    url: str
+
+
+class AdmissionRequest(msgspec.Struct, frozen=True):
+    caller: Caller
+    peer_url: str
+
+
+class Admission(msgspec.Struct, frozen=True):
+    sponsor: str
+    member_id: int
+    peer_urls: dict[str, str]
+    """Of all members, the new learner included, by name."""
+
+
+class PromotionRequest(msgspec.Struct, frozen=True):
+    member_id: int

@@ -1,0 +1,82 @@
+"""Requests to the other replicas' supervisors."""
+
+import asyncio
+import logging
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.errors import DetnewtonError
+from detnewton.security.http import describe_request_error
+from detnewton.storage.consensus.recovery.messages import Caller, Report
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+ROUTE_PREFIX = "/peer/v1/consensus/"
+
+
+class PeerError(DetnewtonError):
+    """A replica was unreachable or refused a request."""
+
+
+class Peers:
+    def __init__(self, config: ConsensusConfig, name: str, session: aiohttp.ClientSession) -> None:
+        self.caller = Caller(name, config.get_replica(name).url)
+        self.urls = {replica.name: replica.url for replica in config.replicas if replica.name != name}
+        """Updated in place when a replica moves."""
+        self._session = session
+        self._timeouts = config.timeouts
+
+    async def collect_reports(self) -> dict[str, Report]:
+        """Return the reports of the replicas that answer. Each request also announces this replica's URL."""
+        reports = await asyncio.gather(*map(self._fetch_report, self.urls))
+        return {report.name: report for report in reports if report}
+
+    async def follow_move(self, caller: Caller) -> bool:
+        """Adopt the URL of `caller`, unless a replica of that name still answers at the known URL."""
+        if caller.name not in self.urls:
+            return False
+        if self.urls[caller.name] != caller.url:
+            if await self._fetch_report(caller.name):
+                return False
+            logger.info("replica %s has moved to %s", caller.name, caller.url)
+            self.urls[caller.name] = caller.url
+        return True
+
+    async def is_refusing_connections(self, name: str) -> bool:
+        """Whether the machine of replica `name` answers, but no process listens there."""
+        try:
+            await self.call_peer(name, "report", self.caller, Report, self._timeouts.leader_lease / 4)
+        except PeerError as error:
+            cause = error.__cause__
+            return isinstance(cause, aiohttp.ClientConnectorError) and isinstance(
+                cause.os_error, ConnectionRefusedError
+            )
+        return False
+
+    async def call_peer(
+        self, name: str, method: str, body: msgspec.Struct, response_type: type[T], timeout_seconds: float
+    ) -> T:
+        url = self.urls[name].rstrip("/") + ROUTE_PREFIX + method
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(url, data=msgspec.json.encode(body)) as reply,
+            ):
+                if reply.status != 200:
+                    raise PeerError(f"{name} refused {method}: {await reply.text()}")
+                return msgspec.json.decode(await reply.read(), type=response_type)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise PeerError(f"{name} did not answer {method}: {describe_request_error(error)}") from error
+
+    async def _fetch_report(self, name: str) -> Report | None:
+        try:
+            report = await self.call_peer(name, "report", self.caller, Report, self._timeouts.read)
+        except PeerError as error:
+            logger.debug("%s", error)
+            return None
+        return report if report.name == name else None

@@ -1,0 +1,184 @@
+"""One run of the etcd member: its start, its promotion if it is a learner, and its monitoring until it fails."""
+
+import asyncio
+import hashlib
+import itertools
+from contextlib import suppress
+from typing import NoReturn
+
+from detnewton.concurrency.tasks import wait_for_first
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberStatus
+from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess
+from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.recovery.messages import Admission, Phase, PromotionRequest
+from detnewton.storage.consensus.recovery.peers import PeerError, Peers
+from detnewton.storage.consensus.recovery.planning import Found, Resume, must_stop_for_restart
+from detnewton.storage.consensus.recovery.state import MemberState
+from detnewton.storage.consensus.store import StoreUnavailableError
+
+Start = Found | Resume | Admission
+
+_POLL_INTERVAL = 0.005
+_LEARNER_TIMEOUT_FACTOR = 6
+"""A learner downloads the whole database, so it gets this multiple of the timeout of other starts."""
+
+
+class MemberError(DetnewtonError):
+    """The member failed, or must be stopped."""
+
+
+class _StalledLearnerError(Exception):
+    """The learner's snapshot covered its own announcement. etcd repeats that after 6 s, or at once when restarted."""
+
+
+class MemberRunner:
+    def __init__(
+        self, config: ConsensusConfig, member: EtcdMember, store: EtcdStore, peers: Peers, state: MemberState
+    ) -> None:
+        self._config = config
+        self._timeouts = config.timeouts
+        self._member = member
+        self._store = store
+        self._peers = peers
+        self._state = state
+        self._process: MemberProcess | None = None
+
+    async def run_member(self, start: Start) -> NoReturn:
+        """Raises, with the member stopped, when it fails or its log is needed for a restart of the cluster."""
+        if isinstance(start, Admission):
+            self._state.update_report(phase=Phase.LEARNING, disk=None)
+        else:
+            self._state.update_report(phase=Phase.STARTING)
+        if initial_cluster := self._get_initial_cluster(start):
+            self._state.voter_status = self._state.defect = None
+            await asyncio.to_thread(self._member.delete_data)
+        self._store.corruption = None
+        try:
+            with suppress(_StalledLearnerError):
+                await self._run_process(start, initial_cluster)
+            await self._run_process(start, None)
+        finally:
+            self._state.begin_incarnation(Phase.PREPARING)
+
+    async def transfer_leadership(self) -> None:
+        """Call before a clean shutdown. Does nothing unless the member leads Raft."""
+        if self._process and self._state.is_raft_leader:
+            await self._process.stop_gracefully(self._timeouts.raft_election)
+
+    async def _run_process(self, start: Start, initial_cluster: InitialCluster | None) -> NoReturn:
+        self._state.set_problem("catching up as a learner" if isinstance(start, Admission) else "waiting for a quorum")
+        async with self._member.run_process(initial_cluster) as process:
+            self._process = process
+            try:
+                await wait_for_first(
+                    process.exited.wait(),
+                    self._start_and_monitor(start, is_first_process=initial_cluster is not None),
+                    self._wait_for_cluster_restart(),
+                )
+            finally:
+                self._state.update_report(has_quorum=False)
+                self._state.set_problem("stopping")
+                self._record_defect(start, process)
+        raise MemberError(process.describe_exit())
+
+    def _record_defect(self, start: Start, process: MemberProcess) -> None:
+        if self._store.corruption:
+            self._state.defect = self._store.corruption
+        elif isinstance(start, Resume) and self._state.report.phase is Phase.STARTING and process.has_failed:
+            self._state.defect = process.describe_exit()
+
+    def _get_initial_cluster(self, start: Start) -> InitialCluster | None:
+        if isinstance(start, Resume):
+            return None
+        if isinstance(start, Admission):
+            return InitialCluster(start.peer_urls)
+        token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
+        return InitialCluster({replica.name: str(replica.etcd_peer_url) for replica in self._config.replicas}, token)
+
+    async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
+        factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, Admission) else 1
+        timeout_seconds = factor * self._timeouts.unresponsive_member
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                if isinstance(start, Admission):
+                    if is_first_process:
+                        await wait_for_first(self._wait_until_serving(), self._detect_stalled_learner())
+                    await self._request_promotion(start)
+                elif isinstance(start, Found):
+                    await self._announce_founders(start)
+                await self._wait_for_quorum()
+        except TimeoutError:
+            raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
+        await self._store.verify_checksums()
+        self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True)
+        await self._monitor_member()
+
+    async def _announce_founders(self, start: Found) -> None:
+        """etcd creates its log after it has queried the other founders, so the next one can start then."""
+        while not self._member.has_log():
+            await asyncio.sleep(_POLL_INTERVAL)
+        self._state.update_report(founders=start.founders)
+
+    async def _wait_until_serving(self) -> MemberStatus:
+        """A member serves clients only once it has applied its own announcement, and so every earlier write."""
+        while (status := await self._probe_member()) is None:
+            await asyncio.sleep(_POLL_INTERVAL)
+        return status
+
+    async def _detect_stalled_learner(self) -> NoReturn:
+        while not self._member.has_snapshot():
+            await asyncio.sleep(_POLL_INTERVAL)
+        await asyncio.sleep(self._timeouts.raft_election)
+        raise _StalledLearnerError
+
+    async def _request_promotion(self, admission: Admission) -> None:
+        request = PromotionRequest(admission.member_id)
+        sponsors = itertools.cycle([admission.sponsor, *self._peers.urls])
+        while (await self._wait_until_serving()).is_learner:
+            with suppress(PeerError):
+                await self._peers.call_peer(next(sponsors), "promotion", request, type(None), self._timeouts.write)
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _wait_for_quorum(self) -> None:
+        while True:
+            with suppress(StoreUnavailableError):
+                return await self._store.confirm_quorum()
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _probe_member(self) -> MemberStatus | None:
+        with suppress(GatewayError, TimeoutError):
+            async with asyncio.timeout(self._timeouts.read):
+                return await self._store.gateway.get_status()
+        return None
+
+    async def _monitor_member(self) -> NoReturn:
+        """Time is counted in probes, so that a pause of this process is not taken for a failure of the member."""
+        interval = self._timeouts.raft_election / 4
+        silent_seconds = leaderless_seconds = 0.0
+        while not self._store.corruption:
+            status = await self._probe_member()
+            has_quorum = bool(status and status.leader)
+            silent_seconds = 0.0 if status else silent_seconds + self._timeouts.read
+            leaderless_seconds = 0.0 if has_quorum else leaderless_seconds + interval
+            self._state.voter_status = status or self._state.voter_status
+            self._state.update_report(has_quorum=has_quorum, is_forced=self._state.report.is_forced and not has_quorum)
+            if silent_seconds > self._timeouts.unresponsive_member:
+                raise MemberError(f"the etcd member has not answered for {silent_seconds:.0f} s")
+            if silent_seconds > self._timeouts.read:
+                self._state.set_problem("the etcd member does not answer")
+            elif leaderless_seconds > self._timeouts.read:
+                self._state.set_problem("no quorum: a majority of the replicas is down or unreachable")
+            elif has_quorum:
+                self._state.set_problem(None)
+            await asyncio.sleep(interval)
+        raise MemberError(self._store.corruption)
+
+    async def _wait_for_cluster_restart(self) -> NoReturn:
+        """The polls also keep this replica's URL known to the others."""
+        while True:
+            await asyncio.sleep(self._timeouts.raft_election)
+            reports = await self._peers.collect_reports()
+            if must_stop_for_restart(self._state.report, list(reports.values()), self._config.majority):
+                raise MemberError("no quorum: comparing this disk with those of the restarted replicas")

@@ -1,0 +1,53 @@
+"""What a replica knows about its own etcd member."""
+
+import asyncio
+import logging
+import secrets
+from typing import Any
+
+from msgspec.structs import replace
+
+from detnewton.storage.consensus.etcd.gateway import MemberStatus
+from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.recovery.messages import Phase, Report
+
+logger = logging.getLogger(__name__)
+
+
+class MemberState:
+    def __init__(self, name: str, store: EtcdStore) -> None:
+        self.report = Report(name, secrets.token_hex(16), Phase.PREPARING)
+        self.problem: str | None = None
+        self.is_ready = asyncio.Event()
+        self.voter_status: MemberStatus | None = None
+        """The member's last status as a voter, unless its data has been deleted since."""
+        self.defect: str | None = None
+        """Why the data on disk has proved unusable."""
+        self._store = store
+        self.set_problem("starting")
+
+    @property
+    def is_raft_leader(self) -> bool:
+        status = self.voter_status
+        return self.problem is None and status is not None and status.leader == status.header.member_id
+
+    def get_report(self) -> Report:
+        return self.report
+
+    def update_report(self, **changes: Any) -> None:
+        self.report = replace(self.report, **changes)
+
+    def begin_incarnation(self, phase: Phase) -> None:
+        self.report = Report(self.report.name, secrets.token_hex(16), phase, is_forced=self.report.is_forced)
+
+    def set_problem(self, problem: str | None) -> None:
+        """The store refuses every request until the problem is None."""
+        if problem == self.problem:
+            return
+        logger.info("etcd member: %s", problem or "ready")
+        self.problem = problem
+        self._store.set_problem(problem)
+        if problem is None:
+            self.is_ready.set()
+        else:
+            self.is_ready.clear()

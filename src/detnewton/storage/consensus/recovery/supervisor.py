@@ -1,0 +1,129 @@
+"""Keeps this replica's etcd member running: inspects its disk, waits for a safe plan, and starts it again."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn
+
+from msgspec.structs import replace
+
+from detnewton.concurrency.tasks import run_in_background
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.etcd.member import EtcdMember
+from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.etcd.wal import read_log_state
+from detnewton.storage.consensus.recovery.messages import Admission, AdmissionRequest, Disk, Phase
+from detnewton.storage.consensus.recovery.peers import PeerError, Peers
+from detnewton.storage.consensus.recovery.planning import Found, Plan, Rejoin, Resume, Wait, plan_start
+from detnewton.storage.consensus.recovery.runner import MemberRunner, Start
+from detnewton.storage.consensus.recovery.state import MemberState
+
+logger = logging.getLogger(__name__)
+
+BeforeVoting = Callable[[bool], Coroutine[Any, Any, None]]
+"""Repairs the replica's other data. The argument says whether an operator has forced the recovery."""
+
+_MINIMUM_INTERVAL = 0.01
+_MAXIMUM_INTERVAL = 0.5
+_MAXIMUM_BACKOFF = 4.0
+
+
+class Supervisor:
+    def __init__(
+        self, config: ConsensusConfig, member: EtcdMember, store: EtcdStore, peers: Peers, before_voting: BeforeVoting
+    ) -> None:
+        self.state = MemberState(peers.caller.name, store)
+        self.runner = MemberRunner(config, member, store, peers, self.state)
+        self._timeouts = config.timeouts
+        self._names = [replica.name for replica in config.replicas]
+        self._member = member
+        self._peers = peers
+        self._before_voting = before_voting
+
+    async def supervise_member(self) -> NoReturn:
+        backoff = _MINIMUM_INTERVAL
+        while True:
+            start_time = time.monotonic()
+            try:
+                await self.runner.run_member(await self._prepare_start())
+            except Exception as error:
+                is_expected = isinstance(error, DetnewtonError | OSError)
+                logger.warning("restarting the etcd member: %s", error, exc_info=not is_expected)
+                self.state.set_problem(str(error))
+            has_failed_early = time.monotonic() - start_time < _MAXIMUM_BACKOFF
+            backoff = min(4 * backoff, _MAXIMUM_BACKOFF) if has_failed_early else _MINIMUM_INTERVAL
+            await asyncio.sleep(backoff)
+
+    async def _prepare_start(self) -> Start:
+        self.state.begin_incarnation(Phase.PREPARING)
+        disk = await asyncio.to_thread(self._inspect_disk)
+        if not disk.is_continuous:
+            await self._repair_other_data()
+        start_time = time.monotonic()
+        has_been_refused = False
+        while True:
+            waited_seconds = time.monotonic() - start_time
+            match await self._make_plan(disk, waited_seconds):
+                case Found() | Resume() as start:
+                    return start
+                case Wait(reason):
+                    self.state.set_problem(reason)
+                case Rejoin(sponsors):
+                    # Replicas that return together ask the same sponsor first, which admits them in turn.
+                    sponsor = random.choice(sponsors) if has_been_refused else sponsors[0]
+                    if admission := await self._request_admission(sponsor):
+                        return admission
+                    has_been_refused = True
+            await asyncio.sleep(min(_MINIMUM_INTERVAL + waited_seconds / 20, _MAXIMUM_INTERVAL))
+
+    def _inspect_disk(self) -> Disk:
+        try:
+            log = read_log_state(self._member.data_directory)
+        except (ValueError, OSError) as error:
+            return Disk(None, f"etcd's log is unreadable: {error}")
+        if log is None:
+            return Disk(None)
+        status = self.state.voter_status
+        is_continuous = bool(
+            status and log.member_id == status.header.member_id and log.last_index >= status.raft_index
+        )
+        return Disk(log, self.state.defect, is_continuous)
+
+    async def _repair_other_data(self) -> None:
+        """Run `before_voting`, and run it again if an operator forces the recovery meanwhile, here or on a peer."""
+        self.state.set_problem("repairing the archive before voting")
+        async with (
+            run_in_background(self._before_voting(False)) as repair,
+            run_in_background(self._wait_until_forced()) as force,
+        ):
+            await asyncio.wait([repair, force], return_when=asyncio.FIRST_COMPLETED)
+        if repair.cancelled() or self.state.report.is_forced:
+            await self._before_voting(True)
+
+    async def _wait_until_forced(self) -> None:
+        while not self.state.report.is_forced:
+            if any(report.is_forced for report in (await self._peers.collect_reports()).values()):
+                return
+            await asyncio.sleep(_MAXIMUM_INTERVAL)
+
+    async def _make_plan(self, disk: Disk, waited_seconds: float) -> Plan:
+        start_problem = self._member.find_start_problem()
+        self.state.update_report(phase=Phase.WAITING, disk=replace(disk, defect=start_problem or disk.defect))
+        if start_problem:
+            return Wait(start_problem)
+        name = self.state.report.name
+        reports = await self._peers.collect_reports() | {name: self.state.report}
+        return plan_start(name, self._names, reports, waited_seconds > self._timeouts.unresponsive_member)
+
+    async def _request_admission(self, sponsor: str) -> Admission | None:
+        # The request can remove the member that this incarnation would start as a founder.
+        self.state.begin_incarnation(Phase.WAITING)
+        request = AdmissionRequest(self._peers.caller, self._member.peer_url)
+        try:
+            return await self._peers.call_peer(sponsor, "admission", request, Admission, 2 * self._timeouts.write)
+        except PeerError as error:
+            self.state.set_problem(f"waiting to rejoin: {error}")
+            return None

@@ -1,0 +1,54 @@
+"""Keeps etcd's leadership off the leading replica, so that the loss of one machine needs only one election.
+
+etcd's election takes seconds between distant sites, and no read succeeds meanwhile. See journal/leader-election.md.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Callable
+from contextlib import AbstractAsyncContextManager
+from typing import NoReturn
+
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.storage.consensus.etcd.gateway import Gateway, GatewayError, MemberList
+from detnewton.storage.consensus.recovery.messages import Phase
+from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.recovery.state import MemberState
+
+logger = logging.getLogger(__name__)
+
+WriteLock = Callable[[], AbstractAsyncContextManager[object]]
+
+_RETRY_DELAY_SECONDS = 60.0
+"""A failed transfer has blocked all requests for one election timeout, so it is not repeated soon."""
+
+
+class LeaderSeparator:
+    def __init__(self, config: ConsensusConfig, gateway: Gateway, peers: Peers, state: MemberState) -> None:
+        self._config = config
+        self._gateway = gateway
+        self._peers = peers
+        self._state = state
+
+    async def keep_separate(self, lock_writes: WriteLock) -> NoReturn:
+        """Run while this replica leads. etcd drops the writes sent during a transfer, so `lock_writes` defers them."""
+        while True:
+            await asyncio.sleep(self._config.timeouts.leader_lease)
+            try:
+                if self._state.is_raft_leader and (member_id := await self._choose_successor()):
+                    async with lock_writes(), asyncio.timeout(self._config.timeouts.read):
+                        body = {"targetID": str(member_id)}
+                        await self._gateway.call_method("maintenance/transfer-leadership", body, dict)
+            except (GatewayError, TimeoutError) as error:
+                logger.info("etcd's leadership stays with this replica: %r", error)
+                await asyncio.sleep(_RETRY_DELAY_SECONDS)
+
+    async def _choose_successor(self) -> int | None:
+        """Return None unless the other voters would form a quorum without this replica."""
+        reports = await self._peers.collect_reports()
+        names = {name for name, report in reports.items() if report.phase is Phase.VOTING and report.has_quorum}
+        async with asyncio.timeout(self._config.timeouts.read):
+            members = (await self._gateway.call_method("cluster/member/list", {}, MemberList)).members
+        member_ids = [member.member_id for member in members if member.name in names and not member.is_learner]
+        return random.choice(member_ids) if len(member_ids) >= self._config.majority else None

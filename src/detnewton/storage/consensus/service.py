@@ -1,0 +1,117 @@
+"""The entry point of the package: one replica's store, election and etcd member."""
+
+import asyncio
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import aiohttp
+from aiohttp import web
+
+from detnewton.concurrency.tasks import run_in_background
+from detnewton.config.consensus import ConsensusConfig
+from detnewton.errors import InputError
+from detnewton.security.tls import TlsFiles
+from detnewton.storage.consensus.directory import check_store_kind, lock_directory
+from detnewton.storage.consensus.election import Election, FailureDetection
+from detnewton.storage.consensus.etcd.member import EtcdMember
+from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.recovery.admissions import Admissions
+from detnewton.storage.consensus.recovery.peers import Peers
+from detnewton.storage.consensus.recovery.routes import build_routes
+from detnewton.storage.consensus.recovery.state import MemberState
+from detnewton.storage.consensus.recovery.supervisor import BeforeVoting, Supervisor
+from detnewton.storage.consensus.separation import LeaderSeparator, WriteLock
+from detnewton.storage.consensus.sqlite_store import open_sqlite_store
+from detnewton.storage.consensus.store import Store
+
+
+@dataclass(frozen=True, slots=True)
+class Consensus:
+    store: Store
+    election: Election
+    routes: list[web.RouteDef] = field(default_factory=list)
+    """To be served at once, behind the peer credential: no member starts until the supervisors reach each other."""
+    peer_urls: Mapping[str, str] = field(default_factory=dict)
+    """The other replicas' URLs by name. The mapping changes when a replica moves."""
+    _member_state: MemberState | None = None
+    _separator: LeaderSeparator | None = None
+
+    @property
+    def problem(self) -> str | None:
+        """Why this replica cannot use the store, or None if it can."""
+        return self._member_state.problem if self._member_state else None
+
+    async def wait_until_ready(self) -> None:
+        if self._member_state:
+            await self._member_state.is_ready.wait()
+
+    async def separate_leaders(self, lock_writes: WriteLock) -> None:
+        """Keep etcd's leadership on another replica until cancelled. The leader runs this during its term."""
+        await (self._separator.keep_separate(lock_writes) if self._separator else asyncio.Event().wait())
+
+    def force_recovery(self) -> None:
+        """Let the reachable majority start without proof that its disks are current. This can lose saved writes."""
+        if self._member_state:
+            self._member_state.update_report(is_forced=True)
+
+
+@asynccontextmanager
+async def open_consensus(
+    config: ConsensusConfig,
+    name: str,
+    data_directory: Path,
+    *,
+    session: aiohttp.ClientSession,
+    certificates: TlsFiles | None,
+    before_voting: BeforeVoting,
+) -> AsyncIterator[Consensus]:
+    """Open the store of the replica `name`. With several replicas, the member recovers in the background.
+
+    `session` carries the peer credential. `before_voting` completes before an etcd member starts. Enter the block
+    on a thread that outlives it, because the kernel kills the member when that thread exits.
+    """
+    directory = data_directory / "consensus"
+    check_store_kind(directory, len(config.replicas))
+    if len(config.replicas) == 1:
+        context = _open_single(config, name, directory)
+    elif certificates is None:
+        raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
+    else:
+        context = _open_replicated(config, name, directory, session, certificates, before_voting)
+    async with context as consensus, run_in_background(consensus.election.follow_leader()):
+        yield consensus
+
+
+@asynccontextmanager
+async def _open_single(config: ConsensusConfig, name: str, directory: Path) -> AsyncIterator[Consensus]:
+    async with open_sqlite_store(directory) as store:
+        yield Consensus(store, Election(store, name, config.timeouts))
+
+
+@asynccontextmanager
+async def _open_replicated(
+    config: ConsensusConfig,
+    name: str,
+    directory: Path,
+    session: aiohttp.ClientSession,
+    certificates: TlsFiles,
+    before_voting: BeforeVoting,
+) -> AsyncIterator[Consensus]:
+    member = EtcdMember(config.get_replica(name), config.timeouts, directory, certificates)
+    open_store = partial(open_etcd_store, directory, config.timeouts)
+    peers = Peers(config, name, session)
+    with lock_directory(directory):
+        async with open_store() as store:
+            supervisor = Supervisor(config, member, store, peers, before_voting)
+            routes = build_routes(supervisor.state.get_report, Admissions(store, peers), peers, config.timeouts.write)
+            detection = FailureDetection(open_store, peers.is_refusing_connections)
+            election = Election(store, name, config.timeouts, detection)
+            separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)
+            async with run_in_background(supervisor.supervise_member()):
+                try:
+                    yield Consensus(store, election, routes, peers.urls, supervisor.state, separator)
+                finally:
+                    await supervisor.runner.transfer_leadership()
