@@ -9,7 +9,9 @@ class RoundKind(enum.StrEnum):
     DETERMINANTAL = "determinantal"
     POOLED = "pooled"
     GRADIENT = "gradient"
-    """Quasi-Newton baselines: workers send no step."""
+    """Workers send neither a step nor a Hessian."""
+    RENEWAL = "renewal"
+    """After publication, workers send the Hessians that they hold, for the next retrain's reference."""
 
 
 class RetrainState(enum.StrEnum):
@@ -29,8 +31,6 @@ class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
     largest_weight: float
     log_determinant_range: float
     log_determinant_deviation: float
-    blend: float = 1.0
-    """With a reference: the share of the average's correction to the reference's step that was applied."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):

@@ -42,6 +42,13 @@ class DataSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
 
 class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
     l2: Annotated[float, Meta(ge=0)] = 1e-6
+    l1: Annotated[float, Meta(ge=0)] = 0.0
+    standardize: bool = False
+    """The penalties apply to the coefficients of standardized columns."""
+    window: Annotated[int, Meta(ge=1, le=1000)] = 1
+    """The number of consecutive snapshots to train on."""
+    half_life: Annotated[float, Meta(gt=0)] | None = None
+    """A snapshot's weight halves with every `half_life` snapshots of age."""
     curvature: Curvature = Curvature.AUTO
     max_rounds: Annotated[int, Meta(ge=1, le=10_000)] = 50
     minimum_coverage: Annotated[float, Meta(ge=MINIMUM_COVERAGE, le=1)] = MINIMUM_COVERAGE
@@ -55,11 +62,17 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     """The gate rejects a model whose log-loss exceeds the current model's by this share, beyond sampling noise."""
 
     def __post_init__(self) -> None:
-        if not math.isfinite(self.l2):
-            raise ValueError(f"l2 must be finite, got {self.l2}")
+        for name, value in (("l2", self.l2), ("l1", self.l1)):
+            if not math.isfinite(value):
+                raise ValueError(f"{name} must be finite, got {value}")
 
     def get_data_settings(self) -> DataSettings:
         return DataSettings(**{name: getattr(self, name) for name in DataSettings.__struct_fields__})
+
+
+def compute_decay(age: int, half_life: float | None) -> float:
+    """Return the factor on the sample weights of the snapshot at index `age` of a window."""
+    return 1.0 if half_life is None else math.exp2(-age / half_life)
 
 
 class TimingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -1,4 +1,9 @@
-"""Messages between the leader and the workers."""
+"""Messages between the leader and the workers.
+
+The leader broadcasts an `Assignment`, and each worker answers with its `Inventory`. The leader then sends each worker
+an `Allocation`, and again whenever splits move. Each `RoundRequest` is answered by one `Submission`. `WorkerProgress`
+reports each load once, and shows that a busy worker advances.
+"""
 
 import enum
 
@@ -6,54 +11,98 @@ import msgspec
 import numpy as np
 
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split, SplitSize, SplitSummary
+from detnewton.optimizer.task import Contribution
+
+PROGRESS_INTERVAL_SECONDS = 0.2
+"""A worker that loads or computes reports at this interval."""
+
+
+class WorkerIdentity(msgspec.Struct, frozen=True):
+    """What a worker's credential proves."""
+
+    name: str
+    site: str
+    shard: str | None = None
+    """The only shard that it may read; None for a member of a pool."""
 
 
 class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Load a snapshot, then answer with an `Announcement` or a `ShardFailure`."""
+    retrain_id: str
+    epoch: int
+    snapshots: list[str]
+    """The window, newest first."""
+    data_settings: DataSettings
+    half_life: float | None = None
+    listing_digests: dict[str, str] = {}
+    """By site, or under "" for every site: the digest of the files that the leader expects a pool worker to find."""
+    needs_fingerprints: bool = False
+
+
+class Inventory(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """What a worker can read. It is sent again whenever that changes."""
+
+    retrain_id: str
+    worker: str
+    files: list[FileEntry] | None
+    """None if they have the digest that the assignment gives for the worker's site."""
+    marked_ages: list[int] = []
+    """The snapshots whose completion marker the worker found."""
+    fingerprints: dict[str, str] = {}
+    """If the assignment asks: for each shard of the newest snapshot, the manifest's kind of fingerprint of its files."""
+    feature_names: list[str] = []
+    """Of its first readable file of the newest snapshot, in file order."""
+    cached_splits: list[Split] = []
+    thread_count: int = 1
+    memory_limit: int = 0
+    error: str = ""
+    """Why it could not list its files, or read any schema."""
+    is_input_error: bool = False
+
+
+class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """The splits that one worker loads and evaluates, by index in the retrain's split table, in the order of loading.
+
+    It replaces every earlier allocation of the same retrain and epoch.
+    """
 
     retrain_id: str
     epoch: int
-    snapshot: str
-    data_settings: DataSettings
-
-
-class ShardSummary(msgspec.Struct, frozen=True, kw_only=True, eq=False):
-    """A loaded shard. Moments are weighted, in raw units, over the training rows; zeros if there are none."""
-
-    fingerprint: str
+    worker: str
+    number: int
+    """Increases with each allocation of the epoch."""
     feature_names: list[str]
-    row_count: int
-    weight_sum: float
-    """`row_count` and `weight_sum` include held-out rows, as the manifest does."""
-    training_row_count: int
-    training_weight_sum: float
-    click_weight_sum: float
-    offset_mean: float
-    means: np.ndarray
-    variances: np.ndarray
-    click_means: np.ndarray
-    """Column means over the clicked rows; equal to `means` if there are none."""
-    minima: np.ndarray
-    maxima: np.ndarray
+    """In the order of every array on the wire."""
+    splits: dict[int, Split]
 
 
-class Announcement(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
-    retrain_id: str
-    shard: str
-    worker: str
-    site: str
-    summary: ShardSummary
-
-
-class ShardFailure(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """The worker cannot serve this retrain. `message` names the file, the column and the cause."""
-
-    retrain_id: str
-    shard: str
-    worker: str
+class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
     message: str
+    """Names the file, the column and the cause."""
     is_input_error: bool
-    """True for invalid content. False for a cause that may pass (file not there yet, I/O error): it is retried."""
+    """True for invalid content. False for a cause that may pass, which the worker retries."""
+    size: SplitSize = SplitSize()
+
+
+class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """`loaded` and `failures` hold what is new since the last report under this assignment, by split index.
+
+    A split is reported before the first contribution that covers it.
+    """
+
+    retrain_id: str
+    epoch: int
+    worker: str
+    loaded: dict[int, SplitSummary] = {}
+    failures: dict[int, SplitFailure] = {}
+    round_number: int = 0
+    """Of the request that it is working on, or has just answered."""
+    completed_share: float = 0.0
+    """Of that request's work under its newest allocation, loading included, by the splits' bytes."""
+    busy_seconds: float = 0.0
+    """Spent on that request so far."""
+    read_byte_count: int = 0
+    """Read from storage under this assignment so far."""
 
 
 class RoundTag(msgspec.Struct, frozen=True, array_like=True):
@@ -67,8 +116,6 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """The same for every worker. A newer request supersedes an older one."""
 
     tag: RoundTag
-    is_pooled: bool
-    """Submissions carry a Hessian."""
     dimension: int
     reference_digest: str | None
     """Content address of the reference blob that the worker needs for this request."""
@@ -76,29 +123,18 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True
     """An encoded `RoundTask`, opaque to the transport."""
 
 
-class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
-    """One shard's answer to one request. Its numerical fields are defined in `protocol.task`."""
-
-    shard: str
-    worker: str
-    scalars: np.ndarray
-    gradients: np.ndarray
-    steps: np.ndarray
-    scores: np.ndarray
-
-
 class Submission(msgspec.Struct, frozen=True, kw_only=True, eq=False, tag=True):
     """One contribution from a worker, or a batch from a relay.
 
-    Without `hessian`, each contribution is accepted or rejected by itself. With it, the submission is atomic:
-    if one contribution is rejected, the others are rejected as OVERLAPPING_SUM and may be summed and sent again.
+    Without `hessian`, each contribution is accepted or rejected by itself. With it, the submission is atomic and its
+    workers are of one site: if one contribution is rejected, the others are rejected as OVERLAPPING_SUM, and may be
+    summed and sent again.
     """
 
     tag: RoundTag
     contributions: list[Contribution]
     hessian: np.ndarray | None = None
-    """Packed upper triangle, `dimension * (dimension + 1) / 2` values: the plain sum over the contributions' shards.
-    A worker sends float32 or float64; a relay adds in float64."""
+    """Packed upper triangle: the plain sum over the contributions. A relay adds in float64."""
 
 
 class RejectionReason(enum.StrEnum):
@@ -108,11 +144,13 @@ class RejectionReason(enum.StrEnum):
     WRONG_REQUEST = "wrong_request"
     ROUND_CLOSED = "round_closed"
     DUPLICATE_SHARD = "duplicate_shard"
+    """Another worker's accepted contribution covers one of its splits."""
     DUPLICATE_WORKER = "duplicate_worker"
     OVERLAPPING_SUM = "overlapping_sum"
-    UNKNOWN_SHARD = "unknown_shard"
-    EXCLUDED_SHARD = "excluded_shard"
+    STALE_ALLOCATION = "stale_allocation"
+    """It covers a split that has since been moved to another worker or excluded."""
     NOT_ANNOUNCED = "not_announced"
+    """The leader lacks the worker's inventory, or its report of a split. The worker sends them again."""
     MALFORMED = "malformed"
     NON_FINITE = "non_finite"
     UNAUTHORIZED = "unauthorized"
@@ -122,20 +160,13 @@ class RejectionReason(enum.StrEnum):
 
 class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     reason: RejectionReason
-    shard: str
     worker: str
     tag: RoundTag | None = None
     detail: str = ""
 
 
-def count_hessian_values(dimension: int) -> int:
-    """Return the length of a packed upper triangle."""
-    return dimension * (dimension + 1) // 2
-
-
-def get_arrays(contribution: Contribution) -> tuple[np.ndarray, ...]:
-    return contribution.scalars, contribution.gradients, contribution.steps, contribution.scores
+WorkerMessage = Inventory | WorkerProgress | Submission
 
 
 def reject_contribution(contribution: Contribution, tag: RoundTag, reason: RejectionReason) -> Rejection:
-    return Rejection(reason=reason, shard=contribution.shard, worker=contribution.worker, tag=tag)
+    return Rejection(reason=reason, worker=contribution.worker, tag=tag)

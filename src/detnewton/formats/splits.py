@@ -1,0 +1,64 @@
+"""A snapshot's files, and the splits into which the leader divides them."""
+
+import msgspec
+
+
+class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """One data file. Copies on different machines have equal entries."""
+
+    age: int
+    """The index of its snapshot in the window; 0 is the newest."""
+    shard: str
+    path: str
+    """Relative to the snapshot."""
+    byte_count: int
+    is_splittable: bool
+    """A range of its rows can be read without reading the rows before it."""
+
+
+class Split(msgspec.Struct, frozen=True, array_like=True):
+    """Row range `part` of `part_count` nearly equal ranges of a file: the unit that is assigned, cached and counted."""
+
+    file: FileEntry
+    part: int = 0
+    part_count: int = 1
+
+    @property
+    def byte_count(self) -> float:
+        return self.file.byte_count / self.part_count
+
+
+class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
+    """What a worker loaded. Weights are those in the file, without the decay of a window."""
+
+    content_hash: str
+    """Of every value that was loaded. Copies of a split with different hashes cannot both be right."""
+    row_count: int
+    weight_sum: float
+    """`row_count` and `weight_sum` include held-out rows, as a manifest does."""
+    training_row_count: int
+    training_weight_sum: float
+    squared_weight_sum: float
+    click_weight_sum: float
+    """`squared_weight_sum` and `click_weight_sum` are over the training rows."""
+
+
+class SplitSize(msgspec.Struct, frozen=True, array_like=True):
+    """The size of a split that is not loaded. A field is None if the file does not reveal it."""
+
+    row_count: int | None = None
+    weight_sum: float | None = None
+
+
+class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True):
+    """What the leader knows of one shard of one snapshot before any worker has answered."""
+
+    age: int
+    shard: str
+    files: list[FileEntry] | None = None
+    """None if the leader cannot list them. The workers' inventories then supply them."""
+    size: SplitSize = SplitSize()
+    """Of the whole shard, from a manifest or from the configuration."""
+    is_upper_bound: bool = True
+    """False if `size` is exact. The loaded rows must then add up to it."""
+    fingerprint: str = ""

@@ -1,0 +1,1 @@
+"""What is minimized: the penalty, and the coordinates in which the nodes exchange derivatives."""

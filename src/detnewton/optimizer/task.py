@@ -1,0 +1,151 @@
+"""The numerical content of a request, and of a contribution that answers it."""
+
+import enum
+import math
+from collections.abc import Collection
+
+import msgspec
+import numpy as np
+
+from detnewton.formats.reports import RoundKind
+from detnewton.numerics.metrics import STATISTIC_COUNT
+from detnewton.objective.basis import Basis
+
+MOMENT_VECTOR_COUNT = 5
+_MAX_MAGNITUDE = 1e250
+"""Larger values count as non-finite, since their sums could overflow."""
+
+
+class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """One worker's answer to one request, over the splits of one allocation."""
+
+    worker: str
+    allocation_number: int
+    terms: np.ndarray
+    """One row of `Term` for each of `RoundTask.points`, then for each pending point of which it owes a split."""
+    moments: np.ndarray
+    """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
+    curvature: np.ndarray
+    """`Curvature` values, if the task has a Hessian point."""
+    steps: np.ndarray
+    """In a determinantal round, its local Newton step at each candidate."""
+    scores: np.ndarray
+    """Validation statistics of each candidate and of the model in service."""
+
+    def get_arrays(self) -> tuple[np.ndarray, ...]:
+        return self.terms, self.moments, self.curvature, self.steps, self.scores
+
+
+class Term(enum.IntEnum):
+    """Sums over rows at one point, weighted by sample weight and without the penalty."""
+
+    WEIGHT = 0
+    LOSS = 1
+    MOVEMENT = 2
+    """Not a sum: the largest change of a margin since the Hessian point."""
+    GRADIENT = 3
+    """The first of `dimension` entries."""
+
+
+class Curvature(enum.IntEnum):
+    LOG_DETERMINANT = 0
+    FLOOR = 1
+    """The rows that it used have at least this multiple of the mean Hessian that it sends, if it is asked for one in a
+    pooled round, and otherwise of its group's reference."""
+    LEVERAGE = 2
+    """No row that counts towards the floor has a larger `row @ inverse(reference) @ row`."""
+    LOST_LEVERAGE = 3
+    """The mean of curvature times leverage that the rows beyond LEVERAGE hold."""
+
+
+class PendingPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """An earlier point whose sums lack `missing_splits`."""
+
+    coefficients: np.ndarray
+    missing_splits: list[int]
+    hessian_point: np.ndarray | None
+    is_start: bool
+
+
+class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """A point is the raw coefficients, then the intercept: exactly the numbers that a model would be written with."""
+
+    kind: RoundKind
+    candidates: list[np.ndarray]
+    base: np.ndarray | None = None
+    """The point from which the candidates were derived. None in the starting round, which has one candidate."""
+    pending: list[PendingPoint] = []
+    basis: Basis | None = None
+    """Absent in the starting round, whose gradients are centred by each worker's own medians."""
+    penalty: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
+    """The diagonal of the penalty's Hessian, in raw units."""
+    hessian_point: np.ndarray | None = None
+    """Where the Hessians are, or were last, computed."""
+    is_sampled: bool = True
+    """A large worker may compute its Hessian from a sample of its rows."""
+    hessian_senders: list[str] = []
+    """The workers that send their Hessian although the round is not pooled."""
+    group_shares: dict[str, float] = {}
+    """By site; or only "", if all workers hold like samples."""
+    targets: list[np.ndarray] = []
+    """For each candidate, the part of the gradient there that the workers cannot measure. See `worker_step`."""
+    mean_curvature: float = 0.25
+    """Without a reference blob, the reference is this multiple of the identity."""
+    current_point: np.ndarray | None = None
+    score_center: float | None = None
+    """None if no scores are needed."""
+
+    @property
+    def dimension(self) -> int:
+        return len(self.candidates[0])
+
+    @property
+    def points(self) -> list[np.ndarray]:
+        return self.candidates if self.base is None else [*self.candidates, self.base]
+
+    def get_group(self, site: str) -> str:
+        return site if site in self.group_shares else ""
+
+    def expects_hessian(self, worker: str) -> bool:
+        return self.kind in (RoundKind.POOLED, RoundKind.RENEWAL) or worker in self.hessian_senders
+
+
+def count_hessian_values(dimension: int) -> int:
+    """Return the length of a packed upper triangle."""
+    return dimension * (dimension + 1) // 2
+
+
+def is_bounded(values: np.ndarray) -> bool:
+    return float(np.abs(values).max(initial=0.0)) < _MAX_MAGNITUDE
+
+
+class ContributionLayout:
+    """The array sizes that a task calls for."""
+
+    def __init__(self, task: RoundTask) -> None:
+        self._task = task
+        self._missing_splits = [frozenset(point.missing_splits) for point in task.pending]
+
+    def find_owed_points(self, splits: Collection[int]) -> list[int]:
+        """Return the indices of the pending points that lack one of `splits`."""
+        return [index for index, missing in enumerate(self._missing_splits) if not missing.isdisjoint(splits)]
+
+    def compute_sizes(self, splits: Collection[int]) -> list[tuple[int, int]]:
+        """Return (length, bytes per value) for each of `Contribution.get_arrays`."""
+        task, owed = self._task, self.find_owed_points(splits)
+        has_moments = task.base is None or any(task.pending[index].is_start for index in owed)
+        scored_count = len(task.candidates) + (task.current_point is not None)
+        return [
+            ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
+            ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
+            (len(Curvature) * (task.hessian_point is not None), 8),
+            (len(task.candidates) * task.dimension * (task.kind is RoundKind.DETERMINANTAL), 8),
+            (scored_count * STATISTIC_COUNT * (task.score_center is not None), 4),
+        ]
+
+    def is_well_formed(self, contribution: Contribution, splits: Collection[int], weight_sum: float) -> bool:
+        """`weight_sum` is the training weight that was reported for `splits`, after decay."""
+        sizes = [(len(array), array.itemsize) for array in contribution.get_arrays()]
+        return sizes == self.compute_sizes(splits) and math.isclose(
+            contribution.terms[Term.WEIGHT], weight_sum, rel_tol=1e-9
+        )
