@@ -93,7 +93,7 @@ def preload_libraries(*, for_workers: bool) -> None:
         _import_aiohttp()
         import_module("detnewton.nodes.coordinator.process")
         return
-    from detnewton.numerics.dense_shard import limit_blas_threads, warm_up_kernels
+    from detnewton.numerics.split_rows import limit_blas_threads, warm_up_kernels
 
     # This walks the loaded libraries under the loader's lock, which can deadlock with an import in another thread.
     limit_blas_threads()

@@ -51,7 +51,7 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
     first_type, last_type = np.dtype(type_codes[0]), np.dtype(type_codes[-1])
 
     def accumulate_gradients(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (8, MAX_AXIS_COUNT))
+        shapes = carray(dimensions, (9, MAX_AXIS_COUNT))
         kernels.accumulate_gradients(
             carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
             carray(addresses[1], (shapes[1, 0], shapes[1, 1], shapes[1, 2]), np.float32),
@@ -61,6 +61,7 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
             carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float64),
             carray(addresses[6], (shapes[6, 0], shapes[6, 1]), np.float64),
             carray(addresses[7], (shapes[7, 0], shapes[7, 1], shapes[7, 2]), np.float64),
+            carray(addresses[8], (shapes[8, 0], shapes[8, 1], shapes[8, 2]), np.float32),
         )
 
     def gather_rows(addresses: Any, dimensions: Any) -> None:

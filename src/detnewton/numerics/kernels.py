@@ -13,7 +13,7 @@ import numba
 import numpy as np
 
 from detnewton.numerics.intrinsics import prefetch_line
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE
 
 Function = TypeVar("Function")
 
@@ -22,7 +22,6 @@ _LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
-_MAX_EXP_ARGUMENT = 600.0
 _MAX_INT64 = 2**63 - 1
 _GATHER_PREFETCH_COLUMN_COUNT = 4
 
@@ -45,12 +44,14 @@ def accumulate_gradients(
     point_pairs: np.ndarray,
     scratch: np.ndarray,
     sums: np.ndarray,
+    margins: np.ndarray,
 ) -> None:
     """Add the weighted gradient and loss of each point to `sums`, (pair_count, 2, dimension + 1).
 
     The two points of `point_pairs[p]` share the conversion to float64. A point has a coefficient for each column of
     `tiles`, then of `error_tiles`, then the intercept. Its sums have the same entries, then the loss. `scratch` is
-    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache.
+    (2, tile_row_count). A tile is read from memory once, and otherwise from the cache. `margins`, of shape
+    (pair_count, 2, row_count), receives every row's margin, clipped to the range in which a row has any curvature.
     """
     tile_count, column_count, row_count = tiles.shape
     for t in range(tile_count):
@@ -61,6 +62,8 @@ def accumulate_gradients(
             for part in range(2):
                 _add_margins(error_tiles[t] if part else tiles[t], part * column_count, point_pairs[p], scratch)
             for k in range(2):
+                for i in range(row_count):
+                    margins[p, k, np.uint64(t * row_count + i)] = min(max(scratch[k, i], -MAX_MARGIN), MAX_MARGIN)
                 _replace_margins_by_residuals(scratch[k], labels, weights, t * row_count, sums[p, k])
             for part in range(2):
                 _add_column_products(error_tiles[t] if part else tiles[t], part * column_count, scratch, sums[p])
@@ -133,7 +136,7 @@ def _evaluate_row(margin: float, label: float) -> tuple[float, float]:
     negative_k = _ROUNDING_ADDEND - rounded
     r = negative_k * _LN2_HIGH - abs(margin) + negative_k * _LN2_LOW
     power_of_two = float(np.int64(np.float64(rounded).view(np.int64) << 52).view(np.float64))
-    exponential = 0.0 if abs(margin) > _MAX_EXP_ARGUMENT else power_of_two * _evaluate_polynomial(_EXP_COEFFICIENTS, r)
+    exponential = 0.0 if abs(margin) > MAX_MARGIN else power_of_two * _evaluate_polynomial(_EXP_COEFFICIENTS, r)
     # log(1 + exponential) = 2 * atanh(z).
     z = exponential / (2.0 + exponential)
     loss = (0.0 if margin < 0 else margin) + z * _evaluate_polynomial(_LOG1P_COEFFICIENTS, z * z)

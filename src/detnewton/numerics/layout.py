@@ -9,9 +9,11 @@ ROW_GROUP_SIZE = 32
 CACHE_LINE_BYTES = 64
 STATISTIC_COUNT = 6
 MAX_AXIS_COUNT = 3
+MAX_MARGIN = 600.0
+"""Beyond this, `exp(-abs(margin))` counts as 0."""
 
 KERNEL_SIGNATURES = (
-    ("accumulate_gradients", "ffBddddd"),
+    ("accumulate_gradients", "ffBdddddf"),
     ("gather_rows", "fldddf"),
     ("gather_rows", "fldddd"),
     ("store_column", "fdddBfld"),

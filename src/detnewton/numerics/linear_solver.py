@@ -1,17 +1,14 @@
-"""Cholesky solves and log-determinants of penalized Hessians."""
+"""Cholesky solves, log-determinants and eigenvalue bounds of symmetric matrices."""
 
 from functools import cache, cached_property
 
 import numpy as np
-from scipy.linalg import cho_solve, lapack
+from scipy.linalg import cho_solve, eigh, lapack
 
 from detnewton.numerics.summation import compute_residual
 
-RELATIVE_DAMPING = 1e-12
-"""Added to the diagonal, relative to it, so that collinear columns do not break the factorization."""
-FLOAT32_TOLERANCE_LIMIT = 2e-5
-"""Below this tolerance of a column, the rounding error of a float32 Hessian could pass for curvature."""
-_ABSOLUTE_DAMPING = 1e-30
+MIN_DAMPING = 1e-14
+_MIN_DIAGONAL = 1e-200
 _MAX_REFINEMENT_COUNT = 8
 
 
@@ -34,14 +31,14 @@ def unpack_symmetric(packed: np.ndarray, dimension: int) -> np.ndarray:
 
 
 class CholeskySolver:
-    """Solves with `hessian + diag(penalty)`, with the diagonal scaled by `1 + damping`.
+    """Solves with a matrix whose diagonal is scaled by `1 + damping`.
 
-    `damping` is RELATIVE_DAMPING, or the smallest hundredfold multiple of it that makes the matrix positive definite.
+    If that is not positive definite, `damping` is raised tenfold until it is.
     """
 
-    def __init__(self, hessian: np.ndarray, penalty: np.ndarray, damping: float = RELATIVE_DAMPING) -> None:
-        diagonal = np.maximum(np.diag(hessian) + penalty, _ABSOLUTE_DAMPING)
-        self.matrix = hessian.copy()
+    def __init__(self, matrix: np.ndarray, damping: float = MIN_DAMPING) -> None:
+        diagonal = np.maximum(np.diag(matrix), _MIN_DIAGONAL)
+        self.matrix = matrix.copy()
         while True:
             np.fill_diagonal(self.matrix, diagonal * (1 + damping))
             self._factor, status = lapack.dpotrf(self.matrix.T, lower=True)
@@ -49,7 +46,7 @@ class CholeskySolver:
                 break
             if not np.isfinite(self.matrix).all():
                 raise FloatingPointError("the Hessian has a non-finite entry")
-            damping *= 100
+            damping *= 10
         self.damping = damping
 
     def compute_log_determinant(self) -> float:
@@ -60,24 +57,18 @@ class CholeskySolver:
         """The lower triangular T for which `T @ matrix @ T.T` is the identity."""
         return np.asarray(lapack.dtrtri(self._factor, lower=True)[0])
 
-    @cached_property
-    def _inverse_diagonal(self) -> np.ndarray:
-        return np.asarray(np.square(self.inverse_factor).sum(axis=0))
+    def compute_inflations(self) -> np.ndarray:
+        """Return each column's variance inflation factor: its curvature, over the part that no other column has."""
+        return np.asarray(np.square(self.inverse_factor).sum(axis=0) * np.diag(self.matrix))
 
-    def compute_tolerances(self) -> np.ndarray:
-        """Return the share of each column's curvature that the other columns do not explain (1 / inflation factor)."""
-        return np.asarray((self.damping == RELATIVE_DAMPING) / (self._inverse_diagonal * np.diag(self.matrix)))
-
-    def compute_sensitivities(self, column_ranges: np.ndarray) -> np.ndarray:
-        """Return, for each column, the most that a step of unit decrement can move a margin through it, squared."""
-        return np.asarray(self._inverse_diagonal * np.append(column_ranges, 1.0) ** 2)
-
-    def bound_smallest_eigenvalue(self, is_exact: bool) -> float:
-        """Return a lower bound, ignoring all-zero columns that have no penalty."""
-        is_used = np.diag(self.matrix) > 10 * _ABSOLUTE_DAMPING
-        if is_exact and is_used.any():
-            return max(0.0, float(np.linalg.eigvalsh(self.matrix[np.ix_(is_used, is_used)])[0]))
-        return 1 / float(self._inverse_diagonal.sum(where=is_used, initial=1.0))
+    def compute_floor(self, other: np.ndarray) -> float:
+        """Return the largest c for which `other - c * matrix` is positive semidefinite."""
+        whitened = lapack.dsygst(other, self._factor, lower=True)[0]
+        if not np.isfinite(whitened).all():
+            return 0.0
+        smallest = eigh(whitened, eigvals_only=True, subset_by_index=(0, 0), check_finite=False)[0]
+        # An eigenvalue is accurate only relative to the largest one.
+        return float(smallest - 1e-14 * np.abs(np.diag(whitened)).sum())
 
     def solve(self, targets: np.ndarray) -> np.ndarray:
         """Solve for one vector, or for each row of a matrix."""
@@ -94,19 +85,3 @@ class CholeskySolver:
             if np.linalg.norm(correction) <= 1e-8 * np.linalg.norm(solution):
                 break
         return solution
-
-    def multiply(self, vector: np.ndarray) -> np.ndarray:
-        return -compute_residual(self.matrix, vector, np.zeros_like(vector))
-
-
-def solve_with_floor(matrix: np.ndarray, targets: np.ndarray, floor: float) -> tuple[np.ndarray, float]:
-    """Raise the symmetric `matrix`'s eigenvalues to `floor`. Return the solutions by row, and the log-determinant."""
-    try:
-        # Two factorizations cost far less than an eigendecomposition, which is needed only below the floor.
-        np.linalg.cholesky(matrix - floor * np.eye(len(matrix)))
-    except np.linalg.LinAlgError:
-        eigenvalues, eigenvectors = np.linalg.eigh(matrix)
-        eigenvalues = np.maximum(eigenvalues, floor)
-        return (targets @ eigenvectors / eigenvalues) @ eigenvectors.T, float(np.log(eigenvalues).sum())
-    solver = CholeskySolver(matrix, np.zeros(len(matrix)))
-    return solver.solve(targets), solver.compute_log_determinant()

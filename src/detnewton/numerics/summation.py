@@ -37,6 +37,12 @@ def _split_mantissas(values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return high, values - high
 
 
+def compute_exact_dot(left: np.ndarray, right: np.ndarray) -> float:
+    """Return the correctly rounded dot product, however much its terms cancel."""
+    products = [a * b for a in _split_mantissas(left) for b in _split_mantissas(right)]
+    return math.fsum(np.concatenate(products).tolist())
+
+
 def compute_residual(symmetric_matrix: np.ndarray, vector: np.ndarray, target: np.ndarray) -> np.ndarray:
     """Return `target - symmetric_matrix @ vector`, with products in about 78 bits."""
     matrix_high, matrix_low = _split_mantissas(symmetric_matrix)

@@ -1,5 +1,6 @@
 """The numerical content of a request, and of a contribution that answers it."""
 
+import dataclasses
 import enum
 import math
 from collections.abc import Collection
@@ -9,7 +10,9 @@ import numpy as np
 
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import STATISTIC_COUNT
+from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.basis import Basis
+from detnewton.objective.penalty import Penalty
 
 MOMENT_VECTOR_COUNT = 5
 _MAX_MAGNITUDE = 1e250
@@ -26,9 +29,9 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     moments: np.ndarray
     """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
     curvature: np.ndarray
-    """`Curvature` values, if the task has a Hessian point."""
+    """`Curvature` values, if the task asks for a new Hessian."""
     steps: np.ndarray
-    """In a determinantal round, its local Newton step at each candidate."""
+    """In a determinantal round, its local Newton step at each candidate, then the log-determinant of its estimate."""
     scores: np.ndarray
     """Validation statistics of each candidate and of the model in service."""
 
@@ -48,13 +51,12 @@ class Term(enum.IntEnum):
 
 
 class Curvature(enum.IntEnum):
-    LOG_DETERMINANT = 0
-    FLOOR = 1
+    FLOOR = 0
     """The rows that it used have at least this multiple of the mean Hessian that it sends, if it is asked for one in a
     pooled round, and otherwise of its group's reference."""
-    LEVERAGE = 2
+    LEVERAGE = 1
     """No row that counts towards the floor has a larger `row @ inverse(reference) @ row`."""
-    LOST_LEVERAGE = 3
+    LOST_LEVERAGE = 2
     """The mean of curvature times leverage that the rows beyond LEVERAGE hold."""
 
 
@@ -67,6 +69,20 @@ class PendingPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
     is_start: bool
 
 
+class Frame(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """What the starting round establishes about the objective."""
+
+    basis: Basis
+    penalty: Penalty
+    group_shares: dict[str, float]
+    """Each site's share of the sample weight; or only "", if all workers hold like samples."""
+    mean_curvature: float
+    """At the cold start. Without a reference blob, the reference is this multiple of the identity."""
+
+    def get_group(self, site: str) -> str:
+        return site if site in self.group_shares else min(self.group_shares)
+
+
 class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """A point is the raw coefficients, then the intercept: exactly the numbers that a model would be written with."""
 
@@ -74,23 +90,19 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     candidates: list[np.ndarray]
     base: np.ndarray | None = None
     """The point from which the candidates were derived. None in the starting round, which has one candidate."""
+    frame: Frame | None = None
+    """None in the starting round, in which each worker chooses its own origins."""
     pending: list[PendingPoint] = []
-    basis: Basis | None = None
-    """Absent in the starting round, whose gradients are centred by each worker's own medians."""
-    penalty: np.ndarray = msgspec.field(default_factory=lambda: np.zeros(0))
-    """The diagonal of the penalty's Hessian, in raw units."""
     hessian_point: np.ndarray | None = None
     """Where the Hessians are, or were last, computed."""
+    is_hessian_new: bool = False
     is_sampled: bool = True
     """A large worker may compute its Hessian from a sample of its rows."""
     hessian_senders: list[str] = []
     """The workers that send their Hessian although the round is not pooled."""
-    group_shares: dict[str, float] = {}
-    """By site; or only "", if all workers hold like samples."""
-    targets: list[np.ndarray] = []
-    """For each candidate, the part of the gradient there that the workers cannot measure. See `worker_step`."""
-    mean_curvature: float = 0.25
-    """Without a reference blob, the reference is this multiple of the identity."""
+    targets: dict[str, list[np.ndarray]] = {}
+    """For each group and candidate: the predicted gradient there, less the group's own change since the base."""
+    corrects_bias: bool = False
     current_point: np.ndarray | None = None
     score_center: float | None = None
     """None if no scores are needed."""
@@ -103,11 +115,16 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     def points(self) -> list[np.ndarray]:
         return self.candidates if self.base is None else [*self.candidates, self.base]
 
-    def get_group(self, site: str) -> str:
-        return site if site in self.group_shares else ""
-
     def expects_hessian(self, worker: str) -> bool:
         return self.kind in (RoundKind.POOLED, RoundKind.RENEWAL) or worker in self.hessian_senders
+
+
+def encode_moments(moments: ColumnMoments) -> np.ndarray:
+    return np.hstack(dataclasses.astuple(moments))
+
+
+def decode_moments(values: np.ndarray) -> ColumnMoments:
+    return ColumnMoments(*values[:3].tolist(), *values[3:].reshape(MOMENT_VECTOR_COUNT, -1))
 
 
 def count_hessian_values(dimension: int) -> int:
@@ -138,8 +155,8 @@ class ContributionLayout:
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
-            (len(Curvature) * (task.hessian_point is not None), 8),
-            (len(task.candidates) * task.dimension * (task.kind is RoundKind.DETERMINANTAL), 8),
+            (len(Curvature) * task.is_hessian_new, 8),
+            ((len(task.candidates) * task.dimension + 1) * (task.kind is RoundKind.DETERMINANTAL), 8),
             (scored_count * STATISTIC_COUNT * (task.score_center is not None), 4),
         ]
 

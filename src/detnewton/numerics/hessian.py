@@ -1,0 +1,128 @@
+"""A slice's Hessian, from all of its rows or from a sample, and the leverages of those rows."""
+
+import math
+import threading
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from detnewton.numerics.layout import MAX_MARGIN
+from detnewton.numerics.moments import ColumnMoments
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.row_block import RowBlock
+
+_PANEL_ROW_COUNT = 4112
+"""Rows in one BLAS call. Their products are accumulated in the panel's precision, and panels in float64."""
+_MIN_FLOAT32_FACTOR = 1e-50
+"""Relative to the slice's largest. The square root of a smaller one would put subnormal values in a float32 panel."""
+_RARE_ROW_COUNT = 200
+"""A row that holds more than one part in this many of a column's variance on its worker is always in the sample."""
+_SKETCH_ROW_COUNT = 32
+_SKETCH_SLACK = 20.0
+"""A Gaussian sketch of 32 rows underestimates a squared norm by this factor with a probability below 1e-14."""
+
+
+class SliceHessian(NamedTuple):
+    matrix: np.ndarray
+    """The sum over the rows, or an estimate of it."""
+    inflation: float
+    """The largest factor by which the sample increased a row's weight."""
+    leverages: np.ndarray
+    """Those above the limit."""
+    factors: np.ndarray
+    """The weight times curvature with which each of those rows entered `matrix`."""
+
+
+@cache
+def _draw_sketch(dimension: int) -> np.ndarray:
+    return np.random.default_rng(0).normal(size=(_SKETCH_ROW_COUNT, dimension)) / math.sqrt(_SKETCH_ROW_COUNT)
+
+
+class HessianBuilder:
+    """Rows are centred and scaled, with a final 1. With `transform`, they are then multiplied by it, in float64.
+
+    A row's leverage is the squared norm of `whitening` times it. Threads may call `compute_hessian` at once.
+    """
+
+    def __init__(
+        self,
+        centers: np.ndarray,
+        scales: np.ndarray,
+        transform: np.ndarray | None,
+        whitening: np.ndarray,
+        leverage_limit: float,
+        sampling_rate: float,
+        worker_row_count: int,
+    ) -> None:
+        self._centers, self._scales, self._transform = centers, scales, transform
+        self._dtype = np.float32 if transform is None else np.float64
+        self._whitening, self._leverage_limit = whitening, leverage_limit
+        self._sampling_rate, self._worker_row_count = sampling_rate, worker_row_count
+        is_sketched = len(whitening) > _SKETCH_ROW_COUNT
+        sketch = math.sqrt(_SKETCH_SLACK) * _draw_sketch(len(whitening)) @ whitening if is_sketched else whitening
+        self._sketch: np.ndarray = sketch.astype(self._dtype)
+        self._buffers = threading.local()
+
+    @np.errstate(over="ignore", invalid="ignore")
+    def compute_hessian(self, block: RowBlock, margins: np.ndarray, moments: ColumnMoments) -> SliceHessian:
+        """`moments` are those of the block's split."""
+        magnitudes = np.abs(margins, dtype=np.float64)
+        exponentials = np.exp(-magnitudes) * (magnitudes < MAX_MARGIN)
+        factors = block.weights * exponentials / (1 + exponentials) ** 2
+        inflation = self._sample_rows(block, factors, moments) if self._sampling_rate < 1 else 1.0
+        unit = float(factors.max())
+        all_rows = np.flatnonzero(factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None))
+        matrix, leverages, leveraged_rows = np.zeros(self._whitening.shape), [np.zeros(0)], [all_rows[:0]]
+        for start in range(0, len(all_rows), _PANEL_ROW_COUNT):
+            rows = all_rows[start : start + _PANEL_ROW_COUNT]
+            shares = factors[rows] / unit
+            panel = self._gather_panel(block, rows, np.sqrt(shares))
+            matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
+            bounds = np.square(self._sketch @ panel, dtype=np.float64).sum(axis=0)
+            suspects = np.flatnonzero(~(bounds <= self._leverage_limit * shares))
+            exact = np.square(self._whitening @ panel[:, suspects]).sum(axis=0) / shares[suspects]
+            leverages.append(exact[exact > self._leverage_limit])
+            leveraged_rows.append(rows[suspects[exact > self._leverage_limit]])
+        return SliceHessian(unit * matrix, inflation, np.hstack(leverages), factors[np.hstack(leveraged_rows)])
+
+    def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> float:
+        """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest. Return their inflation.
+
+        Whole tiles keep the memory traffic in proportion to the sample. The inflation preserves the total curvature,
+        whose noise would otherwise be multiplied by the dimension in the log-determinant.
+        """
+        is_kept = factors > 4 * factors.mean() / self._sampling_rate
+        limits = np.sqrt(moments.variances * (self._worker_row_count / _RARE_ROW_COUNT))
+        for column in np.flatnonzero(
+            np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits
+        ):
+            deviations = block.tiles[:, column].ravel() * block.units[column]
+            is_kept |= np.abs(deviations + (block.shifts[column] - moments.means[column])) > limits[column]
+        tile_count, _, tile_row_count = block.tiles.shape
+        is_tile_sampled = np.diff(np.ceil(np.arange(tile_count + 1) * self._sampling_rate)) > 0
+        is_sampled = np.repeat(is_tile_sampled, tile_row_count) & ~is_kept
+        total, sampled_total = factors.sum(where=~is_kept), factors.sum(where=is_sampled)
+        if total >= 2 * sampled_total / self._sampling_rate:
+            return 1.0  # The sample misses the curvature, so the block is used whole.
+        inflation = float(total / sampled_total)
+        factors *= is_kept + inflation * is_sampled
+        return inflation
+
+    def _gather_panel(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> np.ndarray:
+        """Return a matrix whose columns are `rows` in the basis, times `factors`. Each thread reuses its memory."""
+        dimension = len(self._whitening)
+        if len(getattr(self._buffers, "memory", ())) < dimension * len(rows):
+            self._buffers.memory = np.empty(dimension * len(rows), self._dtype)
+        panel: np.ndarray = self._buffers.memory[: dimension * len(rows)].reshape(dimension, len(rows))
+        multipliers, addends = block.compute_basis_map(self._centers, self._scales)
+        call_kernel("gather_rows", block.tiles, rows, factors, multipliers, addends, panel)
+        panel[-1] = factors
+        if self._transform is None:
+            return panel
+        if len(columns := block.error_columns):
+            errors = np.empty((len(columns), len(rows)))
+            error_map = multipliers[columns], np.zeros(len(columns))
+            call_kernel("gather_rows", block.error_tiles, rows, factors, *error_map, errors)
+            panel[columns] += errors
+        return np.asarray(self._transform @ panel)

@@ -1,0 +1,41 @@
+"""The minimum of a quadratic model with an L1 penalty, by an active-set method."""
+
+import numpy as np
+
+from detnewton.numerics.linear_solver import CholeskySolver
+
+
+def solve_lasso(matrix: np.ndarray, gradient: np.ndarray, point: np.ndarray, l1: np.ndarray) -> np.ndarray:
+    """Return the `move` that minimizes `gradient @ move + move @ matrix @ move / 2 + l1 @ abs(point + move)`.
+
+    Where the minimum is 0, `move` is exactly `-point`. Each iteration lowers the value, so no set of signs recurs.
+    """
+
+    def compute_value(move: np.ndarray) -> float:
+        return float((gradient + matrix @ move / 2) @ move + l1 @ (np.abs(point + move) - np.abs(point)))
+
+    move, is_face_solved = np.zeros_like(point), False
+    for _ in range(10 * len(point)):
+        slopes, is_zero = gradient + matrix @ move, (point + move == 0) & (l1 > 0)
+        signs = np.where(is_zero, -np.sign(slopes), np.sign(point + move)) * (l1 > 0)
+        is_free = ~is_zero | (np.abs(slopes) > l1)
+        direction = _solve_face(matrix, slopes + l1 * signs, is_free, signs * is_zero)
+        if is_face_solved and not direction[is_zero].any():
+            break
+        with np.errstate(divide="ignore", invalid="ignore"):
+            crossings = np.where(direction * signs < 0, -(point + move) / direction, np.inf)
+        is_face_solved = crossings.min() > 1
+        # Past the first crossing, the coefficients that reach 0 stay there.
+        lengths = [1.0] if is_face_solved else np.geomspace(crossings.min(), 1, 8)
+        move = min((np.where(crossings <= t, -point, move + t * direction) for t in lengths), key=compute_value)
+    return move
+
+
+def _solve_face(matrix: np.ndarray, slopes: np.ndarray, is_free: np.ndarray, entry_signs: np.ndarray) -> np.ndarray:
+    """Return the Newton direction of the free coefficients, holding those that would leave 0 on the wrong side."""
+    while True:
+        direction = np.zeros_like(slopes)
+        direction[is_free] = -CholeskySolver(matrix[np.ix_(is_free, is_free)]).solve_refined(slopes[is_free])
+        if not (is_wrong := direction * entry_signs < 0).any():
+            return direction
+        is_free = is_free & ~is_wrong

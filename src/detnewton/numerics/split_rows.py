@@ -1,0 +1,125 @@
+"""A split's rows in memory, and their loss and gradient.
+
+A point is the raw coefficients, then the intercept. A split is cut into slices whose boundaries depend only on the
+data. Threads process whole slices and the results are added in order, so they do not depend on the thread count.
+"""
+
+import math
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from threadpoolctl import threadpool_limits
+
+from detnewton.numerics.moments import combine_moments
+from detnewton.numerics.native import call_kernel, load_kernels
+from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
+from detnewton.numerics.summation import compute_exact_dot
+from detnewton.numerics.tile_memory import TileMemory
+
+_SLICE_ROW_COUNT = 32_768
+_CACHE_BYTES_PER_ROW = 32
+
+
+class Evaluation(NamedTuple):
+    """Sums over a slice's training rows at one point, weighted by sample weight."""
+
+    loss: float
+    residual: float
+    products: np.ndarray
+    """Of the residual and each column less the block's shift."""
+    margins: np.ndarray
+    """Of every row, held-out ones included, in float32."""
+
+
+class RowSlice:
+    """Remembers its results at the points of the last call, which the next round mostly asks for again."""
+
+    def __init__(self, block: RowBlock) -> None:
+        self.block = block
+        self.weight_sum = float(block.weights.sum())
+        self._evaluations: dict[bytes, Evaluation] = {}
+
+    def evaluate_points(self, points: list[np.ndarray]) -> list[Evaluation]:
+        keys = [point.tobytes() for point in points]
+        known = {key: self._evaluations[key] for key in keys if key in self._evaluations}
+        if new_points := {key: point for key, point in zip(keys, points, strict=True) if key not in known}:
+            known.update(zip(new_points, _evaluate_block(self.block, list(new_points.values())), strict=True))
+        self._evaluations = known
+        return [known[key] for key in keys]
+
+
+class SplitRows:
+    def __init__(self, builders: list[RowBlockBuilder], feature_count: int) -> None:
+        limit_blas_threads()
+        blocks = [builder.finish_block() for builder in builders]
+        self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
+        self.row_count = sum(block.row_count for block in blocks)
+        self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
+        self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
+        self.squared_weight_sum = math.fsum(block.weights @ block.weights for block in blocks)
+        self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(_SLICE_ROW_COUNT)]
+        arrays = (array for b in blocks for array in (b.tiles, b.error_tiles, b.labels, b.weights, b.offsets))
+        self.byte_count = sum(array.nbytes for array in arrays) + _CACHE_BYTES_PER_ROW * self.row_count
+
+
+def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[Evaluation]:
+    _, column_count, tile_row_count = block.tiles.shape
+    features, errors = slice(len(block.units)), slice(column_count, column_count + len(block.error_columns))
+    shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
+    shifts = np.append(block.shifts, 1.0)[shifted_columns]
+    pairs = np.zeros((math.ceil(len(points) / 2), 2, column_count + block.error_tiles.shape[1] + 1))
+    for stored, point in zip(pairs.reshape(-1, pairs.shape[2]), points, strict=False):
+        stored[features] = point[:-1] * block.units
+        stored[errors] = stored[block.error_columns]
+        # The intercept may cancel a large shift, and the model must be evaluated as it is written.
+        stored[-1] = compute_exact_dot(point[shifted_columns], shifts)
+    pair_sums = np.zeros((len(pairs), 2, pairs.shape[2] + 1))
+    margins = np.empty((len(pairs), 2, len(block.weights)), np.float32)
+    scratch = allocate_aligned((2, tile_row_count), np.float64)
+    rows = block.tiles, block.error_tiles, block.labels, block.weights, block.offsets
+    call_kernel("accumulate_gradients", *rows, pairs, scratch, pair_sums, margins)
+    sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
+    sums[:, block.error_columns] += sums[:, errors]
+    return [
+        Evaluation(row[-1], row[-2], row[features] * block.units, row_margins.copy())
+        for row, row_margins in zip(sums, margins.reshape(-1, margins.shape[2]), strict=False)
+    ]
+
+
+def build_split_rows(
+    features: np.ndarray,
+    labels: np.ndarray,
+    weights: np.ndarray | None = None,
+    offsets: np.ndarray | None = None,
+    is_held_out: np.ndarray | None = None,
+) -> SplitRows:
+    """Build a split from `features` (row_count, feature_count) and 0/1 `labels` that are already in memory."""
+    row_count, feature_count = features.shape
+    if row_count == 0:
+        return SplitRows([], feature_count)
+    builder = RowBlockBuilder(
+        first_row=0,
+        feature_count=feature_count,
+        labels=labels,
+        weights=np.ones(row_count) if weights is None else weights,
+        offsets=np.zeros(row_count) if offsets is None else offsets,
+        is_held_out=np.zeros(row_count, bool) if is_held_out is None else is_held_out,
+        memory=TileMemory(),
+    )
+    dtype = np.float32 if features.dtype == np.float32 else np.float64
+    for column in range(feature_count):
+        builder.store_column(column, np.ascontiguousarray(features[:, column], dtype))
+    return SplitRows([builder], feature_count)
+
+
+def warm_up_kernels() -> None:
+    """Do a worker's one-time preparation. Processes forked afterwards inherit it."""
+    limit_blas_threads()
+    load_kernels()
+
+
+@cache
+def limit_blas_threads() -> None:
+    """Make BLAS single-threaded for the whole process: slices are the unit of parallelism."""
+    threadpool_limits(1, user_api="blas")

@@ -1,0 +1,82 @@
+"""A worker's own Hessian, and what it proves about the curvature of the worker's rows."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from detnewton.numerics.hessian import HessianBuilder, SliceHessian
+from detnewton.numerics.linear_solver import CholeskySolver
+from detnewton.optimizer.reference import CurvatureModel
+
+SHARED_CURVATURE = 0.004
+"""The share of the whole reference that is added to both sides when a worker compares its Hessian with its group's,
+which is singular if the group lacks a column. The leader subtracts it again."""
+_MIN_SAMPLE_SIZE = 500_000
+_MIN_SAMPLING_RATE = 0.25
+_ORDINARY_LEVERAGE = 1e5
+"""Over the mean curvature. Rows up to this leverage do not limit the convergence check, and need no exact figure."""
+_MAX_LOST_LEVERAGE = 0.01
+_MAX_ENTRY = 1e18
+
+
+class LocalHessian(NamedTuple):
+    mean: np.ndarray
+    sampling_factor: float
+    """`mean` times this gives no row more than its own weight."""
+    leverage: float
+    lost_leverage: float
+
+    def describe_curvature(self, model: CurvatureModel, group: str | None) -> np.ndarray:
+        """Return the `Curvature` values. The floor is relative to `group`'s reference, or else to `mean`."""
+        floor = self.sampling_factor
+        if group is not None:
+            shared = model.penalty + SHARED_CURVATURE * model.solver.matrix
+            lower_bound = self.sampling_factor * model.subtract_rounding(self.mean)
+            floor = min(
+                1.0, max(0.0, CholeskySolver(model.hessians[group] + shared).compute_floor(lower_bound + shared))
+            )
+        return np.array([floor, self.leverage, self.sampling_factor * self.lost_leverage])
+
+
+class LocalHessianSum:
+    """Adds the results of `builder` over a worker's slices."""
+
+    def __init__(self, model: CurvatureModel, is_sampled: bool, row_count: int) -> None:
+        basis = model.frame.basis
+        # Determinant weights stay usable with a few times dimension squared rows in each estimate.
+        sample_size = max(_MIN_SAMPLE_SIZE, 4 * model.dimension**2)
+        self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
+        self.builder = HessianBuilder(
+            basis.origins if model.is_precise else basis.centers,
+            np.ones_like(basis.scales) if model.is_precise else basis.scales,
+            model.transform if model.is_precise else None,
+            model.solver.inverse_factor,
+            self._leverage_limit,
+            max(_MIN_SAMPLING_RATE, sample_size / max(row_count, 1)) if is_sampled else 1.0,
+            row_count,
+        )
+        self._max_entry = np.inf if model.is_precise else _MAX_ENTRY
+        self._matrix = np.zeros((model.dimension, model.dimension))
+        self._inflation = 1.0
+        self._leverages = [np.zeros(0)]
+        self._factors = [np.zeros(0)]
+
+    def add_slice(self, part: SliceHessian, decay: float) -> None:
+        self._matrix += part.matrix if decay == 1 else decay * part.matrix
+        self._inflation = max(self._inflation, part.inflation)
+        self._leverages.append(part.leverages)
+        self._factors.append(decay * part.factors)
+
+    def finish(self, weight_sum: float) -> LocalHessian:
+        """The rows of the highest leverage are left out of the bound, for as long as they hold little curvature."""
+        mean = self._matrix / (weight_sum or 1.0)
+        if not np.abs(mean).max() < self._max_entry:
+            # The basis was chosen without these rows. The leader sees the diagonal, and changes to float64.
+            diagonal = np.fmin(np.diag(mean), _MAX_ENTRY)
+            return LocalHessian(np.diag(diagonal), 0.0, self._leverage_limit, 0.0)
+        leverages = np.hstack(self._leverages)
+        order = np.argsort(-leverages)
+        lost = np.append(0.0, np.cumsum((leverages * np.hstack(self._factors))[order]) / (weight_sum or 1.0))
+        lost_count = np.count_nonzero(lost[1:] <= _MAX_LOST_LEVERAGE)
+        leverage = np.append(leverages[order], self._leverage_limit)[lost_count]
+        return LocalHessian(mean, 1 / self._inflation, min(leverage, 1e200), lost[lost_count])

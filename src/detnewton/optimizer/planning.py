@@ -1,0 +1,208 @@
+"""The next round: its candidates, whether it needs new Hessians, and whether they are pooled."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.reports import RoundKind
+from detnewton.numerics.metrics import compute_entropy
+from detnewton.numerics.moments import ColumnMoments
+from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
+from detnewton.optimizer.line_search import LONG_STEP_GAP, choose_lengths
+from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.missing_splits import sum_terms
+from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.request import EXACT_SETBACK_COUNT
+from detnewton.optimizer.responses import Responses
+from detnewton.optimizer.start import compute_click_rate
+from detnewton.optimizer.state import OptimizerState, Plan
+from detnewton.optimizer.step import apply_step
+from detnewton.optimizer.task import Frame, Term
+
+_STALE_HESSIAN_GAP = 1e-4
+_MAX_MOVEMENT = 0.7
+"""Hessians are computed anew before a step of this estimated gap, or one that may move a margin this far from them."""
+_MIN_FLOOR = 0.01
+_MIN_CONTRACTION = 10.0
+"""Of the estimated gap: over two rounds, less is a setback; over one, less calls for a line search."""
+
+
+class Outlook(NamedTuple):
+    """The leader's view at the newest point."""
+
+    model: CurvatureModel
+    hessians: dict[str, np.ndarray]
+    """The reference, updated by the secant pairs."""
+    loss_gradient: np.ndarray
+    objective: float
+    step: np.ndarray
+    gap_estimate: float
+
+
+def is_cold_start_better(moments: ColumnMoments, point: np.ndarray, objective: float) -> bool:
+    return objective > compute_entropy(compute_click_rate(moments)) * (1 + 1e-6 * (not point.any()))
+
+
+def plan_cold_start(state: OptimizerState, responses: Responses) -> OptimizerState:
+    """Plan a round at the intercept alone. Without offsets, the moments determine the gradient there."""
+    frame, moments = state.frame, state.moments
+    assert frame is not None and moments is not None
+    click_rate = compute_click_rate(moments)
+    point = np.append(np.zeros_like(moments.means), math.log(click_rate / (1 - click_rate)) - moments.offset_mean)
+    gradient = np.append(click_rate * (moments.means - moments.click_means), 0.0)
+    state = _require_pooling(state, has_reference=False, is_long=True)
+    plan = _choose_kind(state, responses, True, is_long=True, has_reference=False)
+    targets = {group: [gradient] for group in frame.group_shares}
+    return replace(state, plan=replace(plan, candidates=[point], targets=targets))
+
+
+def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) -> OptimizerState:
+    """Plan a pooled round at `point` that waits for every split."""
+    plan = Plan(kind=RoundKind.POOLED, reason=reason, candidates=[point], is_hessian_new=True, is_awaited=True)
+    return replace(state, plan=plan, pooling_reason=state.pooling_reason or reason, awaits_all=True, gap_estimates=[])
+
+
+def plan_step(
+    state: OptimizerState, outlook: Outlook, responses: Responses, was_rejected: bool, needs_hessian: bool
+) -> tuple[OptimizerState, float]:
+    """Return the state with its next plan, and the intercept shift of the first candidate."""
+    model, point = outlook.model, state.points[-1]
+    estimates = [*state.gap_estimates, outlook.gap_estimate]
+    state = replace(state, gap_estimates=estimates)
+    if setback := "the step raised the objective" if was_rejected else _find_setback(state, responses):
+        state = _record_setback(state, setback)
+    has_reference, is_long = model.reference is not None, outlook.gap_estimate > LONG_STEP_GAP
+    state = _require_pooling(state, has_reference, is_long)
+    is_slow = (
+        len(estimates) > 1
+        and GAP_TOLERANCE * (not point.is_complete) < estimates[-1] > estimates[-2] / _MIN_CONTRACTION
+    )
+    is_newton = state.pooling_point is not None and np.array_equal(state.pooling_point, point.coefficients)
+    if was_rejected:
+        tried_lengths = [length for length in state.plan.lengths if length > 0] or [state.max_length]
+        state = replace(state, max_length=min(tried_lengths) / 4 if is_newton else 0.5)
+    lengths = choose_lengths(
+        outlook.gap_estimate, state.max_length, is_slow and bool(state.pooling_reason), was_rejected
+    )
+    if not get_method(state.settings).uses_reference:
+        is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
+    else:
+        is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, outlook, is_slow)
+        if not has_reference or outlook.gap_estimate <= 0:
+            lengths = [0.0]
+        elif was_rejected and not is_newton:
+            # The direction is in doubt, so the Hessian is taken at the point itself.
+            lengths = [0.0, *lengths[:3]]
+    shifts = [_compute_intercept_shift(state, outlook, length) for length in lengths]
+    candidates = [
+        apply_step(model.frame, point.coefficients, outlook.step, length, shift)
+        for length, shift in zip(lengths, shifts, strict=True)
+    ]
+    if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
+        state = replace(state, max_length=0.0)
+    plan = _choose_kind(state, responses, is_hessian_new, is_long, has_reference)
+    targets = _predict_targets(outlook, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
+    return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
+
+
+def _find_setback(state: OptimizerState, responses: Responses) -> str:
+    assert state.frame is not None
+    point, estimates = state.points[-1], state.gap_estimates
+    if not point.is_complete and estimates[-1] < GAP_TOLERANCE:
+        return ""
+    if len(estimates) > 2 and abs(estimates[-1]) > abs(estimates[-3]) / _MIN_CONTRACTION:
+        return "the estimated gap falls slowly: " + ", ".join(f"{estimate:.2g}" for estimate in estimates[-3:])
+    if state.pooling_reason or point.certificate is None or not responses.task.is_hessian_new:
+        return ""
+    floor = point.certificate.floor_weight / math.fsum(responses.weights)
+    return f"the workers' Hessians hold only {floor:.2g} of the reference's curvature" if floor < _MIN_FLOOR else ""
+
+
+def _record_setback(state: OptimizerState, reason: str) -> OptimizerState:
+    setback_count = state.setback_count + 1
+    return replace(
+        state,
+        setback_count=setback_count,
+        gap_estimates=state.gap_estimates[-1:],
+        pooling_reason=(state.pooling_reason or reason) * get_method(state.settings).may_pool,
+        awaits_all=state.awaits_all or setback_count >= EXACT_SETBACK_COUNT,
+    )
+
+
+def _require_pooling(state: OptimizerState, has_reference: bool, is_long: bool) -> OptimizerState:
+    """A worker's Hessian stands only for its own group, so the other groups need a reference that is near enough."""
+    assert state.frame is not None
+    method = get_method(state.settings)
+    is_needed = (len(state.frame.group_shares) > 1 or not method.uses_local_steps) and (is_long or not has_reference)
+    if state.pooling_reason or not (method.may_pool and is_needed):
+        return state
+    return replace(state, pooling_reason="the sites differ, and no earlier Hessian is near enough")
+
+
+def _needs_hessian(state: OptimizerState, outlook: Outlook, is_slow: bool) -> bool:
+    point, gap_estimate = state.points[-1], outlook.gap_estimate
+    if state.setback_count >= EXACT_SETBACK_COUNT or (is_slow and state.pooling_reason) or state.certificate is None:
+        return True
+    terms = sum_terms(point)
+    movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * abs(gap_estimate) * outlook.objective)
+    if gap_estimate > _STALE_HESSIAN_GAP or movement > _MAX_MOVEMENT:
+        return True
+    floor = compute_floor(outlook.model.frame, point, terms[Term.WEIGHT])
+    return floor < _MIN_FLOOR / 2 or (point.is_complete and gap_estimate < floor * GAP_TOLERANCE / 10)
+
+
+def _choose_kind(
+    state: OptimizerState, responses: Responses, is_hessian_new: bool, is_long: bool, has_reference: bool
+) -> Plan:
+    """Return a plan without candidates."""
+    assert state.frame is not None
+    method, senders = get_method(state.settings), []
+    if not method.uses_reference:
+        is_hessian_new &= not is_long
+        kind, reason = RoundKind.POOLED if is_hessian_new else RoundKind.GRADIENT, "curvature is lbfgs"
+    elif state.pooling_reason and (is_hessian_new or state.pooling_point is None):
+        kind, reason, is_hessian_new = RoundKind.POOLED, state.pooling_reason, True
+    elif state.pooling_reason or not method.uses_local_steps:
+        kind, reason = RoundKind.GRADIENT, "the reference is near enough"
+    else:
+        kind, reason = RoundKind.DETERMINANTAL, "the workers' estimates support a step"
+        if is_hessian_new and (is_long or not has_reference):
+            senders = _choose_senders(state.frame, responses)
+    return Plan(
+        kind=kind,
+        reason=reason,
+        candidates=[],
+        is_hessian_new=is_hessian_new,
+        hessian_senders=senders,
+        is_awaited=state.awaits_all,
+    )
+
+
+def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
+    """Return each group's largest worker. Its Hessian gives the convergence check something to be relative to."""
+    return [responses.workers[(responses.weights * mask).argmax()] for mask in responses.find_groups(frame).values()]
+
+
+def _compute_intercept_shift(state: OptimizerState, outlook: Outlook, length: float) -> float:
+    """From equal margins, spreading them raises the mean probability of the rarer class, by half their variance."""
+    assert state.moments is not None
+    if state.points[-1].coefficients[:-1].any():
+        return 0.0
+    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.model.frame.mean_curvature
+    return -(length**2) * min(2.0, variance / 2) * (1 - 2 * compute_click_rate(state.moments))
+
+
+def _predict_targets(outlook: Outlook, point: np.ndarray, candidates: list[np.ndarray]) -> dict[str, list[np.ndarray]]:
+    model, frame = outlook.model, outlook.model.frame
+    targets: dict[str, list[np.ndarray]] = {group: [] for group in frame.group_shares}
+    for candidate in candidates:
+        move = model.convert_step(frame.basis.subtract_points(candidate, point))
+        changes = {g: share * outlook.hessians[g] @ move for g, share in frame.group_shares.items()}
+        for group, group_targets in targets.items():
+            other_change = sum((change for g, change in changes.items() if g != group), np.zeros_like(move))
+            group_targets.append(
+                outlook.loss_gradient + frame.penalty.l2 * candidate + model.restore_gradient(other_change)
+            )
+    return targets

@@ -1,0 +1,60 @@
+"""The change to a better basis when rounding errors could pass for curvature, and the limit of float64."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.errors import InputError
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
+from detnewton.numerics.moments import ColumnMoments
+from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.state import OptimizerState
+
+_MAX_INFLATION = 3e4
+"""At this variance inflation, the rounding allowance of a float32 Hessian is about an eighth of its curvature."""
+_MAX_DIAGONAL_RATIO = 1e15
+_MAX_RAW_INFLATION = 1e22
+"""Cells are stored with 48 bits, so beyond this a column differs from a combination of others only by rounding."""
+
+
+def is_ill_conditioned(model: CurvatureModel) -> bool:
+    diagonal = np.diag(model.solver.matrix) / model.frame.mean_curvature
+    is_out_of_range = not model.is_precise and max(diagonal.max(), 1 / diagonal.min()) > _MAX_DIAGONAL_RATIO
+    return is_out_of_range or model.solver.damping > 1e-14 or model.solver.compute_inflations().max() > _MAX_INFLATION
+
+
+def improve_basis(model: CurvatureModel) -> CurvatureModel:
+    """Return the same reference in a basis in which the next Hessian is more accurate.
+
+    The first change is to float64 and to the origins as centres, since a mean can be far from the rows that have
+    curvature. Any later one whitens the rows before their products are taken.
+    """
+    assert model.reference is not None
+    if model.is_precise:
+        # Factorizing in reverse order keeps the transform upper triangular.
+        conversion = CholeskySolver(model.solver.matrix[::-1, ::-1], model.rounding).inverse_factor[::-1, ::-1]
+        transform = conversion @ model.transform
+    else:
+        transform = np.diag(np.diag(model.transform))
+        conversion = transform @ model.restore_gradient(np.eye(model.dimension))
+    damping = np.diag(model.rounding * np.diag(model.solver.matrix))
+    hessians = {g: pack_symmetric(conversion @ (h + damping) @ conversion.T) for g, h in model.hessians.items()}
+    return CurvatureModel(model.frame, replace(model.reference, transform=pack_symmetric(transform), hessians=hessians))
+
+
+def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
+    """Raise InputError if other columns reproduce one to within rounding, and the penalty does not settle it."""
+    if not model.is_precise:
+        return
+    inverse_diagonal = np.square(model.solver.inverse_factor @ model.transform).sum(axis=0)
+    inverse = model.restore_gradient(np.eye(model.dimension))
+    inflations = (inverse_diagonal * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
+    if inflations.max(initial=0.0) > _MAX_RAW_INFLATION:
+        raise InputError(
+            f"column {state.feature_names[inflations.argmax()]!r} is a linear combination of other columns, so the "
+            f"optimum is not unique with l2 = {state.settings.l2:g}: raise l2, or remove the column"
+        )
+
+
+def find_extreme_column(moments: ColumnMoments, point: np.ndarray) -> int:
+    """Return the column with the largest term in a margin. Its rounding error is the largest too."""
+    return int((np.abs(point[:-1]) * np.maximum(np.abs(moments.minima), np.abs(moments.maxima))).argmax())

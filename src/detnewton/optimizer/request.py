@@ -1,0 +1,39 @@
+"""The task that a state calls for."""
+
+import math
+
+from detnewton.formats.reports import RoundKind
+from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.start import compute_click_rate
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.task import PendingPoint, RoundTask
+
+EXACT_SETBACK_COUNT = 2
+"""From this many setbacks on, the retrain is damped Newton on the pooled Hessian of every row."""
+
+
+def build_task(state: OptimizerState) -> RoundTask:
+    plan, settings = state.plan, state.settings
+    if state.frame is None or state.moments is None:
+        return RoundTask(kind=plan.kind, candidates=plan.candidates)
+    is_scored = (settings.gate or settings.holdout_fraction > 0) and plan.kind is not RoundKind.RENEWAL
+    click_rate = compute_click_rate(state.moments)
+    return RoundTask(
+        kind=plan.kind,
+        candidates=plan.candidates,
+        base=state.points[-1].coefficients if plan.lengths else plan.candidates[0],
+        frame=state.frame,
+        pending=[
+            PendingPoint(p.coefficients, p.missing_splits, p.certificate.point if p.certificate else None, p.is_start)
+            for p in state.points
+            if not p.is_complete
+        ],
+        hessian_point=plan.candidates[0] if plan.is_hessian_new else state.hessian_point,
+        is_hessian_new=plan.is_hessian_new,
+        is_sampled=state.setback_count < EXACT_SETBACK_COUNT and not (settings.standard_errors and state.awaits_all),
+        hessian_senders=plan.hessian_senders,
+        targets=plan.targets,
+        corrects_bias=get_method(settings).corrects_bias,
+        current_point=state.current_point if is_scored else None,
+        score_center=math.log(click_rate / (1 - click_rate)) if is_scored else None,
+    )

@@ -1,0 +1,112 @@
+"""One round's accepted contributions as arrays, in the order of the workers' names, so that arrival cannot matter."""
+
+import math
+from collections import defaultdict
+
+import msgspec
+import numpy as np
+
+from detnewton.numerics.metrics import STATISTIC_COUNT
+from detnewton.numerics.moments import ColumnMoments
+from detnewton.numerics.summation import sum_rows
+from detnewton.objective.basis import choose_origins
+from detnewton.optimizer.task import Contribution, ContributionLayout, Frame, RoundTask, Term, decode_moments
+
+
+class Response(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    site: str
+    splits: list[int]
+    contribution: Contribution
+
+
+class RoundInputs(msgspec.Struct, frozen=True, eq=False):
+    responses: list[Response]
+    hessian_sums: dict[str, np.ndarray]
+    """By site: the packed sum of the Hessians that were sent."""
+    absent_splits: list[int]
+    """Included in the objective, but covered by no response."""
+    absent_weights: dict[str, float]
+    """By site: an estimate of their training weight. It affects only speculation."""
+
+
+def add_terms(terms: np.ndarray) -> np.ndarray:
+    """Combine rows of `Term` values."""
+    total = sum_rows(terms)
+    total[Term.MOVEMENT] = terms[:, Term.MOVEMENT].max()
+    return total
+
+
+class Responses:
+    """Arrays have one row for each reporter of positive sample weight; the other reporters add nothing."""
+
+    def __init__(self, task: RoundTask, inputs: RoundInputs) -> None:
+        self.task = task
+        self.inputs = inputs
+        weighted = (response for response in inputs.responses if response.contribution.terms[Term.WEIGHT] > 0)
+        self._responses = sorted(weighted, key=lambda response: response.contribution.worker)
+        self._contributions = [response.contribution for response in self._responses]
+        self.workers = [contribution.worker for contribution in self._contributions]
+        self.sites = np.array([response.site for response in self._responses], object)
+        self.weights = np.array([contribution.terms[Term.WEIGHT] for contribution in self._contributions])
+
+    def list_moments(self) -> list[ColumnMoments]:
+        return [decode_moments(item.moments) for item in self._contributions if len(item.moments)]
+
+    def sum_site_weights(self) -> dict[str, float]:
+        """Return each site's weight, the absent splits' included."""
+        weights = defaultdict(float, self.inputs.absent_weights)
+        for site in set(self.sites):
+            weights[site] += math.fsum(self.weights[self.sites == site])
+        return {site: weight for site, weight in sorted(weights.items()) if weight > 0}
+
+    def find_groups(self, frame: Frame) -> dict[str, np.ndarray]:
+        """Return a mask of the reporters for each group that has any."""
+        groups = np.array([frame.get_group(site) for site in self.sites], object)
+        return {group: groups == group for group in sorted(set(groups))}
+
+    def stack_terms(self, frame: Frame, index: int) -> np.ndarray:
+        """Return the reporters' terms at `task.points[index]`."""
+        width = Term.GRADIENT + self.task.dimension
+        terms = np.array([item.terms[index * width : (index + 1) * width] for item in self._contributions])
+        if self.task.frame is None:
+            own_origins = np.array([choose_origins(moments) for moments in self.list_moments()])
+            terms[:, Term.GRADIENT : -1] += terms[:, -1:] * (own_origins - frame.basis.origins)
+        return terms
+
+    def collect_owed_terms(self, frame: Frame) -> list[dict[str, list[np.ndarray]]]:
+        """Return, for each pending point and group, the terms of the reporters that owed it."""
+        layout, owed_terms = ContributionLayout(self.task), [defaultdict(list) for _ in self.task.pending]
+        for response in self._responses if self.task.pending else ():
+            rows = response.contribution.terms.reshape(-1, Term.GRADIENT + self.task.dimension)[len(self.task.points) :]
+            for index, row in zip(layout.find_owed_points(response.splits), rows, strict=True):
+                owed_terms[index][frame.get_group(response.site)].append(row)
+        return list(map(dict, owed_terms))
+
+    def stack_curvatures(self) -> np.ndarray:
+        return np.array([item.curvature for item in self._contributions])
+
+    def stack_log_determinants(self) -> np.ndarray:
+        return np.array([item.steps[-1] for item in self._contributions])
+
+    def stack_steps(self, index: int) -> np.ndarray:
+        dimension = self.task.dimension
+        return np.array([item.steps[index * dimension : (index + 1) * dimension] for item in self._contributions])
+
+    def average_hessians(self, frame: Frame) -> dict[str, np.ndarray]:
+        """Return the packed mean of the Hessians that each group sent."""
+        is_sender = np.array([self.task.expects_hessian(worker) for worker in self.workers], bool)
+        means = {}
+        for group, mask in self.find_groups(frame).items():
+            sums = [total for site, total in sorted(self.inputs.hessian_sums.items()) if frame.get_group(site) == group]
+            if sums and (mask & is_sender).any():
+                means[group] = sum(sums[1:], sums[0].astype(np.float64)) / math.fsum(self.weights[mask & is_sender])
+        return means
+
+    def sum_scores(self, index: int) -> dict[str, np.ndarray]:
+        """Return each site's validation statistics of one candidate, then of the model in service."""
+        if self.task.score_center is None:
+            return {}
+        selected = [index, -1] if self.task.current_point is not None else [index]
+        scores = np.array([item.scores.reshape(-1, STATISTIC_COUNT)[selected] for item in self._contributions], float)
+        scores[:, :, 1:] *= self.weights[:, None, None]
+        return {site: scores[self.sites == site].sum(axis=0).ravel() for site in sorted(set(self.sites))}

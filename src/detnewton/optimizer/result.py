@@ -1,0 +1,60 @@
+"""What a finished optimization reports: the figures of a verified optimum, or the reason why there is none."""
+
+import msgspec
+import numpy as np
+
+from detnewton.optimizer.missing_splits import sum_terms
+from detnewton.optimizer.precision import find_extreme_column
+from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.state import OptimizerState, Point
+from detnewton.optimizer.task import Term
+
+MIN_OBJECTIVE = 1e-18
+"""Only separable data without a penalty gets below this."""
+
+
+class Convergence(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    gap_bound: float | None = None
+    """Set if convergence is verified, as are the other fields."""
+    scores: dict[str, np.ndarray] = {}
+    parameter_count: float = 0.0
+    """The effective number, after the penalty's shrinkage."""
+    standard_errors: np.ndarray | None = None
+
+
+def summarize_optimum(state: OptimizerState, model: CurvatureModel, optimum: Point, gap_bound: float) -> Convergence:
+    whitening, penalty = model.solver.inverse_factor @ model.transform, model.frame.penalty
+    variances = np.square(whitening).sum(axis=0)
+    parameter_count = float(
+        np.maximum(0, 1 - penalty.l2 * variances) @ ((optimum.coefficients != 0) | (penalty.l1 == 0))
+    )
+    variances[-1] = np.square(whitening @ np.append(-model.frame.basis.origins, 1.0)).sum()
+    errors = np.sqrt(variances / sum_terms(optimum)[Term.WEIGHT])
+    return Convergence(
+        gap_bound=gap_bound,
+        scores=optimum.scores,
+        parameter_count=parameter_count,
+        standard_errors=errors if state.settings.standard_errors else None,
+    )
+
+
+def find_failure(state: OptimizerState, objective: float | None) -> str | None:
+    """Return why the retrain must end unconverged instead of running `state.plan`, if it must."""
+    settings = state.settings
+    if objective is not None and objective < MIN_OBJECTIVE:
+        return f"not converged: the data is separable and the loss tends to 0; raise l2 from {settings.l2}"
+    is_stalled = state.max_length < 1e-12
+    if not is_stalled and state.round_count < settings.max_rounds:
+        return None
+    reason = "not converged: no step lowers the objective"
+    if not is_stalled:
+        reason = f"not converged after max_rounds = {settings.max_rounds}"
+    if state.moments is None or state.accepted is None or not state.feature_names:
+        return reason
+    if state.setback_count and not state.pooling_reason:
+        return f"{reason}: the workers' Hessians do not support the steps; use curvature 'auto'"
+    if is_stalled or state.setback_count:
+        name = state.feature_names[find_extreme_column(state.moments, state.accepted.coefficients)]
+        remedy = "subtract its offset or clip it" if settings.l2 else "with l2 = 0 it may separate the labels; raise l2"
+        return f"{reason}: column {name!r} has values too extreme for the gap to be verified in float64; {remedy}"
+    return reason

@@ -1,0 +1,167 @@
+"""The starting round, which is also the load: its state, and the frame that follows from its moments."""
+
+import math
+from collections import defaultdict
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.errors import InputError
+from detnewton.formats.reports import RoundKind
+from detnewton.formats.settings import TrainingSettings
+from detnewton.model import Model
+from detnewton.numerics.moments import ColumnMoments, combine_moments
+from detnewton.objective.basis import Basis, choose_origins
+from detnewton.objective.penalty import Penalty
+from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.pooling_criteria import find_disparity
+from detnewton.optimizer.reference import Reference
+from detnewton.optimizer.responses import Responses
+from detnewton.optimizer.state import OptimizerState, Plan
+from detnewton.optimizer.task import Frame
+
+_MAX_COEFFICIENT = 1e60
+"""With the largest cell and weight, the loss of such a model is still finite."""
+_MAX_BASIS_RATIO = 10.0
+"""A reference is carried while no column has moved by this many deviations, or changed its scale by this factor."""
+
+
+def create_state(
+    settings: TrainingSettings,
+    feature_names: list[str],
+    *,
+    initial_model: Model | None,
+    published_model: Model | None,
+    previous: OptimizerState | None,
+) -> OptimizerState:
+    """`initial_model` is the warm start, and `previous` the state that the last published retrain left."""
+    start = _convert_model(initial_model, feature_names)
+    carries_reference = start is not None and previous is not None and previous.feature_names == feature_names
+    return OptimizerState(
+        settings=settings,
+        feature_names=feature_names,
+        current_point=_convert_model(published_model, feature_names),
+        plan=_plan_start(np.zeros(len(feature_names) + 1) if start is None else start, "the workers load their splits"),
+        reference_digest=previous.reference_digest if previous and carries_reference else None,
+    )
+
+
+def change_splits(state: OptimizerState, added: list[int], removed: list[int]) -> OptimizerState:
+    """Change the splits that the objective includes. A sum stays valid only if it lacks all of them."""
+    if state.frame is None or not (added or removed):
+        return state
+    start = state.points[0]
+    if not start.is_start or start.is_complete or not set(removed) <= set(start.missing_splits):
+        return restart_optimizer(state, "the included splits have changed")
+    points = [
+        replace(point, missing_splits=sorted(set(point.missing_splits).difference(removed).union(added)))
+        for point in state.points
+    ]
+    return replace(state, points=points)
+
+
+def restart_optimizer(state: OptimizerState, reason: str, *, awaits_all: bool = False) -> OptimizerState:
+    """Return to a starting round at the best point so far. Only the reference survives."""
+    return OptimizerState(
+        settings=state.settings,
+        feature_names=state.feature_names,
+        current_point=state.current_point,
+        plan=replace(_plan_start((state.accepted or state.points[0]).coefficients, reason), is_awaited=awaits_all),
+        round_count=state.round_count,
+        pooled_round_count=state.pooled_round_count,
+        reference_digest=state.reference_digest,
+        awaits_all=awaits_all,
+    )
+
+
+def plan_renewal(state: OptimizerState) -> OptimizerState | None:
+    """Return the state that asks for the Hessians which the workers hold, unless the reference already has them."""
+    if state.pooling_point is not None or not get_method(state.settings).may_pool or state.accepted is None:
+        return None
+    plan = Plan(kind=RoundKind.RENEWAL, reason="the next retrain's reference", candidates=[state.accepted.coefficients])
+    return replace(state, plan=plan, points=[state.accepted])
+
+
+def build_frame(
+    state: OptimizerState, reference: Reference | None, responses: Responses
+) -> tuple[OptimizerState, Reference | None]:
+    """Combine the starting round's moments. Return the state with its frame, and the reference if it still fits."""
+    parts = responses.list_moments()
+    moments = combine_moments(parts, len(state.feature_names))
+    if not responses.inputs.absent_splits:
+        check_classes(state.settings, moments)
+    elif not parts:
+        raise InputError("the splits that reported have no training row with a positive sample weight")
+    click_rate = compute_click_rate(moments)
+    penalty, mean_curvature = Penalty.from_settings(state.settings, moments), click_rate * (1 - click_rate)
+    penalty_variances = penalty.l2[:-1] / mean_curvature
+    basis = Basis.from_moments(moments, penalty_variances)
+    groups, pooling_reason = [""], find_disparity(parts, penalty_variances, state.feature_names)
+    if pooling_reason and len(set(responses.sites)) > 1:
+        groups, parts_by_site = list(responses.sum_site_weights()), defaultdict(list)
+        for site, part in zip(responses.sites, parts, strict=True):
+            parts_by_site[site].append(part)
+        reasons = (find_disparity(item, penalty_variances, state.feature_names) for item in parts_by_site.values())
+        pooling_reason = next(filter(None, reasons), "")
+    if reference is not None and list(reference.hessians) == groups and _fits_basis(reference, basis):
+        basis = reference.basis if reference.transform is not None else replace(reference.basis, origins=basis.origins)
+    else:
+        reference = None
+    frame = Frame(basis=basis, penalty=penalty, group_shares=dict.fromkeys(groups, 0.0), mean_curvature=mean_curvature)
+    method = get_method(state.settings)
+    if method.always_pools:
+        pooling_reason = "l1 is set" if state.settings.l1 else f"curvature is {state.settings.curvature}"
+    return replace(state, frame=frame, moments=moments, pooling_reason=pooling_reason * method.may_pool), reference
+
+
+def refresh_frame(state: OptimizerState, responses: Responses) -> OptimizerState:
+    """Take in the groups' present shares, and the moments of the splits that missed the starting round."""
+    frame, moments = state.frame, state.moments
+    assert frame is not None and moments is not None
+    if responses.task.frame is not None and (parts := responses.list_moments()):
+        moments = combine_moments([moments, *parts], len(state.feature_names))
+        frame = replace(frame, penalty=Penalty.from_settings(state.settings, moments))
+    # A group that has lost its workers keeps a token share, so that every point's sums have one.
+    weights = dict.fromkeys(frame.group_shares, 1e-12 * float(responses.weights.sum()))
+    for site, weight in responses.sum_site_weights().items():
+        weights[frame.get_group(site)] += weight
+    shares = {group: weight / math.fsum(weights.values()) for group, weight in weights.items()}
+    return replace(state, frame=replace(frame, group_shares=shares), moments=moments)
+
+
+def has_unsafe_origin(basis: Basis, moments: ColumnMoments) -> bool:
+    """Return whether late splits hold values that subtracting the origin would round."""
+    return bool((np.abs(basis.origins) > 1e3 * (np.abs(choose_origins(moments)) + 1)).any())
+
+
+def compute_click_rate(moments: ColumnMoments) -> float:
+    return min(max(moments.click_weight_sum / moments.weight_sum, 1e-12), 1 - 1e-12)
+
+
+def check_classes(settings: TrainingSettings, moments: ColumnMoments) -> None:
+    if moments.weight_sum == 0:
+        raise InputError("the snapshot has no training row with a positive sample weight")
+    if moments.click_weight_sum == 0:
+        raise InputError(f"the snapshot has no clicks: column {settings.label!r} is 0 in every shard")
+    if moments.click_weight_sum >= moments.weight_sum * (1 - 1e-12):
+        raise InputError(f"the snapshot has only clicks: column {settings.label!r} is 1 in every shard")
+
+
+def _plan_start(point: np.ndarray, reason: str) -> Plan:
+    return Plan(kind=RoundKind.GRADIENT, reason=reason, candidates=[point])
+
+
+def _convert_model(model: Model | None, feature_names: list[str]) -> np.ndarray | None:
+    """Match coefficients by name; a new feature starts at 0."""
+    if model is None:
+        return None
+    by_name = dict(zip(model.feature_names, model.coefficients, strict=True))
+    point = np.array([*(by_name.get(name, 0.0) for name in feature_names), model.intercept])
+    return point if np.abs(point).max() < _MAX_COEFFICIENT else None
+
+
+def _fits_basis(reference: Reference, basis: Basis) -> bool:
+    old = reference.basis
+    shifts = np.abs([basis.centers - old.centers, (basis.origins - old.origins) * (reference.transform is not None)])
+    ratios = np.vstack([shifts / basis.scales, basis.scales / old.scales, old.scales / basis.scales])
+    return bool(ratios.max(initial=0.0) <= _MAX_BASIS_RATIO)

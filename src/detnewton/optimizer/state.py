@@ -1,0 +1,96 @@
+"""The optimizer's committed state. With one round's contributions, it determines the next version."""
+
+import msgspec
+import numpy as np
+
+from detnewton.formats.reports import RoundKind
+from detnewton.formats.settings import TrainingSettings
+from detnewton.numerics.moments import ColumnMoments
+from detnewton.optimizer.task import Frame
+
+
+class Certificate(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """What this snapshot's rows prove about the curvature at `point`, relative to the reference in `frame`."""
+
+    point: np.ndarray
+    frame: Frame
+    floor_weight: float
+    """The penalized Hessian of the rows that count, summed by sample weight, is at least this times the reference."""
+    leverage: float
+    """The largest among the rows that count."""
+
+
+class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """An evaluated model. It is complete once no split is missing from its sums."""
+
+    coefficients: np.ndarray
+    round_number: int
+    sums: dict[str, np.ndarray]
+    """The `Term` values of each group."""
+    missing_splits: list[int]
+    change: np.ndarray | None = None
+    """The reporters' estimate of the change since the point before: the loss less its linear term, then the gradient."""
+    certificate: Certificate | None = None
+    scores: dict[str, np.ndarray] = {}
+    """Validation statistics by site."""
+    is_start: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.missing_splits
+
+
+class SecantPair(msgspec.Struct, frozen=True, eq=False):
+    """A step, and the change of each group's mean gradient over it."""
+
+    step: np.ndarray
+    changes: dict[str, np.ndarray]
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """The next round. Its fields of the same names go into the `RoundTask`."""
+
+    kind: RoundKind
+    reason: str
+    candidates: list[np.ndarray]
+    lengths: list[float] = []
+    """The multiple of the last step that each candidate takes from the newest point. Empty if there is no such step."""
+    is_hessian_new: bool = False
+    hessian_senders: list[str] = []
+    targets: dict[str, list[np.ndarray]] = {}
+    is_awaited: bool = False
+    """The round waits for every included split."""
+
+
+class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    settings: TrainingSettings
+    feature_names: list[str]
+    current_point: np.ndarray | None
+    """The model in service, for the release gate."""
+    plan: Plan
+    round_count: int = 0
+    pooled_round_count: int = 0
+    reference_digest: str | None = None
+    frame: Frame | None = None
+    """None until a starting round has been combined."""
+    moments: ColumnMoments | None = None
+    accepted: Point | None = None
+    """The complete point with the lowest objective."""
+    points: list[Point] = []
+    """The newest complete point, if there is one, then the speculation that follows it. The last is the base."""
+    pairs: list[SecantPair] = []
+    hessian_point: np.ndarray | None = None
+    certificate: Certificate | None = None
+    pooling_point: np.ndarray | None = None
+    """Where the reference was pooled, if that was in this retrain."""
+    movement_rate: float = 0.0
+    """The largest change of a margin over the last step, divided by the root of its curvature."""
+    max_length: float = 1.0
+    """The trust region: the multiple of the next step around which the line search looks."""
+    gap_estimates: list[float] = []
+    """One for each round since the last setback."""
+    pooling_reason: str = ""
+    """Once it is set, every new Hessian is pooled."""
+    setback_count: int = 0
+    awaits_all: bool = False
+    """Speculation has failed, or has ceased to save waits."""

@@ -1,0 +1,299 @@
+"""One round of the optimizer: from a state and the accepted contributions to the next state.
+
+This module makes the decisions. `step` turns them into the step, and `planning` into the next round.
+"""
+
+import math
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import RoundKind, WeightDiagnostics
+from detnewton.numerics.summation import compute_dot
+from detnewton.optimizer import convergence, line_search, missing_splits, planning, precision, start
+from detnewton.optimizer.convergence import GAP_TOLERANCE
+from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.request import build_task
+from detnewton.optimizer.responses import Responses, RoundInputs
+from detnewton.optimizer.result import MIN_OBJECTIVE, Convergence, find_failure, summarize_optimum
+from detnewton.optimizer.selection import compare_points, select_candidate
+from detnewton.optimizer.state import OptimizerState, Point, SecantPair
+from detnewton.optimizer.step import (
+    Decision,
+    LocalSteps,
+    StepRecord,
+    compute_step,
+    compute_total_change,
+    update_hessians,
+)
+from detnewton.optimizer.task import Term
+from detnewton.optimizer.tempering import choose_exponents
+
+_PAIR_COUNT = 4
+_LBFGS_PAIR_COUNT = 20
+_MAX_MISSED_ROUND_COUNT = 4
+"""With a random 2% absent in each round, one of 800 workers misses 3 rounds in a row too often, and 4 rarely."""
+
+
+class Update(Convergence, frozen=True, kw_only=True, eq=False):
+    state: OptimizerState
+    reference: Reference | None
+    """The one that `state` names."""
+    reference_blob: bytes | None
+    """Set if the reference is new."""
+    step: StepRecord
+    coefficients: np.ndarray
+    intercept: float
+    loss: float | None
+    """The exact objective of the accepted point."""
+    gap_estimate: float | None
+    weights: WeightDiagnostics | None
+    failure: str | None
+    """Why the retrain ends unconverged."""
+
+
+def apply_round(state: OptimizerState, reference: Reference | None, inputs: RoundInputs) -> Update:
+    """Raise InputError if the objective has no unique optimum."""
+    with np.errstate(over="ignore", under="ignore"):
+        return _RoundUpdate(state, reference, Responses(build_task(state), inputs)).compute_update()
+
+
+class _RoundUpdate:
+    """Each phase replaces `_state` and adds to `_decision`; the inputs are not modified."""
+
+    def __init__(self, state: OptimizerState, reference: Reference | None, responses: Responses) -> None:
+        self._parent, self._parent_reference, self._responses = state, reference, responses
+        self._task, self._method = responses.task, get_method(state.settings)
+        if state.frame is None:
+            state, reference = start.build_frame(state, reference, responses)
+        self._state = start.refresh_frame(state, responses)
+        assert self._state.frame is not None and self._state.moments is not None
+        self._frame, self._moments = self._state.frame, self._state.moments
+        self._model = CurvatureModel(self._frame, reference)
+        self._decision = Decision(uses_reference=reference is not None)
+        self._step = np.zeros(self._task.dimension)
+        self._gap_estimate: float | None = None
+        self._diagnostics: WeightDiagnostics | None = None
+
+    def compute_update(self) -> Update:
+        if self._task.kind is RoundKind.RENEWAL:
+            self._adopt_hessians()
+            return self._stay_at(self._state.points[-1])
+        self._update_state(
+            round_count=self._state.round_count + 1,
+            pooled_round_count=self._state.pooled_round_count + (self._task.kind is RoundKind.POOLED),
+        )
+        was_rejected = self._add_point()
+        if start.has_unsafe_origin(self._frame.basis, self._moments):
+            origin = self._state.accepted or self._state.points[0]
+            self._state = start.restart_optimizer(self._state, "late splits need other origins", awaits_all=True)
+            return self._stay_at(origin)
+        # An older point is verified with the reference that its certificate is relative to.
+        if update := self._accept_points(self._state.points[:-1]):
+            return update
+        if self._task.is_hessian_new:
+            self._take_hessians()
+        if update := self._accept_points(self._state.points[-1:]):
+            return update
+        was_rejected |= self._discard_speculation()
+        return self._await_slow_splits() or self._take_step(was_rejected)
+
+    def _update_state(self, **changes: object) -> None:
+        self._state = replace(self._state, **changes)
+
+    def _decide(self, **changes: object) -> None:
+        self._decision = replace(self._decision, **changes)
+
+    def _add_point(self) -> bool:
+        """Complete the pending sums, and append the best candidate. Return True if the step was rejected."""
+        state, lengths = self._state, self._state.plan.lengths
+        points = missing_splits.complete_sums(self._parent, self._frame, self._responses)
+        if (selection := select_candidate(self._parent, self._frame, points, self._responses)) is None:
+            self._update_state(points=points)
+            return bool(lengths)
+        index, point, pair = selection
+        *older, newest = missing_splits.extend_points(points, replace(point, certificate=state.certificate))
+        self._decide(candidate=index)
+        self._update_state(
+            points=[*older, replace(newest, scores=self._responses.sum_scores(index))],
+            pairs=[*state.pairs, pair] if pair else state.pairs,
+            max_length=min(1.0, 8 * lengths[index]) if pair and state.max_length < 1 else 1.0,
+        )
+        if pair and self._task.is_hessian_new and index == 0:
+            base = self._responses.stack_terms(self._frame, len(self._task.candidates))
+            curvature = compute_dot(pair.step, compute_total_change(self._frame, pair))
+            self._update_state(movement_rate=float(base[:, Term.MOVEMENT].max()) / math.sqrt(max(curvature, 1e-100)))
+        return False
+
+    def _accept_points(self, points: list[Point]) -> Update | None:
+        """Accept each complete point that lowers the objective. Return the final update if one is verified."""
+        for point in (point for point in points if point.is_complete):
+            start.check_classes(self._state.settings, self._moments)
+            if (accepted := self._state.accepted) and compare_points(self._frame, [point], [accepted]) > 0:
+                continue
+            self._update_state(accepted=point)
+            gap_bound = convergence.bound_gap(self._frame, self._model.reference, point)
+            if gap_bound <= GAP_TOLERANCE:
+                return self._finish_at(point, gap_bound)
+        return None
+
+    def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
+        state, task = replace(self._state, points=[optimum], pairs=[]), self._task
+        is_exact = task.kind is RoundKind.POOLED and not task.is_sampled and not self._responses.inputs.absent_splits
+        if state.settings.standard_errors and not (
+            is_exact and np.array_equal(task.candidates[0], optimum.coefficients)
+        ):
+            reason = "standard errors need the Hessian at the optimum"
+            self._state = planning.plan_awaited_round(state, optimum.coefficients, reason)
+            return self._stay_at(optimum)
+        self._state, self._gap_estimate = state, gap_bound
+        return self._stay_at(optimum, summarize_optimum(state, self._model, optimum, gap_bound))
+
+    def _take_hessians(self) -> None:
+        """Let the round's Hessians replace the reference where that is of use, and record what they prove."""
+        task, lengths, (*older, newest) = self._task, self._state.plan.lengths, self._state.points
+        assert task.frame is not None and task.hessian_point is not None
+        requested, index = CurvatureModel(task.frame, self._model.reference), self._decision.candidate
+        is_near = not lengths or (index is not None and lengths[index] >= lengths[0] / 2)
+        if is_near or self._model.reference is None:
+            self._adopt_hessians()
+        is_pooled, certificate = task.kind is RoundKind.POOLED, None
+        if self._decision.adopts_hessians:
+            older = [replace(point, certificate=None) for point in older]
+            self._update_state(pooling_point=task.hessian_point if is_pooled else None)
+            if self._method.uses_reference:
+                self._update_state(pairs=[])
+        if index is not None and is_pooled == self._decision.adopts_hessians:
+            certificate = convergence.build_certificate(self._responses, requested, self._model if is_pooled else None)
+        if np.array_equal(task.hessian_point, newest.coefficients):
+            newest = replace(newest, sums={g: s * (np.arange(len(s)) != Term.MOVEMENT) for g, s in newest.sums.items()})
+        elif newest.round_number < self._state.round_count:
+            certificate = None  # This point's movement was measured from another Hessian point.
+        points = [*older, replace(newest, certificate=certificate)]
+        self._update_state(points=points, certificate=certificate, hessian_point=task.hessian_point)
+
+    def _adopt_hessians(self) -> None:
+        if means := self._responses.average_hessians(self._frame):
+            self._model = self._model.replace_hessians(means)
+            self._decide(adopts_hessians=True)
+
+    def _discard_speculation(self) -> bool:
+        """Drop the points that no estimate needs. Return True if the rest goes too, being worse than the accepted."""
+        points, accepted = self._state.points, self._state.accepted
+        points = points[max((index for index, point in enumerate(points) if point.is_complete), default=0) :]
+        if accepted is None or compare_points(self._frame, points, [accepted]) <= 0:
+            self._update_state(points=points)
+            return False
+        self._update_state(points=[replace(accepted, certificate=None)], pairs=[], certificate=None, awaits_all=True)
+        return True
+
+    def _await_slow_splits(self) -> Update | None:
+        """End the speculation once a split has missed too many rounds in a row."""
+        state = self._state
+        oldest = next((point for point in state.points if not point.is_complete), None)
+        if state.awaits_all or oldest is None or state.round_count - oldest.round_number + 1 < _MAX_MISSED_ROUND_COUNT:
+            return None
+        if not self._method.may_pool:
+            self._update_state(awaits_all=True)
+            return None
+        # The others' optimum may be far from everyone's, whereas a warm start was near it an hour ago.
+        origin = (
+            state.points[0] if state.points[0].is_start and state.points[0].coefficients.any() else state.points[-1]
+        )
+        self._state = planning.plan_awaited_round(state, origin.coefficients, "slow splits are awaited")
+        return self._stay_at(origin)
+
+    def _take_step(self, was_rejected: bool) -> Update:
+        point = self._state.points[-1]
+        value = missing_splits.estimate_value(self._frame, self._state.points)
+        objective = line_search.compute_objective(self._frame, point.coefficients, value)
+        self._decide(origin_round=point.round_number)
+        if self._task.frame is None and planning.is_cold_start_better(self._moments, point.coefficients, objective):
+            self._model = CurvatureModel(self._frame, None)
+            self._state = planning.plan_cold_start(self._state, self._responses)
+            self._decide(
+                uses_reference=False, restarts_cold=True, intercept_shift=float(self._state.plan.candidates[0][-1])
+            )
+            return self._build_update(self._state.plan.candidates[0])
+        is_new_reference = self._decision.adopts_hessians or (
+            self._task.frame is None and self._decision.uses_reference
+        )
+        changes_basis = is_new_reference and precision.is_ill_conditioned(self._model)
+        if changes_basis:
+            self._decide(damping=self._model.rounding, changes_basis=True)
+        if self._task.kind is RoundKind.POOLED and self._decision.adopts_hessians and point.is_complete:
+            precision.check_columns(self._model, self._state)
+        pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
+        hessians = update_hessians(self._model, pairs if self._method.uses_reference else [])
+        step = compute_step(
+            self._model, hessians, point.coefficients, value.gradient, pairs, local_steps, self._decision
+        )
+        penalty = self._frame.penalty
+        l1_decrease = compute_dot(penalty.l1, np.abs(point.coefficients) - np.abs(point.coefficients - step))
+        decrease = compute_dot(value.gradient + penalty.l2 * point.coefficients, step) + l1_decrease
+        self._gap_estimate = decrease / (2 * max(objective, MIN_OBJECTIVE))
+        outlook = planning.Outlook(self._model, hessians, value.gradient, objective, step, self._gap_estimate)
+        self._state, shift = planning.plan_step(self._state, outlook, self._responses, was_rejected, changes_basis)
+        self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
+        self._step = step if self._decision.length else self._step
+        if changes_basis:
+            self._model = precision.improve_basis(self._model)
+            points = [replace(point, certificate=None) for point in self._state.points]
+            self._update_state(points=points, certificate=None, pooling_point=None)
+        return self._build_update(self._state.plan.candidates[0])
+
+    def _choose_pairs(self, objective: float) -> list[SecantPair]:
+        """Keep the newest pairs, as far back as they are short enough for one quadratic model to fit them all."""
+        limit = line_search.LONG_STEP_GAP * objective if self._method.uses_reference else math.inf
+        pairs: list[SecantPair] = []
+        for pair in self._state.pairs[-(_PAIR_COUNT if self._method.uses_reference else _LBFGS_PAIR_COUNT) :]:
+            curvature = compute_dot(pair.step, compute_total_change(self._frame, pair))
+            pairs = [*pairs, pair] if 1e-24 * objective < curvature < limit else []
+        self._update_state(pairs=pairs)
+        self._decide(pair_count=len(pairs))
+        if not self._method.uses_reference:
+            scale = 1 / (self._frame.mean_curvature * self._task.dimension)
+            if pairs:
+                change = compute_total_change(self._frame, pairs[-1])
+                scale = compute_dot(pairs[-1].step, change) / float(np.square(self._model.transform @ change).sum())
+            self._decide(initial_scale=scale)
+        return pairs
+
+    def _choose_exponents(self, origin: Point) -> LocalSteps | None:
+        index, responses = self._decision.candidate, self._responses
+        if self._task.kind is not RoundKind.DETERMINANTAL or index is None:
+            return None
+        if not np.array_equal(self._task.candidates[index], origin.coefficients):
+            return None
+        exponents, self._diagnostics = choose_exponents(self._frame, responses, self._method.exponent)
+        self._decide(exponents=exponents, corrects_secant=self._decision.pair_count > 0)
+        return LocalSteps(responses, index)
+
+    def _stay_at(self, origin: Point, result: Convergence | None = None) -> Update:
+        self._decide(origin_round=origin.round_number)
+        return self._build_update(origin.coefficients, result)
+
+    def _build_update(self, point: np.ndarray, result: Convergence | None = None) -> Update:
+        state, reference, blob, loss = self._state, self._model.reference, None, None
+        if reference is not self._parent_reference:
+            blob = encode_value(reference) if reference else None
+            state = replace(state, reference_digest=compute_digest(blob) if blob else None)
+        if state.accepted is not None:
+            value = missing_splits.estimate_value(self._frame, [state.accepted])
+            loss = line_search.compute_objective(self._frame, state.accepted.coefficients, value)
+        return Update(
+            **msgspec.structs.asdict(result or Convergence()),
+            state=state,
+            reference=reference,
+            reference_blob=blob,
+            step=StepRecord(frame=self._frame, decision=self._decision, step=self._step),
+            coefficients=point[:-1],
+            intercept=float(point[-1]),
+            loss=loss,
+            gap_estimate=None if self._gap_estimate is None else abs(self._gap_estimate),
+            weights=self._diagnostics,
+            failure=None if result or self._task.kind is RoundKind.RENEWAL else find_failure(state, loss),
+        )

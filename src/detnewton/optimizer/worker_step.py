@@ -1,0 +1,192 @@
+"""The worker's side of a round: one task in, one contribution out.
+
+In a determinantal round, a worker solves `estimate @ step = target` at each candidate. Its estimate is the reference,
+with its own Hessian in place of its group's. Its target is the gradient at the candidate as far as it can tell: the
+leader's prediction, with its own change since the base in place of its group's. With one group, the reference cancels
+from both, and the mean of the workers' targets is the exact gradient.
+"""
+
+import dataclasses
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from detnewton.formats.codec import decode_value
+from detnewton.formats.reports import RoundKind
+from detnewton.numerics.hessian import SliceHessian
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
+from detnewton.numerics.moments import ColumnMoments, combine_moments
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.split_rows import RowSlice, SplitRows
+from detnewton.objective.basis import choose_origins
+from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum
+from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
+from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
+
+
+class WeightedRows(NamedTuple):
+    index: int
+    rows: SplitRows
+    decay: float
+
+
+class _SliceResult(NamedTuple):
+    terms: np.ndarray
+    """For the task's points and pending points, with gradients centred at `shifts`. Zeros where nothing is owed."""
+    shifts: np.ndarray
+    hessian: SliceHessian | None
+    validation: ValidationRows | None
+    decay: float
+
+
+class WorkerStep:
+    """Answers the requests of one retrain. Its caches save time only; a new instance answers correctly."""
+
+    def __init__(self, worker: str, site: str, thread_count: int) -> None:
+        self._worker = worker
+        self._site = site
+        self._thread_count = thread_count
+        self._hessian: LocalHessian | None = None
+        self._hessian_key: tuple[object, ...] = ()
+        self._hessian_source: tuple[object, ...] = ()
+
+    def evaluate(
+        self,
+        task: RoundTask,
+        reference_blob: bytes | None,
+        allocation_number: int,
+        row_count: int,
+        splits: Iterable[WeightedRows],
+    ) -> tuple[Contribution, np.ndarray | None]:
+        """Return the contribution, and the packed Hessian sum if the task asks for it. `splits` is iterated once."""
+        model = hessian_sum = None
+        if task.frame and (task.kind is not RoundKind.GRADIENT or task.is_hessian_new):
+            model = CurvatureModel(task.frame, decode_value(reference_blob, Reference) if reference_blob else None)
+            assert task.hessian_point is not None
+            key = (task.hessian_point.tobytes(), task.is_sampled, model.transform.tobytes())
+            # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
+            source = (allocation_number, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
+            if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
+                hessian_sum = LocalHessianSum(model, task.is_sampled, row_count)
+        terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum)
+        if hessian_sum is not None:
+            self._hessian, self._hessian_key, self._hessian_source = (
+                hessian_sum.finish(terms[0, Term.WEIGHT]),
+                key,
+                source,
+            )
+        curvature = steps = np.zeros(0)
+        if model is not None and self._hessian is not None:
+            if task.kind is RoundKind.DETERMINANTAL:
+                steps = self._solve_locally(task, model, terms, row_count)
+            if task.is_hessian_new:
+                group = None if task.kind is RoundKind.POOLED else model.frame.get_group(self._site)
+                curvature = self._hessian.describe_curvature(model, group)
+        contribution = Contribution(
+            self._worker,
+            allocation_number,
+            terms.ravel(),
+            encode_moments(moments) if moments else np.zeros(0),
+            curvature,
+            steps,
+            compute_scores(task, validation),
+        )
+        if model is None or not task.expects_hessian(self._worker):
+            return contribution, None
+        return contribution, self._pack_hessian(model, terms[0, Term.WEIGHT])
+
+    def _sum_splits(
+        self, task: RoundTask, splits: Iterable[WeightedRows], row_count: int, hessian_sum: LocalHessianSum | None
+    ) -> tuple[np.ndarray, ColumnMoments | None, list[ValidationRows]]:
+        missing_splits = [frozenset(point.missing_splits) for point in task.pending]
+        owed_indices: set[int] = set()
+        moment_parts: list[ColumnMoments] = []
+
+        def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int]]]:
+            for index, rows, decay in splits:
+                owed = [position for position, missing in enumerate(missing_splits) if index in missing]
+                owed_indices.update(owed)
+                if task.base is None or any(task.pending[position].is_start for position in owed):
+                    moment_parts.append(_apply_decay(rows.moments, decay))
+                yield from ((part, rows.moments, decay, owed) for part in rows.slices)
+
+        def evaluate_slice(item: tuple[RowSlice, ColumnMoments, float, list[int]]) -> _SliceResult:
+            return _evaluate_slice(task, *item, row_count, hessian_sum)
+
+        results = []
+        for result in map_in_threads(evaluate_slice, list_slices(), self._thread_count):
+            if hessian_sum is not None and result.hessian is not None:
+                hessian_sum.add_slice(result.hessian, result.decay)
+            results.append(result._replace(hessian=None))
+        moments = combine_moments(moment_parts, task.dimension - 1) if moment_parts or task.base is None else None
+        origins = choose_origins(moments) if moments and not task.frame else task.frame and task.frame.basis.origins
+        terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
+        for result in results:
+            movements = np.maximum(terms[:, Term.MOVEMENT], result.terms[:, Term.MOVEMENT])
+            result.terms[:, Term.GRADIENT : -1] += result.terms[:, -1:] * (result.shifts - origins)
+            terms += result.decay * result.terms
+            terms[:, Term.MOVEMENT] = movements
+        sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(owed_indices))]
+        return terms[sent_rows], moments, [result.validation for result in results if result.validation]
+
+    def _solve_locally(self, task: RoundTask, model: CurvatureModel, terms: np.ndarray, row_count: int) -> np.ndarray:
+        """Return the step at each candidate, in the basis, then the log-determinant of the estimate."""
+        assert self._hessian is not None and task.base is not None
+        group, count = model.frame.get_group(self._site), len(task.candidates)
+        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}))
+        changes = (terms[:count, Term.GRADIENT :] - terms[count, Term.GRADIENT :]) / (terms[0, Term.WEIGHT] or 1.0)
+        steps = solver.solve((task.targets[group] + model.frame.group_shares[group] * changes) @ model.transform.T)
+        if task.corrects_bias:
+            # A step is the displacement from the base plus the solution for the base's gradient; only that is biased.
+            moves = [model.convert_step(model.frame.basis.subtract_points(c, task.base)) for c in task.candidates]
+            steps = moves + max(0.1, 1 - task.dimension / max(row_count, 1)) * (steps - moves)
+        return np.append(steps, solver.compute_log_determinant())
+
+    def _pack_hessian(self, model: CurvatureModel, weight_sum: float) -> np.ndarray:
+        assert self._hessian is not None
+        # Sample weights can be in any unit, so float32 is safe only within its exponent range.
+        fits_float32 = not model.is_precise and 1e-6 < weight_sum < 1e18
+        packed = weight_sum * pack_symmetric(self._hessian.mean)
+        return packed.astype(np.float32) if fits_float32 else packed
+
+
+def _apply_decay(moments: ColumnMoments, decay: float) -> ColumnMoments:
+    return dataclasses.replace(
+        moments, weight_sum=decay * moments.weight_sum, click_weight_sum=decay * moments.click_weight_sum
+    )
+
+
+def _evaluate_slice(
+    task: RoundTask,
+    part: RowSlice,
+    moments: ColumnMoments,
+    decay: float,
+    owed_indices: list[int],
+    row_count: int,
+    hessian_sum: LocalHessianSum | None,
+) -> _SliceResult:
+    requests = {index: (point, task.hessian_point) for index, point in enumerate(task.points)}
+    for index in owed_indices:
+        requests[len(task.points) + index] = task.pending[index].coefficients, task.pending[index].hessian_point
+    points = [point for pair in requests.values() for point in (*pair, task.current_point) if point is not None]
+    evaluations = dict(zip(map(id, points), part.evaluate_points(points), strict=True))
+    terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
+    is_training = part.block.weights > 0
+    for row, (point, hessian_point) in requests.items():
+        evaluation, movement = evaluations[id(point)], 0.0
+        if hessian_point is not None:
+            changes = evaluation.margins - evaluations[id(hessian_point)].margins
+            movement = (np.abs(changes) * is_training).max()
+        terms[row, : Term.GRADIENT] = part.weight_sum, evaluation.loss, movement
+        terms[row, Term.GRADIENT : -1], terms[row, -1] = evaluation.products, evaluation.residual
+    hessian = validation = None
+    if hessian_sum is not None:
+        hessian = hessian_sum.builder.compute_hessian(part.block, evaluations[id(task.hessian_point)].margins, moments)
+    if task.score_center is not None:
+        scored = [
+            evaluations[id(point)].margins for point in (*task.candidates, task.current_point) if point is not None
+        ]
+        validation = select_validation_rows(part.block, scored, decay, row_count)
+    return _SliceResult(terms, part.block.shifts, hessian, validation, decay)

@@ -1,0 +1,156 @@
+"""The optimizer and the workers' steps, wired in memory with no state machine and no clock."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from detnewton.data.synthetic import generate_shard
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.reports import RoundKind
+from detnewton.formats.settings import TrainingSettings
+from detnewton.model import Model
+from detnewton.numerics.split_rows import build_split_rows
+from detnewton.optimizer.replay import verify_step
+from detnewton.optimizer.request import build_task
+from detnewton.optimizer.responses import Response, RoundInputs
+from detnewton.optimizer.start import create_state, plan_renewal
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.task import ContributionLayout, is_bounded
+from detnewton.optimizer.update import apply_round
+from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+
+
+@dataclass
+class Shard:
+    features: np.ndarray
+    labels: np.ndarray
+    weights: np.ndarray | None = None
+    offsets: np.ndarray | None = None
+    site: str = "default"
+
+
+def generate_shards(spec):
+    rows = (generate_shard(spec, index) for index in range(spec.shard_count))
+    return [Shard(r.features, r.labels, r.weights, r.offsets, spec.get_site_name(i)) for i, r in enumerate(rows)]
+
+
+@dataclass
+class RoundLog:
+    state: OptimizerState
+    reference: object
+    inputs: RoundInputs
+    update: object
+
+
+@dataclass
+class Result:
+    rounds: list = field(default_factory=list)
+    delay_count: int = 0
+    """The rounds that waited for a worker which would have been absent."""
+    model: Model | None = None
+
+    @property
+    def updates(self):
+        return [entry.update for entry in self.rounds]
+
+    @property
+    def kinds(self):
+        return [entry.state.plan.kind for entry in self.rounds]
+
+
+class Driver:
+    """Runs consecutive hours, with one worker and one split for each shard."""
+
+    def __init__(self, *, thread_count=1, should_verify=True):
+        self.published = None
+        self._state = self._reference = None
+        self._thread_count = thread_count
+        self._should_verify = should_verify
+
+    def run_retrain(self, shards, *, find_absent=lambda round_number: (), initial_model=None, **settings):
+        """`find_absent(round_number)` returns the indices of the shards that miss a round unless it is awaited."""
+        self._sites = [str(shard.site) for shard in shards]
+        self._splits = self._map_items(lambda s: build_split_rows(s.features, s.labels, s.weights, s.offsets), shards)
+        self._workers = [WorkerStep(f"worker-{index:04}", site, 1) for index, site in enumerate(self._sites)]
+        names = [f"x{index:04}" for index in range(shards[0].features.shape[1])]
+        state = create_state(
+            TrainingSettings(**settings),
+            names,
+            initial_model=initial_model or self.published,
+            published_model=self.published,
+            previous=self._state,
+        )
+        reference, result = self._reference if state.reference_digest else None, Result()
+        while not result.rounds or not (result.updates[-1].failure or result.updates[-1].gap_bound is not None):
+            absent = set(find_absent(state.round_count + 1))
+            result.delay_count += bool(absent) and state.plan.is_awaited
+            result.rounds.append(self._run_round(state, reference, set() if state.plan.is_awaited else absent))
+            update = result.updates[-1]
+            state, reference = decode_value(encode_value(update.state), OptimizerState), update.reference
+        result.model = Model.decode_json(_build_model(update, names).encode_json())
+        if result.model.converged:
+            if renewal := plan_renewal(state):
+                update = self._run_round(renewal, reference, set(find_absent(state.round_count + 1))).update
+            self.published, self._state, self._reference = result.model, update.state, update.reference
+        return result
+
+    def _run_round(self, state, reference, absent):
+        task, blob = build_task(state), reference and encode_value(reference)
+
+        def evaluate_shard(index):
+            rows = self._splits[index]
+            return self._workers[index].evaluate(task, blob, 0, rows.row_count, [WeightedRows(index, rows, 1.0)])
+
+        indices = [index for index in range(len(self._splits)) if index not in absent]
+        responses, hessian_sums, absent_weights, layout = [], {}, {}, ContributionLayout(task)
+        for index, (contribution, hessian) in zip(indices, self._map_items(evaluate_shard, indices), strict=True):
+            site = self._sites[index]
+            assert layout.is_well_formed(contribution, [index], self._splits[index].moments.weight_sum)
+            assert all(map(is_bounded, contribution.get_arrays()))
+            responses.append(Response(site, [index], contribution))
+            if hessian is not None:
+                hessian_sums[site] = hessian_sums.get(site, 0) + hessian.astype(np.float64)
+        for index in absent:
+            site = self._sites[index]
+            absent_weights[site] = absent_weights.get(site, 0.0) + self._splits[index].moments.weight_sum
+        inputs = RoundInputs(responses, hessian_sums, sorted(map(int, absent)), absent_weights)
+        update = apply_round(state, reference, inputs)
+        if self._should_verify:
+            verify_step(state, reference, inputs, update.step, update.coefficients, update.intercept, update.reference)
+        return RoundLog(state, reference, inputs, update)
+
+    def _map_items(self, function, items):
+        if self._thread_count == 1:
+            return list(map(function, items))
+        with ThreadPoolExecutor(self._thread_count) as executor:
+            return list(executor.map(function, items))
+
+
+def _build_model(update, feature_names):
+    return Model(
+        version=1,
+        snapshot="hour",
+        feature_names=feature_names,
+        coefficients=update.coefficients.tolist(),
+        intercept=update.intercept,
+        l2=update.state.settings.l2,
+        converged=update.gap_bound is not None,
+        coverage=1.0,
+        missing_shards=[],
+        round_count=update.state.round_count,
+        pooled_round_count=update.state.pooled_round_count,
+        gap_bound=update.gap_bound,
+    )
+
+
+def describe_rounds(result):
+    """Return one letter for each round's kind, upper case if its Hessians are new, with the estimated gap after it."""
+    letters = {RoundKind.DETERMINANTAL: "d", RoundKind.POOLED: "p", RoundKind.GRADIENT: "g"}
+    parts = []
+    for entry in result.rounds:
+        letter = letters[entry.state.plan.kind]
+        parts.append(
+            f"{letter.upper() if entry.state.plan.is_hessian_new else letter}:{entry.update.gap_estimate or 0:.0e}"
+        )
+    return " ".join(parts)
