@@ -1,0 +1,46 @@
+"""The rows of a file that belong to one split."""
+
+import bisect
+from collections.abc import Iterator
+from dataclasses import replace
+
+import pyarrow as pa
+
+from detnewton.data.tables import RowSpan, TableFile
+from detnewton.formats.splits import Split
+
+_ALIGNMENT_TOLERANCE = 0.25
+"""A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
+
+
+def read_split_spans(table: TableFile, names: list[str], split: Split) -> Iterator[RowSpan]:
+    """Yield the spans of `split`, which can read the columns `names`. The parts of a file partition its rows."""
+    if split.part_count == 1:
+        yield from table.read_spans(names)
+        return
+    spans = list(table.read_spans(names))
+    bounds = [span.first_row for span in spans[:1]] + [span.first_row + span.row_count for span in spans]
+    if spans:
+        start, stop = (_find_bound(bounds, part, split.part_count) for part in (split.part, split.part + 1))
+        yield from filter(None, (slice_span(span, start, stop) for span in spans))
+
+
+def slice_span(span: RowSpan, start: int, stop: int) -> RowSpan | None:
+    """Return the rows of `span` whose index in the file is in `range(start, stop)`, or None if there are none."""
+    start = max(start, span.first_row)
+    row_count = min(stop, span.first_row + span.row_count) - start
+    if row_count == span.row_count:
+        return span
+
+    def read_columns(names: list[str]) -> Iterator[pa.ChunkedArray]:
+        return (column.slice(start - span.first_row, row_count) for column in span.read_columns(names))
+
+    return replace(span, first_row=start, row_count=row_count, read_columns=read_columns) if row_count > 0 else None
+
+
+def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
+    row_count = span_bounds[-1] - span_bounds[0]
+    exact = span_bounds[0] + row_count * part // part_count
+    index = bisect.bisect_left(span_bounds, exact)
+    nearest = min(span_bounds[max(index - 1, 0) : index + 1], key=lambda bound: abs(bound - exact))
+    return nearest if abs(nearest - exact) <= _ALIGNMENT_TOLERANCE * (row_count // part_count) else exact
