@@ -98,13 +98,12 @@ def _decode_path(_expected_type: type, value: Any) -> Path:
 
 
 def _resolve_paths(config: DeploymentConfig, base_directory: Path) -> DeploymentConfig:
-    root, state_directory = config.snapshots.root, config.worker.state_directory
+    root = config.snapshots.root
     return replace(
         config,
         coordinators=tuple(replace(c, data_directory=base_directory / c.data_directory) for c in config.coordinators),
         security=replace(config.security, directory=str(base_directory / config.security.directory)),
         snapshots=replace(config.snapshots, root=root if root is None or "://" in root else str(base_directory / root)),
-        worker=replace(config.worker, state_directory=state_directory and str(base_directory / state_directory)),
     )
 
 

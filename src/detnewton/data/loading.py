@@ -1,138 +1,197 @@
-"""Loading of a shard's files into memory.
+"""Loading of a split into memory, in chunks of consecutive rows.
 
-Each span of rows becomes one block. Its labels, weights and offsets are read first; then threads decode ranges of its
-columns and store each column straight into the tiles, so no file is ever in memory as a whole.
+A chunk's labels, weights and offsets are read first. Then threads decode ranges of its columns and store each column
+straight into the tiles, so no file is ever in memory as a whole.
 """
 
+import itertools
 import math
-from collections.abc import Iterator
+import posixpath
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import pyarrow as pa
+import xxhash
 
 from detnewton.data import cells
-from detnewton.data.columns import format_names, get_role_columns, select_features
+from detnewton.data.columns import check_columns, format_names, get_role_columns, select_features
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.snapshots import DataFile, find_shard_files
-from detnewton.data.tables import RowSpan, TableFile, open_table
+from detnewton.data.row_ranges import read_split_spans, slice_span
+from detnewton.data.snapshots import DataFile
+from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.numerics.dense_shard import DenseShard
+from detnewton.formats.splits import Split, SplitSummary
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
 from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.retrain.messages import ShardSummary
 
-_TASK_CELL_COUNT = 2**23
-_HOLDOUT_SEED = 0x686F6C646F7574
-
-
-def load_shard(
-    snapshot_uri: str, shard: str, settings: DataSettings, thread_count: int = 1, memory: TileMemory | None = None
-) -> tuple[DenseShard, ShardSummary]:
-    """Load and validate a shard; raise `InputError` for invalid content and `DataUnavailableError` if it may pass.
-
-    Pass the `memory` of an earlier call, whose shard is no longer referenced, to reuse its pages.
-    """
-    memory = memory or TileMemory()
-    memory.reclaim_tiles()
-    files = find_shard_files(snapshot_uri, shard)
-    with translate_read_errors(f"shard {shard!r}"):
-        fingerprint = compute_fingerprint(files)
-        tables, feature_names = _open_tables(files, settings)
-        loader = _ShardLoader(settings, feature_names, memory)
-        tasks = (task for table in tables for task in loader.plan_tasks(table))
-        for _ in map_in_threads(_store_columns, tasks, thread_count):
-            pass
-        if find_shard_files(snapshot_uri, shard) != files:
-            raise DataUnavailableError("its files changed while they were being read")
-    memory.release_spare_memory()
-    data = DenseShard(loader.builders, len(feature_names), thread_count)
-    return data, summarize_shard(data, feature_names, fingerprint)
-
-
-def summarize_shard(shard: DenseShard, feature_names: list[str], fingerprint: str) -> ShardSummary:
-    moments = shard.moments
-    return ShardSummary(
-        fingerprint=fingerprint,
-        feature_names=feature_names,
-        row_count=shard.row_count,
-        weight_sum=moments.weight_sum + shard.held_out_weight_sum,
-        training_row_count=shard.training_row_count,
-        training_weight_sum=moments.weight_sum,
-        click_weight_sum=moments.click_weight_sum,
-        offset_mean=moments.offset_mean,
-        means=moments.means,
-        variances=moments.variances,
-        click_means=moments.click_means,
-        minima=moments.minima,
-        maxima=moments.maxima,
-    )
-
-
-def _open_tables(files: list[DataFile], settings: DataSettings) -> tuple[list[TableFile], list[str]]:
-    """Check every schema before any row is read. The first file determines the order of the features."""
-    tables: list[TableFile] = []
-    feature_names: list[str] = []
-    for file in files:
-        with translate_read_errors(f"file {file.path}"):
-            tables.append(open_table(file))
-        with translate_read_errors(f"file {tables[-1].path}"):
-            names = select_features(tables[-1], settings)
-            feature_names = feature_names or names
-            missing, extra = sorted(set(feature_names) - set(names)), sorted(set(names) - set(feature_names))
-            if missing or extra:
-                raise InputError(
-                    f"its columns differ from those of {tables[0].path}: "
-                    f"missing {format_names(missing)}, extra {format_names(extra)}"
-                )
-    return tables, feature_names
+_TASK_CELL_COUNT = 2**22
+_ROW_BYTES = 64
+"""A row's label, weight, offset and cached margins."""
+_TEXT_CELL_BYTES = 4
+_PROBED_FILE_BYTES = 2**20
+_EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
 
 
 @dataclass(frozen=True)
-class _ColumnTask:
-    path: str
-    span: RowSpan
-    builder: RowBlockBuilder
-    first_column: int
-    names: list[str]
+class ChunkSummary:
+    """What remains of a chunk after its eviction."""
+
+    column_hashes: bytes
+    row_count: int
+    training_row_count: int
+    held_out_weight_sum: float
+    training_weight_sum: float
+    squared_weight_sum: float
+    click_weight_sum: float
 
 
-def _store_columns(task: _ColumnTask) -> None:
-    with translate_read_errors(f"file {task.path}"):
-        for index, values in enumerate(cells.read_values(task.span, task.names)):
-            try:
-                task.builder.store_column(task.first_column + index, values)
-            except InvalidValueError:
-                cells.check_finite(values, task.names[index], task.span)
-                raise
+def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
+    hashes = np.sum([np.frombuffer(chunk.column_hashes, np.uint64) for chunk in chunks], axis=0, dtype=np.uint64)
+    training_weight_sum = math.fsum(chunk.training_weight_sum for chunk in chunks)
+    return SplitSummary(
+        content_hash=xxhash.xxh3_64_hexdigest(hashes.tobytes()),
+        row_count=sum(chunk.row_count for chunk in chunks),
+        weight_sum=training_weight_sum + math.fsum(chunk.held_out_weight_sum for chunk in chunks),
+        training_row_count=sum(chunk.training_row_count for chunk in chunks),
+        training_weight_sum=training_weight_sum,
+        squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
+        click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
+    )
 
 
-class _ShardLoader:
-    """Creates the blocks in row order, as their tasks are requested."""
+def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
+    """Return the file's features in file order, and False if it is known to have no rows."""
+    with translate_read_errors(f"file {file.path}"):
+        table = open_table(file)
+    with translate_read_errors(f"file {table.path}"):
+        names = select_features(table, settings)
+        return names, file.size > _PROBED_FILE_BYTES or any(table.read_spans(names[:1]))
 
-    def __init__(self, settings: DataSettings, feature_names: list[str], memory: TileMemory) -> None:
-        self.builders: list[RowBlockBuilder] = []
-        self._settings = settings
-        self._feature_names = feature_names
-        self._memory = memory
-        self._row_count = 0
+
+class SplitReader:
+    """Reads one split, with its columns in the order of `feature_names`.
+
+    The newest snapshot must have exactly these features. In an older one, a missing feature is 0 and other columns are
+    ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
+    """
+
+    def __init__(self, file: DataFile, split: Split, settings: DataSettings, feature_names: Sequence[str]) -> None:
+        self._file, self._split, self._settings = file, split, settings
+        self._feature_count = len(feature_names)
         self._negative_labels: set[int] = set()
+        with translate_read_errors(f"file {file.path}"):
+            self._table = table = open_table(file)
+        self._context = f"file {table.path}"
+        with translate_read_errors(self._context):
+            types = dict(zip(table.schema.names, table.schema.types, strict=True))
+            indexes = {name: index for index, name in enumerate(feature_names)}
+            self._columns = {name: indexes[name] for name in types if name in indexes}
+            """The index of each feature that the file has, in file order."""
+            self._absent_columns = [index for name, index in indexes.items() if name not in types]
+            self._mismatch = self._find_mismatch(feature_names)
+        wide_column_count = sum(types[name] not in _EXACT_TYPES for name in self._columns)
+        self.row_byte_count = 4 * (self._feature_count + wide_column_count) + _ROW_BYTES
+        """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
+        self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(types))
+        # A file that was cut from another one holds out the rows that its source would.
+        name = split.file.path if table.path == file.path else posixpath.basename(table.path)
+        self._holdout_seed = xxhash.xxh3_64_intdigest(name.encode())
 
-    def plan_tasks(self, table: TableFile) -> Iterator[_ColumnTask]:
-        names = self._feature_names
-        with translate_read_errors(f"file {table.path}"):
-            for span in table.read_spans(get_role_columns(self._settings) + names):
-                builder = self._create_builder(span)
-                self.builders.append(builder)
-                self._row_count += span.row_count
-                step = math.ceil(_TASK_CELL_COUNT / span.row_count)
-                for start in range(0, len(names), step):
-                    yield _ColumnTask(table.path, span, builder, start, names[start : start + step])
+    @property
+    def has_exact_features(self) -> bool:
+        """Whether the loaded rows are also valid as part of the newest snapshot."""
+        return self._mismatch is None
 
-    def _create_builder(self, span: RowSpan) -> RowBlockBuilder:
+    def read_chunks(self, max_byte_count: int) -> Iterator[RowSpan]:
+        """Yield the chunks in order. A row group above `max_byte_count` is decoded again for each of its chunks."""
+        with translate_read_errors(self._context):
+            names = [*get_role_columns(self._settings), *self._columns]
+            spans = read_split_spans(self._table, names, self._split)
+            if self._split.file.is_splittable:
+                listed_spans = list(spans)
+                self.estimated_row_count = sum(span.row_count for span in listed_spans) or 1
+                spans = iter(listed_spans)
+            for span in spans:
+                if self._mismatch is not None and self._split.file.age == 0:
+                    raise InputError(self._mismatch)
+                chunk_count = math.ceil(span.row_count * self.row_byte_count / max_byte_count)
+                bounds = (span.first_row + span.row_count * index // chunk_count for index in range(chunk_count + 1))
+                yield from filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds)))
+
+    def load_chunk(
+        self, span: RowSpan, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
+    ) -> tuple[SplitRows, ChunkSummary]:
+        """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
+        names = list(self._columns)
+        task_count = math.ceil(len(names) * span.row_count / _TASK_CELL_COUNT)
+        tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
+
+        def store_columns(task_names: list[str]) -> None:
+            for name, values in zip(task_names, cells.read_values(span, task_names), strict=True):
+                try:
+                    builder.store_column(self._columns[name], values)
+                except InvalidValueError:
+                    cells.check_finite(values, name, span)
+                    raise
+            report_progress(len(task_names) / len(names))
+
+        with translate_read_errors(self._context):
+            labels, weights, offsets = self._read_role_columns(span)
+            fraction = self._settings.holdout_fraction
+            is_held_out = sample_rows(span.first_row, span.row_count, fraction, self._holdout_seed)
+            builder = RowBlockBuilder(
+                span.first_row, self._feature_count, labels, weights, offsets, is_held_out, memory
+            )
+            for column in self._absent_columns:
+                builder.store_column(column, np.zeros(span.row_count, np.float32))
+            list(map_in_threads(store_columns, filter(None, tasks), min(thread_count, task_count)))
+            rows = SplitRows([builder], self._feature_count)
+        role_hashes = np.array([hash_values(values, span.first_row) for values in (labels, weights, offsets)])
+        return rows, ChunkSummary(
+            column_hashes=builder.get_column_hashes().tobytes() + role_hashes.tobytes(),
+            row_count=rows.row_count,
+            training_row_count=rows.training_row_count,
+            held_out_weight_sum=rows.held_out_weight_sum,
+            training_weight_sum=rows.moments.weight_sum,
+            squared_weight_sum=rows.squared_weight_sum,
+            click_weight_sum=rows.moments.click_weight_sum,
+        )
+
+    def check_unchanged(self) -> None:
+        """Raise `DataUnavailableError` if the file is no longer the one that was listed."""
+        file = self._file
+        with translate_read_errors(self._context):
+            entry = file.filesystem.get_file_info(file.path)
+            # An object store may list milliseconds, but it states whole seconds for one object.
+            is_modified = abs((entry.mtime_ns or 0) - (file.modification_time_ns or 0)) >= (
+                1 if file.is_local else 10**9
+            )
+            if entry.size != file.size or is_modified:
+                raise DataUnavailableError("it changed while it was being read")
+
+    def _find_mismatch(self, feature_names: Sequence[str]) -> str | None:
+        """Return how the file's own features differ from `feature_names`. Raise if a needed column is invalid."""
+        try:
+            names = select_features(self._table, self._settings)
+        except InputError as error:
+            mismatch = str(error)
+        else:
+            missing, extra = sorted(set(feature_names) - set(names)), sorted(set(names) - set(feature_names))
+            if not missing and not extra:
+                return None
+            mismatch = (
+                "its columns differ from those of the snapshot's other files: "
+                f"missing {format_names(missing)}, extra {format_names(extra)}"
+            )
+        check_columns(self._table, [*get_role_columns(self._settings), *self._columns])
+        return mismatch
+
+    def _read_role_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         settings = self._settings
         labels = cells.read_labels(span, settings.label)
         self._negative_labels.update(value for value in (0, -1) if (labels == value).any())
@@ -142,6 +201,4 @@ class _ShardLoader:
         offsets = np.full(span.row_count, -math.log(settings.negative_sampling_rate))
         if settings.offset is not None:
             offsets += cells.read_finite_values(span, settings.offset)
-        is_held_out = sample_rows(self._row_count, span.row_count, settings.holdout_fraction, _HOLDOUT_SEED)
-        rows = labels > 0, weights, offsets, is_held_out
-        return RowBlockBuilder(self._row_count, len(self._feature_names), *rows, self._memory)
+        return labels > 0, weights, offsets

@@ -76,7 +76,7 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
         )
 
     def store_column(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (8, MAX_AXIS_COUNT))
+        shapes = carray(dimensions, (9, MAX_AXIS_COUNT))
         kernels.store_column(
             carray(addresses[0], shapes[0, 0], first_type),
             carray(addresses[1], 1, np.float64)[0],
@@ -85,7 +85,8 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
             carray(addresses[4], shapes[4, 0], np.uint8),
             carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float32),
             carray(addresses[6], 1, np.int64)[0],
-            carray(addresses[7], shapes[7, 0], np.float64),
+            carray(addresses[7], 1, np.int64)[0],
+            carray(addresses[8], shapes[8, 0], np.float64),
         )
 
     functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_column)}

@@ -13,7 +13,7 @@ import numba
 import numpy as np
 
 from detnewton.numerics.intrinsics import prefetch_line
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE, ROW_KEY_MULTIPLIER
 
 Function = TypeVar("Function")
 
@@ -194,16 +194,18 @@ def store_column(
     labels: np.ndarray,
     tiles: np.ndarray,
     column: int,
+    first_file_row: int,
     statistics: np.ndarray,
 ) -> None:
     """Store `(values - shift) * multiplier` as a column of `tiles`.
 
     `statistics` receives the weighted sums of `values - shift`, of its square and of its value on clicked rows; the
-    unweighted sum of its magnitude; and the minimum and maximum of `values` over the rows of positive weight.
-    `weights` covers either every tile, or one tile, and then applies to each.
+    unweighted sum of its magnitude; the minimum and maximum of `values` over the rows of positive weight; and the bits
+    of `row_block.hash_values`. `weights` covers either every tile, or one tile, and then applies to each.
     """
     row_count = tiles.shape[2]
     total = square_total = click_total = magnitude = 0.0
+    content_hash = np.uint64(0)
     first_row = 0
     while first_row < min(len(values), len(weights)) - 1 and weights[first_row] == 0:
         first_row += 1
@@ -220,12 +222,21 @@ def store_column(
             square_total += weighted * deviation
             click_total += weighted * labels[row]
             magnitude += abs(deviation)
+            content_hash += _hash_value(values[row], np.uint64(first_file_row) + row)
             key = _encode_order(values[row])
             key = key if weight > 0 else first_key
             minimum, maximum = min(minimum, key), max(maximum, key)
     statistics[0], statistics[1], statistics[2], statistics[3] = total, square_total, click_total, magnitude
     statistics[4] = _decode_order(minimum) if weights[first_row] > 0 else np.inf
     statistics[5] = _decode_order(maximum) if weights[first_row] > 0 else -np.inf
+    statistics[6] = np.uint64(content_hash).view(np.float64)
+
+
+@_compile()
+def _hash_value(value: float, row: np.uint64) -> np.uint64:
+    bits = np.float64(value).view(np.uint64)
+    keyed = bits ^ (row * np.uint64(ROW_KEY_MULTIPLIER))
+    return np.uint64((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits)
 
 
 @_compile()

@@ -7,7 +7,8 @@
 COLUMN_GROUP_SIZE = 4
 ROW_GROUP_SIZE = 32
 CACHE_LINE_BYTES = 64
-STATISTIC_COUNT = 6
+STATISTIC_COUNT = 7
+ROW_KEY_MULTIPLIER = 0x9E3779B97F4A7C15
 MAX_AXIS_COUNT = 3
 MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
@@ -16,7 +17,7 @@ KERNEL_SIGNATURES = (
     ("accumulate_gradients", "ffBdddddf"),
     ("gather_rows", "fldddf"),
     ("gather_rows", "fldddd"),
-    ("store_column", "fdddBfld"),
-    ("store_column", "ddddBfld"),
+    ("store_column", "fdddBflld"),
+    ("store_column", "ddddBflld"),
 )
 """Each kernel's name, and the NumPy type code of each of its arguments."""

@@ -1,11 +1,11 @@
-"""Consecutive rows of a shard, stored as float32 column-major tiles."""
+"""Consecutive rows of a file, stored as float32 column-major tiles."""
 
 import math
 from dataclasses import dataclass, replace
 
 import numpy as np
 
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, STATISTIC_COUNT
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, ROW_KEY_MULTIPLIER, STATISTIC_COUNT
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
@@ -119,8 +119,8 @@ class RowBlockBuilder:
         block = self._block
         if len(values) != block.row_count:
             raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
-        block.shifts[column] = shift = _choose_shift(values[self._sample_rows].tolist())
-        arguments = self._column_weights, block.labels, block.tiles, column, self._statistics[column]
+        block.shifts[column] = shift = _choose_shift(values, self._sample_rows)
+        arguments = self._column_weights, block.labels, block.tiles, column, block.first_row, self._statistics[column]
         call_kernel("store_column", values, shift, 1.0, *arguments)
         magnitude = float(self._statistics[column, 3])
         if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
@@ -154,6 +154,10 @@ class RowBlockBuilder:
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
         return replace(self._block, error_tiles=error_tiles, error_columns=np.array(columns, np.int64))
 
+    def get_column_hashes(self) -> np.ndarray:
+        """Return `hash_values` of each stored column."""
+        return self._statistics[:, 6].view(np.uint64)
+
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
         block = self._block
@@ -172,12 +176,25 @@ class RowBlockBuilder:
         )
 
 
-def _choose_shift(sample: list[float]) -> float:
-    """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact."""
-    sample = sorted(sample) or [0.0]
+def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
+    """Return the sum of XXH3's accumulation step over the cells, each keyed by its row. It detects accidents only.
+
+    The hashes of consecutive ranges add up to that of their union, so it does not depend on the division into blocks.
+    """
+    bits = values.astype(np.float64).view(np.uint64)
+    keyed = bits ^ np.arange(first_row, first_row + len(values), dtype=np.uint64) * np.uint64(ROW_KEY_MULTIPLIER)
+    return np.uint64(((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits).sum())
+
+
+def _choose_shift(values: np.ndarray, sample_rows: np.ndarray) -> float:
+    """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact.
+
+    Subtracting it from a far smaller value would round that value away, so such a column is not shifted.
+    """
+    sample: list[float] = sorted(values[sample_rows].tolist()) or [0.0]
     margin = len(sample) // 8
     median, spread = sample[len(sample) // 2], sample[-1 - margin] - sample[margin]
-    return median if abs(median) > 16 * spread else 0.0
+    return median if abs(median) > 16 * spread and abs(median) / 16 <= float(np.abs(values).min()) else 0.0
 
 
 def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:

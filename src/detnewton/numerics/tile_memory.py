@@ -1,4 +1,4 @@
-"""Memory for tiles that passes from one shard to the next.
+"""Memory for tiles that passes from evicted rows to new ones.
 
 A page fault on new memory costs more than decoding the page's cells, above all in a virtual machine that returns free
 pages to its host. See journal/loading.md.
@@ -7,6 +7,8 @@ pages to its host. See journal/loading.md.
 import contextlib
 import math
 import mmap
+import threading
+import weakref
 from collections import deque
 
 import numpy as np
@@ -16,11 +18,17 @@ _MIN_ROUNDED_BYTES = 16 * _HUGE_PAGE_BYTES
 
 
 class TileMemory:
-    """Owns one memory mapping for each array. Its size never exceeds that of the old shard or of the new one."""
+    """Creates one memory mapping for each array, and takes it back when the array is no longer referenced.
+
+    It takes new pages only if it has no spare ones. Any thread may call it.
+    """
 
     def __init__(self) -> None:
-        self._allocated: list[mmap.mmap] = []
+        self._lock = threading.Lock()
+        self._returned: deque[mmap.mmap] = deque()
+        """Appended to by finalizers, which must not take the lock."""
         self._spare: deque[mmap.mmap] = deque()
+        self._spare_byte_count = 0
 
     def allocate_tiles(self, shape: tuple[int, int, int]) -> np.ndarray:
         """Return a page-aligned float32 array with undefined content."""
@@ -28,30 +36,42 @@ class TileMemory:
         # The kernel aligns a mapping to huge pages if its size is a multiple of theirs.
         unit = _HUGE_PAGE_BYTES if 4 * cell_count >= _MIN_ROUNDED_BYTES else mmap.PAGESIZE
         byte_count = math.ceil(4 * cell_count / unit) * unit
-        if self._spare:
-            mapping = self._spare.popleft()
-            self._release_bytes(byte_count - len(mapping))
-            mapping.resize(byte_count)
-        else:
-            mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
-            with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
-                mapping.madvise(mmap.MADV_HUGEPAGE)
-        self._allocated.append(mapping)
-        return np.frombuffer(mapping, np.float32, cell_count).reshape(shape)
+        with self._lock:
+            self._collect_mappings()
+            if self._spare:
+                mapping = self._spare.popleft()
+                self._spare_byte_count -= len(mapping)
+                self._release_bytes(byte_count - len(mapping))
+                mapping.resize(byte_count)
+            else:
+                mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+                with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
+                    mapping.madvise(mmap.MADV_HUGEPAGE)
+        cells = np.frombuffer(mapping, np.float32, cell_count)
+        weakref.finalize(cells.base, self._returned.append, mapping)
+        return cells.reshape(shape)
 
-    def reclaim_tiles(self) -> None:
-        """Make the memory of every array that is no longer referenced available to `allocate_tiles`."""
-        for mapping in self._allocated:
-            with contextlib.suppress(BufferError):  # A mapping cannot be resized while an array refers to it.
-                mapping.resize(len(mapping))
-                self._spare.append(mapping)
-        self._allocated.clear()
+    def count_spare_bytes(self) -> int:
+        with self._lock:
+            self._collect_mappings()
+            return self._spare_byte_count
 
-    def release_spare_memory(self) -> None:
-        self._spare.clear()
+    def limit_spare_bytes(self, max_byte_count: int) -> None:
+        with self._lock:
+            self._collect_mappings()
+            self._release_bytes(self._spare_byte_count - max_byte_count)
+
+    def _collect_mappings(self) -> None:
+        while self._returned:
+            self._spare.append(self._returned.popleft())
+            self._spare_byte_count += len(self._spare[-1])
 
     def _release_bytes(self, byte_count: int) -> None:
-        while self._spare and byte_count >= len(self._spare[-1]):
-            byte_count -= len(self._spare.pop())
-        if self._spare and byte_count > 0:
-            self._spare[-1].resize(len(self._spare[-1]) - byte_count)
+        while self._spare and byte_count > 0:
+            released = min(byte_count, len(self._spare[-1]))
+            if released == len(self._spare[-1]):
+                self._spare.pop()
+            else:
+                self._spare[-1].resize(len(self._spare[-1]) - released)
+            self._spare_byte_count -= released
+            byte_count -= released

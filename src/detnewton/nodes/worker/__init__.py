@@ -1,1 +1,1 @@
-"""The process that serves one shard."""
+"""The process that loads and evaluates the splits that the leader allocates to it."""

@@ -1,0 +1,125 @@
+"""The splits that a worker holds in memory, by content, within a memory limit."""
+
+import threading
+import weakref
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from detnewton.data.loading import ChunkSummary
+from detnewton.data.snapshots import DataFile
+from detnewton.data.system_memory import is_memory_scarce
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import Split, SplitSummary
+from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.tile_memory import TileMemory
+
+FileKey = tuple[str, int, int | None]
+
+
+class ColumnKey(NamedTuple):
+    settings: DataSettings
+    feature_names: tuple[str, ...]
+
+
+class SplitKey(NamedTuple):
+    """Equal keys load equal rows. The age is not part of it, so a split stays valid while its window moves."""
+
+    file: FileKey
+    part: int
+    part_count: int
+    columns: ColumnKey
+
+
+def get_file_key(file: DataFile) -> FileKey:
+    return file.path, file.size, file.modification_time_ns
+
+
+@dataclass(eq=False)
+class CachedSplit:
+    key: SplitKey
+    chunks: dict[int, SplitRows] = field(default_factory=dict)
+    """Those in memory, by index."""
+    chunk_summaries: list[ChunkSummary] = field(default_factory=list)
+    """Of every chunk that was ever loaded."""
+    summary: SplitSummary | None = None
+    """Set once every chunk has been loaded."""
+    has_exact_features: bool = False
+
+
+class SplitCache:
+    """Hold `condition` during every call. It is notified whenever memory becomes free.
+
+    A chunk counts against the limit from its reservation until nothing refers to its tiles, also after its eviction.
+    """
+
+    def __init__(self, memory_limit: int) -> None:
+        self.memory_limit = memory_limit
+        self.memory = TileMemory()
+        self.condition = threading.Condition()
+        self.used_byte_count = 0
+        self._splits: dict[SplitKey, CachedSplit] = {}
+        """From the least to the most recently allocated."""
+        self._expired: list[CachedSplit] = []
+        self._idle: list[CachedSplit] = []
+        """The unallocated splits outside and inside the current window. The last is evicted first."""
+
+    def get_split(self, file: DataFile, split: Split, columns: ColumnKey) -> CachedSplit:
+        """Return the cached split, or a new one with no chunk."""
+        key = SplitKey(get_file_key(file), split.part, split.part_count, columns)
+        cached = self._splits.get(key)
+        if cached is None or (split.file.age == 0 and cached.chunk_summaries and not cached.has_exact_features):
+            cached = self._splits[key] = CachedSplit(key)
+        return cached
+
+    def list_keys(self) -> list[SplitKey]:
+        return [key for key, cached in self._splits.items() if cached.chunks or cached.summary]
+
+    def forget_split(self, cached: CachedSplit) -> None:
+        """Make `get_split` start afresh, because the file's content changed under its key."""
+        if self._splits.get(cached.key) is cached:
+            del self._splits[cached.key]
+
+    def set_allocated(self, splits: Iterable[CachedSplit], window: Collection[FileKey]) -> None:
+        """Protect `splits`, given from the oldest snapshot to the newest. `window` has all files of the retrain."""
+        allocated = {cached.key: cached for cached in splits if self._splits.get(cached.key) is cached}
+        others = {key: cached for key, cached in self._splits.items() if key not in allocated and cached.chunks}
+        self._splits = others | allocated
+        self._expired = [cached for key, cached in reversed(others.items()) if key.file not in window]
+        self._idle = [cached for key, cached in reversed(others.items()) if key.file in window]
+
+    def make_room(self, byte_count: int) -> bool:
+        """Evict unallocated splits, and return whether `byte_count` more bytes are within the limit.
+
+        A split outside the window gives up its pages even below the limit, because new pages are slow to fault in.
+        """
+        while self._expired and (not self.has_room(byte_count) or self.memory.count_spare_bytes() < byte_count):
+            self._evict_last(self._expired)
+        while self._idle and (
+            not self.has_room(byte_count) or (self.memory.count_spare_bytes() < byte_count and is_memory_scarce())
+        ):
+            self._evict_last(self._idle)
+        return self.has_room(byte_count)
+
+    def has_room(self, byte_count: int) -> bool:
+        return self.used_byte_count + byte_count <= self.memory_limit
+
+    def reserve_bytes(self, byte_count: int) -> None:
+        self.memory.limit_spare_bytes(max(self.memory_limit - self.used_byte_count, 0))
+        self.used_byte_count += byte_count
+
+    def release_bytes(self, byte_count: int) -> None:
+        with self.condition:
+            self.used_byte_count -= byte_count
+            self.condition.notify_all()
+
+    def add_chunk(self, cached: CachedSplit, index: int, rows: SplitRows) -> None:
+        cached.chunks[index] = rows
+        self.used_byte_count += rows.byte_count
+        weakref.finalize(rows.slices[0].block.tiles.base, self.release_bytes, rows.byte_count).atexit = False
+
+    def _evict_last(self, splits: list[CachedSplit]) -> None:
+        if splits[-1].chunks:
+            splits[-1].chunks.popitem()
+        if not splits[-1].chunks:
+            self.forget_split(splits.pop())

@@ -1,0 +1,129 @@
+"""What a worker keeps across assignments: its splits, its listing and its last answer."""
+
+import itertools
+import threading
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.data.cache import ColumnKey, get_file_key
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.pipeline import Scan, SplitPipeline
+from detnewton.formats.codec import decode_value
+from detnewton.formats.settings import DataSettings, compute_decay
+from detnewton.formats.splits import FileEntry, Split
+from detnewton.nodes.transport.frames import Preload
+from detnewton.nodes.worker.inventory import Listing, Storage
+from detnewton.numerics.split_rows import SplitRows
+from detnewton.optimizer.task import Contribution, RoundTask
+from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.retrain.messages import Allocation, Assignment, RoundRequest, RoundTag, Submission
+
+
+
+@dataclass(frozen=True)
+class Answer:
+    tag: RoundTag
+    version: int
+    """Of the pipeline's allocation that it covers."""
+    contribution: Contribution
+    hessian: np.ndarray | None
+
+    def build_submission(self, allocation_number: int) -> Submission:
+        contribution = msgspec.structs.replace(self.contribution, allocation_number=allocation_number)
+        return Submission(tag=self.tag, contributions=[contribution], hessian=self.hessian)
+
+
+class SplitHost:
+    """Call the methods on the event loop. Loading continues through a reconnection and through a change of leader."""
+
+    def __init__(self, storage: Storage, pipeline: SplitPipeline) -> None:
+        self.identity = storage.identity
+        self.pipeline = pipeline
+        self._storage = storage
+        self._retrain_id: str | None = None
+        self._listing = Listing()
+        self._step = self._create_step()
+        self._step_lock = threading.Lock()
+        self._scan_numbers = itertools.count()
+        self._answer: Answer | None = None
+
+    async def list_files(self, assignment: Assignment) -> Listing:
+        """A storage outage does not withdraw the files that were listed for the same retrain: they may be in memory."""
+        if assignment.retrain_id != self._retrain_id:
+            self._retrain_id, self._listing = assignment.retrain_id, Listing()
+            self._step, self._answer = self._create_step(), None
+        arguments = assignment.snapshots, assignment.data_settings, assignment.needs_fingerprints
+        listing = await run_in_daemon_thread(self._storage.list_window, *arguments)
+        listed_ages = {entry.age for entry in self._listing.files}
+        errors = listing.listing_errors
+        if not any(isinstance(errors.get(age), DataUnavailableError) for age in listed_ages):
+            self._listing = listing
+        return self._listing
+
+    async def preload_window(self, preload: Preload) -> bool:
+        """Start loading the worker's own shard. Return False if some of its files may still be missing."""
+        if self.identity.shard is None:
+            return True
+        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings, False)
+        self._load_shard(listing, preload.data_settings)
+        return not any(isinstance(error, DataUnavailableError) for error in listing.listing_errors.values())
+
+    def start_loading(self, assignment: Assignment, listing: Listing) -> None:
+        """A worker with a shard credential will be allocated all its files, so it need not wait for the leader."""
+        if self.identity.shard is not None:
+            self._load_shard(listing, assignment.data_settings)
+
+    def allocate_splits(self, assignment: Assignment, allocation: Allocation, listing: Listing) -> None:
+        self._allocate(allocation.splits, listing, assignment.data_settings, allocation.feature_names)
+
+    def list_cached_splits(self, listing: Listing, settings: DataSettings) -> list[Split]:
+        entries = {get_file_key(file): entry for entry, file in listing.files.items()}
+        names = tuple(sorted(listing.feature_names))
+        splits = (
+            Split(entries[key.file], key.part, key.part_count)
+            for key in self.pipeline.list_cached_keys()
+            if key.file in entries and key.columns.settings == settings and names in ((), key.columns.feature_names)
+        )
+        return list(dict.fromkeys(splits))
+
+    async def evaluate_request(self, assignment: Assignment, request: RoundRequest, blob: bytes | None) -> Answer:
+        """Scan the allocated splits; raise `ScanAbortedError` if the scan is stopped."""
+        answer = self._answer
+        if answer is None or (answer.tag, answer.version) != (request.tag, self.pipeline.version):
+            scan = self.pipeline.start_scan()
+            arguments = self._step, scan, request, blob, assignment.half_life
+            self._answer = answer = await run_in_daemon_thread(self._evaluate_scan, *arguments)
+            self.pipeline.stop_scan()
+        return answer
+
+    def _evaluate_scan(
+        self, step: WorkerStep, scan: Scan, request: RoundRequest, blob: bytes | None, half_life: float | None
+    ) -> Answer:
+        def weigh_rows(index: int, split: Split, rows: SplitRows) -> WeightedRows:
+            return WeightedRows(index, rows, compute_decay(split.file.age, half_life))
+
+        task = decode_value(request.task, RoundTask)
+        chunks = itertools.starmap(weigh_rows, self.pipeline.read_scan(scan))
+        with self._step_lock:
+            # A scan may take in splits while it runs, so its own number identifies the rows of a cached Hessian.
+            result = step.evaluate(task, blob, next(self._scan_numbers), self.pipeline.count_rows(), chunks)
+        return Answer(request.tag, scan.version, *result)
+
+    def _create_step(self) -> WorkerStep:
+        return WorkerStep(self.identity.name, self.identity.site, self.pipeline.thread_count)
+
+    def _load_shard(self, listing: Listing, settings: DataSettings) -> None:
+        cached: dict[FileEntry, list[Split]] = {}
+        for split in self.list_cached_splits(listing, settings):
+            cached.setdefault(split.file, []).append(split)
+        splits = [split for entry in listing.files for split in cached.get(entry, [Split(entry)])]
+        if listing.feature_names:
+            self._allocate(dict(enumerate(splits, -len(splits))), listing, settings, sorted(listing.feature_names))
+
+    def _allocate(self, splits: dict[int, Split], listing: Listing, settings: DataSettings, names: list[str]) -> None:
+        files = {index: (split, listing.files.get(split.file)) for index, split in splits.items()}
+        window = set(map(get_file_key, listing.files.values()))
+        self.pipeline.allocate_splits(files, ColumnKey(settings, tuple(names)), window)
