@@ -13,6 +13,7 @@ from detnewton.security.certificates import KeyPair, create_ca, create_node_cert
 from detnewton.security.credentials import (
     SECRETS_FILE_NAME,
     CredentialLayout,
+    PoolToken,
     RelaySecrets,
     ReplicaSecrets,
     Secrets,
@@ -21,7 +22,15 @@ from detnewton.security.credentials import (
     compute_token_digest,
     read_secrets,
 )
-from detnewton.security.tokens import MAX_TOKEN_LENGTH, RelayClaims, Role, WorkerClaims, sign_claims
+from detnewton.security.tokens import (
+    MAX_TOKEN_LENGTH,
+    PoolClaims,
+    RelayClaims,
+    Role,
+    WorkerClaims,
+    sign_claims,
+    validate_label,
+)
 
 NamedLists = Mapping[str, Sequence[str]]
 _LOOPBACK_HOSTS = ("127.0.0.1", "localhost")
@@ -38,7 +47,12 @@ def has_credentials(directory: str | Path) -> bool:
 
 
 def create_credentials(
-    directory: str | Path, *, replicas: NamedLists, relays: NamedLists | None = None, workers: NamedLists | None = None
+    directory: str | Path,
+    *,
+    replicas: NamedLists,
+    relays: NamedLists | None = None,
+    workers: NamedLists | None = None,
+    pools: Mapping[str, str] | None = None,
 ) -> None:
     """Create a certificate authority and every role's credentials. The arguments are those of `issue_credentials`."""
     layout = CredentialLayout(directory)
@@ -55,7 +69,7 @@ def create_credentials(
     files = {layout.get_token_path(role): f"{tokens[role]}\n" for role in (Role.OPERATOR, Role.READER)}
     files[layout.authority_path] = _encode_secrets(authority)
     files[layout.ca_certificate_path] = authority.ca.certificate
-    issued_files = _build_files(layout, authority, replicas, relays or {}, workers or {})
+    issued_files = _build_files(layout, authority, replicas, relays or {}, workers or {}, pools or {})
     _write_files(files, is_durable=True)
     _write_files(issued_files, is_durable=False)
 
@@ -66,19 +80,27 @@ def issue_credentials(
     replicas: NamedLists | None = None,
     relays: NamedLists | None = None,
     workers: NamedLists | None = None,
+    pools: Mapping[str, str] | None = None,
 ) -> None:
     """Add credentials to a deployment, replacing the files of the same names.
 
     `replicas` and `relays` map a name to its host names and addresses. `workers` maps a name to its shards. The
-    worker id is the name or, if it has several shards, `<name>/<shard>`.
+    worker id is the name or, if it has several shards, `<name>/<shard>`. `pools` maps a name to its site.
     """
     layout = CredentialLayout(directory)
     authority = read_secrets(layout.authority_path, AuthoritySecrets)
-    _write_files(_build_files(layout, authority, replicas or {}, relays or {}, workers or {}), is_durable=False)
+    _write_files(
+        _build_files(layout, authority, replicas or {}, relays or {}, workers or {}, pools or {}), is_durable=False
+    )
 
 
 def _build_files(
-    layout: CredentialLayout, authority: AuthoritySecrets, replicas: NamedLists, relays: NamedLists, workers: NamedLists
+    layout: CredentialLayout,
+    authority: AuthoritySecrets,
+    replicas: NamedLists,
+    relays: NamedLists,
+    workers: NamedLists,
+    pools: Mapping[str, str],
 ) -> dict[Path, str]:
     signing_key = Ed25519PrivateKey.from_private_bytes(authority.signing_key)
     files: dict[Path, str] = {}
@@ -100,6 +122,12 @@ def _build_files(
         add_node(directory, key_pair, RelaySecrets(token=token, public_key=authority.replica.public_key))
     for name, shards in workers.items():
         files[layout.get_worker_path(name)] = _encode_secrets(_sign_worker_tokens(name, shards, signing_key))
+    for name, site in pools.items():
+        validate_label("site", site)
+        if name in workers:
+            raise InputError(f"credential name {name!r} is given to both a pool and a shard's worker")
+        pool = PoolToken(site, sign_claims(PoolClaims(name, site), signing_key))
+        files[layout.get_worker_path(name)] = _encode_secrets(WorkerSecrets(tokens=[], pool=pool))
     return files
 
 

@@ -2,16 +2,20 @@
 
 import hashlib
 import hmac
+import os
 import re
+import socket
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
 from detnewton.config.security import SecurityConfig
+from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import InputError
+from detnewton.retrain.messages import WorkerIdentity
 from detnewton.security.tls import TlsFiles
-from detnewton.security.tokens import Role, TokenVerifier
+from detnewton.security.tokens import PoolClaims, Role, TokenVerifier, validate_label
 
 FORMAT_VERSION = 1
 SECRETS_FILE_NAME = "secrets.json"
@@ -39,8 +43,15 @@ class WorkerToken(msgspec.Struct, frozen=True):
     token: str
 
 
+class PoolToken(msgspec.Struct, frozen=True):
+    site: str
+    token: str
+
+
 class WorkerSecrets(Secrets, frozen=True, kw_only=True):
     tokens: list[WorkerToken]
+    """One for each shard; empty in a pool's credential."""
+    pool: PoolToken | None = None
 
 
 SecretsT = TypeVar("SecretsT", bound=Secrets)
@@ -93,8 +104,7 @@ class ReplicaCredentials(NodeCredentials, frozen=True, kw_only=True):
 
 
 class WorkerCredentials(msgspec.Struct, frozen=True, kw_only=True):
-    shard: str
-    worker: str
+    identity: WorkerIdentity
     token: str
     ca_certificate_path: Path | None
     """None if TLS is off."""
@@ -144,20 +154,44 @@ def load_relay_credentials(config: SecurityConfig, name: str) -> NodeCredentials
     )
 
 
-def load_worker_credentials(config: SecurityConfig, name: str, shard: str | None = None) -> WorkerCredentials:
-    """Load the credential `name` for `shard`, which may be omitted if the credential lists only one."""
+def load_worker_credentials(
+    config: SecurityConfig,
+    name: str,
+    shard: str | None = None,
+    *,
+    worker_name: str | None = None,
+    site: str | None = None,
+) -> WorkerCredentials:
+    """Load the credential `name`.
+
+    A shard credential needs `shard` if it lists several, and its worker declares its `site`. A pool credential fixes
+    the site, and each process adds its own `worker_name`, by default its host name and process id.
+    """
     layout = CredentialLayout(config.directory)
-    tokens = read_secrets(layout.get_worker_path(name), WorkerSecrets).tokens
+    secrets = read_secrets(layout.get_worker_path(name), WorkerSecrets)
+    if (pool := secrets.pool) is not None:
+        if shard is not None or site not in (None, pool.site):
+            requested = f"site {site!r}" if shard is None else f"shard {shard!r}"
+            raise InputError(f"credential {name!r} is for the pool of site {pool.site!r}, not for {requested}")
+        worker_name = f"{socket.gethostname()}-{os.getpid()}" if worker_name is None else worker_name
+        validate_label("worker name", worker_name)
+        identity, token = WorkerIdentity(PoolClaims(name, pool.site).worker_prefix + worker_name, pool.site), pool.token
+    else:
+        if worker_name is not None:
+            raise InputError(f"credential {name!r} is for a shard; only a pool's worker takes a worker name")
+        entry = _select_shard_token(name, secrets.tokens, shard)
+        identity, token = WorkerIdentity(entry.worker, site or DEFAULT_SITE, entry.shard), entry.token
+        validate_label("site", identity.site)
+    ca_certificate_path = layout.ca_certificate_path if config.tls else None
+    return WorkerCredentials(identity=identity, token=token, ca_certificate_path=ca_certificate_path)
+
+
+def _select_shard_token(name: str, tokens: list[WorkerToken], shard: str | None) -> WorkerToken:
     matches = [entry for entry in tokens if shard in (None, entry.shard)]
     if len(matches) != 1:
         problem = "no shard was selected" if shard is None else f"not for shard {shard!r}"
         raise InputError(f"worker credential {name!r} is valid for {[entry.shard for entry in tokens]}; {problem}")
-    return WorkerCredentials(
-        shard=matches[0].shard,
-        worker=matches[0].worker,
-        token=matches[0].token,
-        ca_certificate_path=layout.ca_certificate_path if config.tls else None,
-    )
+    return matches[0]
 
 
 def _validate_name(name: str) -> str:

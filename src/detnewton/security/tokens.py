@@ -12,7 +12,11 @@ import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
+from detnewton.errors import InputError
+
 MAX_TOKEN_LENGTH = 4096
+MAX_NAME_LENGTH = 200
+"""Of a site, and of a pool worker's own name."""
 
 
 class Role(enum.StrEnum):
@@ -29,12 +33,32 @@ class WorkerClaims(msgspec.Struct, frozen=True, tag="worker"):
     worker: str
 
 
+class PoolClaims(msgspec.Struct, frozen=True, tag="pool"):
+    """Permits any number of workers at `site`, whose names start with `worker_prefix`."""
+
+    name: str
+    site: str
+
+    @property
+    def worker_prefix(self) -> str:
+        """Credential names contain neither ":" nor "/", so no other credential's worker has this prefix."""
+        return f"{self.name}:"
+
+
 class RelayClaims(msgspec.Struct, frozen=True, tag="relay"):
     name: str
 
 
-Claims = WorkerClaims | RelayClaims
+Claims = WorkerClaims | PoolClaims | RelayClaims
 _CLAIMS_DECODER: msgspec.json.Decoder[Claims] = msgspec.json.Decoder(Claims)
+
+
+def validate_label(description: str, value: str) -> None:
+    """Raise `InputError` unless `value` can be a site, or a pool worker's own name."""
+    if not (0 < len(value) <= MAX_NAME_LENGTH and value.isprintable()):
+        raise InputError(
+            f"invalid {description} {value[:MAX_NAME_LENGTH]!r}: expected 1 to {MAX_NAME_LENGTH} printable characters"
+        )
 
 
 def sign_claims(claims: Claims, signing_key: Ed25519PrivateKey) -> str:

@@ -11,7 +11,7 @@ import msgspec
 
 from tests.faults.harness.decoding import decode_plain
 
-UPGRADE_PREFIX = b"GET /v1/connect"
+UPGRADE_PREFIX = b"GET /v2/connect"
 _BINARY_FRAME = 0x82
 _TEXT_FRAME = 0x81
 _MAX_DELAY_SECONDS = 1.0

@@ -1,21 +1,15 @@
 """Batches the contributions of one round and sums their Hessians. No I/O; time is an argument."""
 
 import math
+from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.formats.codec import decode_value
 from detnewton.nodes.transport.frames import compute_contribution_limit
-from detnewton.retrain.messages import (
-    Contribution,
-    Rejection,
-    RejectionReason,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    count_hessian_values,
-    get_arrays,
-)
+from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
+from detnewton.retrain.messages import Rejection, RejectionReason, RoundRequest, RoundTag, Submission
 
 _BATCH_BYTES = 112 << 10
 """A batch without Hessians is sent at this size, so that the leader handles it while the next one fills."""
@@ -28,116 +22,164 @@ _RESUBMISSION_DELAY_SECONDS = 0.01
 """Time for the other rejections of the same sum to arrive."""
 _MAX_HESSIAN_MAGNITUDE = 1e140
 """Keeps any sum below the magnitude that the leader refuses."""
+_ALREADY_COUNTED_REASONS = (RejectionReason.DUPLICATE_SHARD, RejectionReason.DUPLICATE_WORKER)
+
+SplitSet = frozenset[int]
+"""The split indices of an allocation. A worker and its standby have equal sets."""
 
 
-class Entry(NamedTuple):
+class Answer(NamedTuple):
     contribution: Contribution
     hessian: np.ndarray | None
+    site: str
+    splits: SplitSet | None
+    """None unless the contribution names the worker's newest allocation."""
 
 
-def combine_entries(tag: RoundTag, entries: list[Entry]) -> Submission:
-    """Return one submission for `entries`. Hessians are added in float64, in the order of the shard names."""
-    entries = sorted(entries, key=lambda entry: entry.contribution.shard)
-    hessians = [entry.hessian for entry in entries if entry.hessian is not None]
+def combine_answers(tag: RoundTag, answers: list[Answer]) -> Submission:
+    """Return one submission for `answers`. Hessians are added in float64, in the order of the workers' names."""
+    answers = sorted(answers, key=lambda answer: answer.contribution.worker)
+    hessians = [answer.hessian for answer in answers if answer.hessian is not None]
     total = hessians[0] if len(hessians) == 1 else None
     if len(hessians) > 1:
         total = np.zeros(len(hessians[0]))
         for hessian in hessians:
             total += hessian
-    return Submission(tag=tag, contributions=[entry.contribution for entry in entries], hessian=total)
+    return Submission(tag=tag, contributions=[answer.contribution for answer in answers], hessian=total)
 
 
-class RoundAggregator:
-    """Keeps every entry until the round ends, so that a rejected sum can be formed again without some shards."""
+class _Batch:
+    """The answers that will form one submission, and the workers whose answers could still join them."""
 
-    def __init__(self, request: RoundRequest, awaited_shards: set[str], now: float) -> None:
-        self.tag = request.tag
-        self.is_pooled = request.is_pooled
-        self._dimension = request.dimension
-        self._awaited_shards = awaited_shards
-        self._start_time = now
-        # By shard, then by worker in order of arrival. With Hessians, only a shard's first entry is in a sum.
-        self._entries: dict[str, dict[str, Entry]] = {}
-        self._pending: dict[tuple[str, str], Entry] = {}
-        self._pending_byte_count = 0
-        self._quiet_deadline = math.inf
-        self._delay_deadline = math.inf
-        self._earliest_flush_time = now
+    def __init__(self, *, is_sum: bool, start_time: float) -> None:
+        self.answers: dict[str, Answer] = {}
+        self.awaited_workers: dict[SplitSet, set[str]] = {}
+        self._is_sum = is_sum
+        self._start_time = self._earliest_flush_time = start_time
+        self._quiet_deadline = self._delay_deadline = math.inf
+        self._byte_count = 0
 
-    def add_awaited_shard(self, shard: str) -> None:
-        if shard not in self._entries:
-            self._awaited_shards.add(shard)
-
-    def remove_awaited_shard(self, shard: str) -> None:
-        self._awaited_shards.discard(shard)
-
-    def add_entry(self, entry: Entry, now: float) -> RejectionReason | None:
-        """Accept `entry` for forwarding, or return the reason why not."""
-        shard, worker = entry.contribution.shard, entry.contribution.worker
-        if worker in self._entries.get(shard, ()):
-            return RejectionReason.DUPLICATE_WORKER
-        if reason := self._validate_entry(entry):
-            return reason
-        shard_entries = self._entries.setdefault(shard, {})
-        shard_entries[worker] = entry
-        self._awaited_shards.discard(shard)
-        if entry.hessian is None or len(shard_entries) == 1:
-            self._add_pending(entry, now)
-        return None
-
-    def handle_rejection(self, rejection: Rejection, now: float) -> None:
-        """Forward again an entry that was rejected only for its sum, or else the standby's in its place."""
-        shard_entries = self._entries.get(rejection.shard, {})
-        if rejection.worker not in shard_entries:
-            return
-        if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
-            is_counted = rejection.reason is RejectionReason.DUPLICATE_SHARD
-            for worker in list(shard_entries) if is_counted else [rejection.worker]:
-                del shard_entries[worker]
-                self._pending.pop((rejection.shard, worker), None)
-        successor = next(iter(shard_entries.values()), None)
-        if successor is not None and successor.hessian is not None:
-            self._add_pending(successor, now)
-            self._delay_deadline = self._earliest_flush_time = now + _RESUBMISSION_DELAY_SECONDS
-
-    def get_flush_time(self) -> float | None:
-        """Return when `take_pending` is due, or None if nothing is pending."""
-        if not self._pending:
-            return None
-        if not self._awaited_shards or (not self.is_pooled and self._pending_byte_count >= _BATCH_BYTES):
-            return self._earliest_flush_time
-        return min(self._quiet_deadline, self._delay_deadline)
-
-    def take_pending(self) -> list[Entry]:
-        entries = list(self._pending.values())
-        self._pending.clear()
-        self._pending_byte_count = 0
-        self._delay_deadline = math.inf
-        return entries
-
-    def _add_pending(self, entry: Entry, now: float) -> None:
-        self._pending[entry.contribution.shard, entry.contribution.worker] = entry
-        self._pending_byte_count += _count_bytes(entry.contribution)
+    def add_answer(self, answer: Answer, now: float) -> None:
+        self.answers[answer.contribution.worker] = answer
+        self._byte_count += _count_bytes(answer.contribution)
         quiet_seconds = delay_seconds = _BATCH_DELAY_SECONDS
-        if self.is_pooled:
+        if self._is_sum:
             elapsed_seconds = now - self._start_time
             quiet_seconds = min(max(_QUIET_SHARE * elapsed_seconds, _MIN_QUIET_SECONDS), _MAX_QUIET_SECONDS)
             delay_seconds = max(_DELAY_SHARE * elapsed_seconds, _MIN_DELAY_SECONDS)
         self._quiet_deadline = now + quiet_seconds
         self._delay_deadline = min(self._delay_deadline, now + delay_seconds)
 
-    def _validate_entry(self, entry: Entry) -> RejectionReason | None:
-        if _count_bytes(entry.contribution) > compute_contribution_limit(self._dimension):
+    def resubmit_answer(self, answer: Answer, now: float) -> None:
+        self.add_answer(answer, now)
+        self._delay_deadline = self._earliest_flush_time = now + _RESUBMISSION_DELAY_SECONDS
+
+    def get_flush_time(self) -> float:
+        if not self.answers:
+            return math.inf
+        if not self.awaited_workers or (not self._is_sum and self._byte_count >= _BATCH_BYTES):
+            return self._earliest_flush_time
+        return min(self._quiet_deadline, self._delay_deadline)
+
+    def take_answers(self) -> list[Answer]:
+        answers, self.answers = list(self.answers.values()), {}
+        self._byte_count, self._delay_deadline = 0, math.inf
+        return answers
+
+
+class RoundAggregator:
+    """Keeps every Hessian until the round ends, so that a rejected sum can be formed again without some workers.
+
+    The leader alone decides what counts. An answer that it will probably reject, because it is repeated or names an
+    old allocation, is forwarded alone, so that it invalidates no sum.
+    """
+
+    def __init__(self, request: RoundRequest, now: float) -> None:
+        self.tag = request.tag
+        self._task = decode_value(request.task, RoundTask)
+        self._dimension = request.dimension
+        self._start_time = now
+        self._plain_batch = _Batch(is_sum=False, start_time=now)
+        self._sums: dict[str, _Batch] = defaultdict(lambda: _Batch(is_sum=True, start_time=now))
+        self._single_answers: list[Answer] = []
+        self._awaited: dict[str, tuple[_Batch, SplitSet]] = {}
+        self._answered_splits: set[SplitSet] = set()
+        self._summable_answers: dict[str, Answer] = {}
+        # In order of arrival. Only the first is in a sum; the others are its standbys.
+        self._candidates: dict[SplitSet, list[Answer]] = {}
+
+    def set_awaited_splits(self, worker: str, site: str, splits: SplitSet) -> None:
+        """Let batches wait for `worker`, unless `splits` is empty or answered."""
+        if previous := self._awaited.pop(worker, None):
+            batch, previous_splits = previous
+            batch.awaited_workers[previous_splits].remove(worker)
+            if not batch.awaited_workers[previous_splits]:
+                del batch.awaited_workers[previous_splits]
+        if splits and splits not in self._answered_splits and worker not in self._summable_answers:
+            batch = self._sums[site] if self._task.expects_hessian(worker) else self._plain_batch
+            batch.awaited_workers.setdefault(splits, set()).add(worker)
+            self._awaited[worker] = (batch, splits)
+
+    def add_answer(self, answer: Answer, now: float) -> RejectionReason | None:
+        """Accept `answer` for forwarding, or return the reason why not."""
+        if reason := self._validate_answer(answer):
+            return reason
+        worker, splits = answer.contribution.worker, answer.splits
+        if awaited := self._awaited.get(worker):
+            for peer in list(awaited[0].awaited_workers[awaited[1]]) if splits else [worker]:
+                self.set_awaited_splits(peer, answer.site, frozenset())
+        if splits:
+            self._answered_splits.add(splits)
+        if answer.hessian is None and worker not in self._plain_batch.answers:
+            self._plain_batch.add_answer(answer, now)
+        elif answer.hessian is None or not splits or worker in self._summable_answers:
+            self._single_answers.append(answer)
+        else:
+            self._summable_answers[worker] = answer
+            candidates = self._candidates.setdefault(splits, [])
+            candidates.append(answer)
+            if len(candidates) == 1:
+                self._sums[answer.site].add_answer(answer, now)
+        return None
+
+    def handle_rejection(self, rejection: Rejection, now: float) -> None:
+        """Forward again an answer that was rejected only for its sum, or else its standby's."""
+        answer = self._summable_answers.get(rejection.worker)
+        if answer is None:
+            return
+        assert answer.splits is not None
+        candidates = self._candidates[answer.splits]
+        if rejection.reason is RejectionReason.OVERLAPPING_SUM:
+            self._sums[answer.site].resubmit_answer(answer, now)
+        elif rejection.reason not in _ALREADY_COUNTED_REASONS and candidates and candidates[0] is answer:
+            del candidates[0]
+            if candidates:
+                self._sums[candidates[0].site].resubmit_answer(candidates[0], now)
+
+    def get_flush_time(self) -> float:
+        """Return when `take_due_groups` has a result, or infinity if nothing is pending."""
+        if self._single_answers:
+            return self._start_time
+        return min(batch.get_flush_time() for batch in (self._plain_batch, *self._sums.values()))
+
+    def take_due_groups(self, now: float) -> list[list[Answer]]:
+        """Remove and return the answers of each submission that is due."""
+        batches = (self._plain_batch, *self._sums.values())
+        groups = [batch.take_answers() for batch in batches if batch.get_flush_time() <= now]
+        groups += [[answer] for answer in self._single_answers]
+        self._single_answers.clear()
+        return groups
+
+    def _validate_answer(self, answer: Answer) -> RejectionReason | None:
+        if _count_bytes(answer.contribution) > compute_contribution_limit(self._dimension):
             return RejectionReason.OVERSIZED
-        if (entry.hessian is not None) != self.is_pooled:
-            return RejectionReason.MALFORMED
-        if entry.hessian is None:
+        if answer.hessian is None:
             return None
-        if len(entry.hessian) != count_hessian_values(self._dimension):
+        if len(answer.hessian) != count_hessian_values(self._dimension):
             return RejectionReason.MALFORMED
         # NaN fails the comparison too.
-        return None if float(np.abs(entry.hessian).max()) < _MAX_HESSIAN_MAGNITUDE else RejectionReason.NON_FINITE
+        return None if float(np.abs(answer.hessian).max()) < _MAX_HESSIAN_MAGNITUDE else RejectionReason.NON_FINITE
 
 
 def _count_bytes(contribution: Contribution) -> int:
-    return len(contribution.shard) + len(contribution.worker) + sum(array.nbytes for array in get_arrays(contribution))
+    return len(contribution.worker) + sum(array.nbytes for array in contribution.get_arrays())

@@ -2,21 +2,33 @@
 
 import asyncio
 import logging
+import math
 import time
+from dataclasses import dataclass
 
 import msgspec
 
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import Entry, RoundAggregator, combine_entries
+from detnewton.nodes.relay.aggregation import Answer, RoundAggregator, SplitSet, combine_answers
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
-from detnewton.nodes.transport.frames import Preload, WorkerJoined, WorkerLeft, WorkerMessage
+from detnewton.nodes.transport.frames import Preload, WorkerLeft
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.uplink import Link, Uplink
-from detnewton.retrain.messages import Announcement, Assignment, Rejection, RejectionReason, RoundRequest, Submission
+from detnewton.retrain.messages import (
+    Allocation,
+    Assignment,
+    Inventory,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    Submission,
+    WorkerMessage,
+    WorkerProgress,
+)
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -25,21 +37,38 @@ UNAVAILABLE_MESSAGE = "the relay does not reach the leading replica"
 
 # Workers hear from the relay often, but a busy worker gets as long to answer as it does from a replica.
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
+_PROGRESS_DELAY_SECONDS = 0.05
+"""Reports are held this long, so that many share a frame."""
+_URGENT_DELAY_SECONDS = 0.005
+"""For an inventory or a failure, on which the leader's next allocation depends."""
+
+
+@dataclass
+class _WorkerState:
+    site: str
+    allocation_number: int | None = None
+    splits: SplitSet = frozenset()
 
 
 class Relay:
-    """Stores no announcements: after an upstream reconnection it repeats the assignment, and the workers resend."""
+    """Stores no inventories: after an upstream reconnection it repeats the assignment, and the workers resend."""
 
     def __init__(self, verifier: TokenVerifier, replica_count: int) -> None:
         self.hub = Hub(verifier, self, accepts_relays=False, heartbeat=_HUB_HEARTBEAT)
-        self.uplink = Uplink(self)
+        self.uplink = Uplink(
+            self,
+            on_reference=self.hub.set_reference,
+            on_replacement=lambda _link, message: self.hub.evict_process(message),
+        )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
-        self._announced_workers: dict[str, set[str]] = {}
+        self._workers: dict[str, _WorkerState] = {}
+        self._reports: list[Inventory | WorkerProgress] = []
+        self._report_deadline = math.inf
         self._aggregator: RoundAggregator | None = None
         self._flush_timer: asyncio.TimerHandle | None = None
-        self._flush_time: float | None = None
-        self._sum_due = asyncio.Event()
+        self._flush_time = math.inf
+        self._due_sums: asyncio.Queue[tuple[RoundAggregator, list[Answer]]] = asyncio.Queue()
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
@@ -61,27 +90,33 @@ class Relay:
     async def run(self) -> None:
         """Form and send Hessian sums, one at a time."""
         while True:
-            await self._sum_due.wait()
-            self._sum_due.clear()
-            aggregator = self._aggregator
-            if aggregator is not None and (entries := aggregator.take_pending()):
-                submission = await run_in_daemon_thread(combine_entries, aggregator.tag, entries)
+            aggregator, answers = await self._due_sums.get()
+            if aggregator is self._aggregator:
+                submission = await run_in_daemon_thread(combine_answers, aggregator.tag, answers)
                 if aggregator is self._aggregator:
                     self.uplink.send_message(submission)
 
     # Events from the replicas.
 
     def handle_link_opened(self, link: Link) -> None:
-        for worker in self.hub.get_workers():
-            link.channel.send(self._encode_join(worker))
+        for worker in self._workers:
+            link.channel.send(encode_value(self.hub.get_join_message(worker)))
 
     def handle_link_closed(self) -> None:
         self._release_workers_if_unavailable()
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        self._announced_workers.clear()
+        self._workers = {name: _WorkerState(state.site) for name, state in self._workers.items()}
+        self._reports.clear()
         self._replace_aggregator(None)
         self.hub.set_assignment(assignment)
+
+    def handle_allocation(self, allocation: Allocation) -> None:
+        state = self._workers.get(allocation.worker)
+        if state is not None and state.allocation_number != allocation.number:
+            state.allocation_number, state.splits = allocation.number, frozenset(allocation.splits)
+            self.hub.send_allocation(allocation)
+            self._update_awaited_splits(allocation.worker, state)
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
         self._replace_aggregator(request)
@@ -100,85 +135,86 @@ class Relay:
     # Events from the workers.
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
-        self._send_to_replicas(self._encode_join(worker))
+        self._workers[worker.identity.name] = _WorkerState(worker.identity.site)
+        self._send_to_replicas(encode_value(self.hub.get_join_message(worker.identity.name)))
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
-        self._remove_announcement(worker.shard, worker.worker)
-        self._send_to_replicas(encode_value(WorkerLeft(worker.shard, worker.worker)))
+        name = worker.identity.name
+        self.hub.discard_allocation(name)  # The leader sends the newest one when the worker returns.
+        self._update_awaited_splits(name, _WorkerState(self._workers.pop(name).site))
+        self._send_reports()
+        self._send_to_replicas(encode_value(WorkerLeft(name)))
 
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
-        if isinstance(message, Announcement):
-            self._announced_workers.setdefault(message.shard, set()).add(message.worker)
-            if self._aggregator is not None:
-                self._aggregator.add_awaited_shard(message.shard)
-        else:
-            self._remove_announcement(message.shard, message.worker)
-        self.uplink.send_message(message)
+        is_urgent = isinstance(message, Inventory) or bool(message.failures)
+        delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
+        self._reports.append(message)
+        self._report_deadline = min(self._report_deadline, time.monotonic() + delay_seconds)
+        self._schedule_flush()
         return []
 
     def _handle_submission(self, submission: Submission) -> list[Rejection]:
         [contribution] = submission.contributions
-        shard, worker = contribution.shard, contribution.worker
+        worker = contribution.worker
         if self._aggregator is None or submission.tag != self._aggregator.tag:
             if self.uplink.active_link is not None:  # The leader names the reason and counts it.
+                self._send_reports()
                 data = encode_value(msgspec.structs.replace(submission, hessian=None))
-                self.uplink.active_link.channel.send(data, (Submission, shard, worker))
+                self.uplink.active_link.channel.send(data, (Submission, worker))
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
-        elif worker not in self._announced_workers.get(shard, ()):
-            reason = RejectionReason.NOT_ANNOUNCED
         else:
-            reason = self._aggregator.add_entry(Entry(contribution, submission.hessian), time.monotonic())
+            state = self._workers[worker]
+            splits = state.splits if contribution.allocation_number == state.allocation_number else None
+            answer = Answer(contribution, submission.hessian, state.site, splits)
+            reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:
             return []
-        logger.info("submission rejected", extra={"reason": reason, "shard": shard, "worker": worker})
-        return [Rejection(reason=reason, shard=shard, worker=worker, tag=submission.tag)]
+        logger.info("submission rejected", extra={"reason": reason, "worker": worker})
+        return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
 
-    def _remove_announcement(self, shard: str, worker: str) -> None:
-        workers = self._announced_workers.get(shard, set())
-        workers.discard(worker)
-        if not workers:
-            self._announced_workers.pop(shard, None)
-            if self._aggregator is not None:
-                self._aggregator.remove_awaited_shard(shard)
-                self._schedule_flush()
+    def _update_awaited_splits(self, worker: str, state: _WorkerState) -> None:
+        if self._aggregator is not None:
+            self._aggregator.set_awaited_splits(worker, state.site, state.splits)
+            self._schedule_flush()
 
     def _replace_aggregator(self, request: RoundRequest | None) -> None:
-        self._aggregator = None
-        if request is not None:
-            # After an upstream reconnection the request precedes the announcements, so connections count too.
-            shards = set(self._announced_workers) or {worker.shard for worker in self.hub.get_workers()}
-            self._aggregator = RoundAggregator(request, shards, time.monotonic())
-        self._sum_due.clear()
-        self._schedule_flush()
+        self._aggregator = None if request is None else RoundAggregator(request, time.monotonic())
+        for worker, state in self._workers.items():
+            self._update_awaited_splits(worker, state)
 
     def _schedule_flush(self) -> None:
-        flush_time = self._aggregator.get_flush_time() if self._aggregator else None
-        if flush_time == self._flush_time:
+        """Flush now if anything is due. A timer that is set too early stays, and is set again when it fires."""
+        flush_time = min(self._report_deadline, self._aggregator.get_flush_time() if self._aggregator else math.inf)
+        if flush_time >= self._flush_time:
             return
         if self._flush_timer is not None:
             self._flush_timer.cancel()
         self._flush_time = flush_time
-        if flush_time is not None:
-            delay_seconds = flush_time - time.monotonic()
-            if delay_seconds <= 0:
-                self._flush_pending()
-            else:
-                self._flush_timer = asyncio.get_running_loop().call_later(delay_seconds, self._flush_pending)
-
-    def _flush_pending(self) -> None:
-        assert self._aggregator is not None
-        self._flush_time = None
-        if self._aggregator.is_pooled:
-            self._sum_due.set()
+        if (delay_seconds := flush_time - time.monotonic()) <= 0:
+            self._flush_due_messages()
         else:
-            self.uplink.send_message(combine_entries(self._aggregator.tag, self._aggregator.take_pending()))
+            self._flush_timer = asyncio.get_running_loop().call_later(delay_seconds, self._flush_due_messages)
 
-    def _encode_join(self, worker: ConnectedWorker) -> bytes:
-        return encode_value(WorkerJoined(self.hub.get_worker_token(worker), worker.site))
+    def _flush_due_messages(self) -> None:
+        self._flush_time = math.inf
+        self._send_reports()  # A split is reported before the first contribution that covers it.
+        if (aggregator := self._aggregator) is not None:
+            for answers in aggregator.take_due_groups(time.monotonic()):
+                if len(answers) > 1 and answers[0].hessian is not None:
+                    self._due_sums.put_nowait((aggregator, answers))
+                else:
+                    self.uplink.send_message(combine_answers(aggregator.tag, answers))
+        self._schedule_flush()
+
+    def _send_reports(self) -> None:
+        for report in self._reports:
+            self.uplink.send_message(report)
+        self._reports.clear()
+        self._report_deadline = math.inf
 
     def _send_to_replicas(self, data: bytes) -> None:
         for link in self.uplink.links:

@@ -78,12 +78,13 @@ class Channel(Generic[MessageT]):
     def queue_length(self) -> int:
         return len(self._queue)
 
-    def send(self, data: bytes, key: Hashable | None = None) -> None:
-        """Queue an encoded message last. An unsent message with the same `key` is discarded."""
+    def send(self, data: bytes, key: Hashable | None = None, *, keeps_position: bool = False) -> None:
+        """Queue an encoded message last. It replaces an unsent message with the same `key`, in place if `keeps_position`."""
         if key is None:
             key = object()
         self._queue[key] = data
-        self._queue.move_to_end(key)
+        if not keeps_position:
+            self._queue.move_to_end(key)
         self._has_output.set()
 
     def discard(self, key: Hashable) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 import time
 from collections.abc import Sequence
 
@@ -9,8 +10,9 @@ import aiohttp
 
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, Channel, FrameError, Heartbeat
-from detnewton.nodes.transport.frames import CONNECT_PATH, MAX_DOWNSTREAM_BYTES, DownstreamMessage
+from detnewton.nodes.transport.frames import CONNECT_PATH, MAX_DOWNSTREAM_BYTES, PROTOCOL_VERSION, DownstreamMessage
 from detnewton.nodes.transport.uplink import Link, Uplink
+from detnewton.retrain.messages import WorkerIdentity
 
 logger = logging.getLogger(__name__)
 
@@ -20,6 +22,10 @@ _CONNECT_TIMEOUT_SECONDS = 10.0
 _DIRECT_FALLBACK_DELAY_SECONDS = 1.0
 _STABLE_CONNECTION_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
+_REFUSAL_CAUSES = {
+    401: "the credential was refused",
+    404: f"it runs another release, without protocol version {PROTOCOL_VERSION}; run one release on every node",
+}
 
 
 async def open_channel(
@@ -35,10 +41,12 @@ async def open_channel(
 
 
 class Dialer:
-    def __init__(self, session: aiohttp.ClientSession, uplink: Uplink, site: str) -> None:
+    def __init__(self, session: aiohttp.ClientSession, uplink: Uplink, identity: WorkerIdentity | None) -> None:
+        """`identity` is None for a relay."""
         self._session = session
         self._uplink = uplink
-        self._site = site
+        process_id = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
+        self._query = {"worker": identity.name, "site": identity.site, "process": process_id} if identity else {}
         self._failure_start_times: dict[str, float] = {}
 
     async def connect_replicas(self, urls: Sequence[str], delay_seconds: float = 0.0) -> None:
@@ -71,7 +79,7 @@ class Dialer:
             await asyncio.sleep(backoff.draw_delay())
 
     async def _open_link(self, url: str, heartbeat: Heartbeat) -> Link | None:
-        query = {"site": self._site, "reference": self._uplink.reference_digest or ""}
+        query = {**self._query, "reference": self._uplink.reference_digest or ""}
         try:
             channel = await open_channel(self._session, url, query, heartbeat)
         except (aiohttp.ClientError, OSError) as error:
@@ -81,12 +89,12 @@ class Dialer:
         return Link(url, channel)
 
     def _report_failure(self, url: str, error: Exception) -> None:
-        """Log one warning for each outage that outlasts a normal restart."""
+        """Log one warning for each refusal, and for each outage that outlasts a normal restart."""
         now = time.monotonic()
-        if now - self._failure_start_times.setdefault(url, now) > _WARNING_DELAY_SECONDS:
+        refusal = _REFUSAL_CAUSES.get(error.status) if isinstance(error, aiohttp.WSServerHandshakeError) else None
+        if now - self._failure_start_times.setdefault(url, now) >= (0.0 if refusal else _WARNING_DELAY_SECONDS):
             self._failure_start_times[url] = float("inf")
-            is_unauthorized = isinstance(error, aiohttp.WSServerHandshakeError) and error.status == 401
-            cause = "the credential was refused" if is_unauthorized else str(error) or type(error).__name__
+            cause = refusal or str(error) or type(error).__name__
             logger.warning("cannot connect to %s, retrying: %s", url, cause)
 
     async def _serve_link(self, link: Link, backoff: Backoff) -> None:

@@ -1,36 +1,33 @@
-"""The messages of a connection, beyond those of `protocol.messages`, and their size limits.
+"""The messages of a connection, beyond those of `retrain.messages`, and their size limits.
 
 Downstream is from a hub (on a replica or a relay) to its client (a relay or a worker); upstream is the reverse.
 """
 
 import msgspec
 
+from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
-from detnewton.retrain.messages import (
-    Announcement,
-    Assignment,
-    Rejection,
-    RoundRequest,
-    ShardFailure,
-    Submission,
-    count_hessian_values,
-)
+from detnewton.optimizer.task import RoundTask, count_hessian_values
+from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
-CONNECT_PATH = "/v1/connect"
-MAX_SITE_LENGTH = 200
+PROTOCOL_VERSION = 2
+CONNECT_PATH = f"/v{PROTOCOL_VERSION}/connect"
 
-# An announcement of MAX_FEATURE_COUNT columns, with names of 400 bytes on average, fits in this size.
-_BASE_MESSAGE_BYTES = 2 << 20
+# An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
+_BASE_MESSAGE_BYTES = 64 << 20
 _CONTRIBUTION_BASE_BYTES = 256 << 10
-_MAX_CONTRIBUTION_VECTOR_COUNT = 64
-# A reference blob is at most a full float64 matrix and a few vectors.
-MAX_DOWNSTREAM_BYTES = 8 * (MAX_FEATURE_COUNT + 1) ** 2 + 8 * _BASE_MESSAGE_BYTES
+_MAX_CONTRIBUTION_VECTOR_COUNT = 256
+_MAX_REFERENCE_TRIANGLE_COUNT = 64
+"""A reference blob has one triangle for each site. More sites fit if there are fewer than MAX_FEATURE_COUNT features."""
+MAX_DOWNSTREAM_BYTES = _BASE_MESSAGE_BYTES + 8 * _MAX_REFERENCE_TRIANGLE_COUNT * count_hessian_values(
+    MAX_FEATURE_COUNT + 1
+)
 
 
 class Preload(msgspec.Struct, frozen=True, tag=True):
-    """Load this snapshot if no assignment is active."""
+    """Load this window, newest snapshot first, if no assignment is active."""
 
-    snapshot: str
+    snapshots: list[str]
     data_settings: DataSettings
 
 
@@ -43,7 +40,7 @@ class RequestCleared(msgspec.Struct, frozen=True, tag=True):
 
 
 class Reference(msgspec.Struct, frozen=True, tag=True):
-    """Precedes a request that names a blob which the client is not known to hold."""
+    """The blob that a request names, for a client that is not known to hold it. See `needs_reference` for the order."""
 
     blob: bytes
 
@@ -59,20 +56,43 @@ class ReferenceMissing(msgspec.Struct, frozen=True, tag=True):
 
 
 class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
-    """A relay presents the token of a worker that connected to it."""
+    """What a worker presents when it connects. A relay passes it upstream."""
 
     token: str
+    worker: str
     site: str
+    process_id: str
+    """Unique to the process. Of two processes with one worker name, a hub keeps the one with the larger value."""
 
 
 class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
-    shard: str
     worker: str
 
 
-WorkerMessage = Announcement | ShardFailure | Submission
+class WorkerReplaced(msgspec.Struct, frozen=True, tag=True):
+    """A process that started later is connected under the same name, so the hub refuses the process `process_id`."""
+
+    worker: str
+    process_id: str
+
+
 UpstreamMessage = WorkerMessage | ReferenceHeld | ReferenceMissing | WorkerJoined | WorkerLeft
-DownstreamMessage = Assignment | AssignmentCleared | RoundRequest | RequestCleared | Reference | Preload | Rejection
+DownstreamMessage = (
+    Assignment
+    | AssignmentCleared
+    | Allocation
+    | RoundRequest
+    | RequestCleared
+    | Reference
+    | Preload
+    | Rejection
+    | WorkerReplaced
+)
+
+
+def needs_reference(request: RoundRequest) -> bool:
+    """Return whether the blob must precede `request`. The starting round does not use it, so it follows that request."""
+    return request.reference_digest is not None and decode_value(request.task, RoundTask).base is not None
 
 
 def compute_contribution_limit(dimension: int) -> int:

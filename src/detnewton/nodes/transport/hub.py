@@ -1,5 +1,6 @@
 """The server side of worker and relay connections. Every replica and every relay mounts one hub."""
 
+import contextlib
 import logging
 import time
 from collections import Counter
@@ -13,7 +14,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, Channel, FrameError, Heartbeat
 from detnewton.nodes.transport.frames import (
     CONNECT_PATH,
-    MAX_SITE_LENGTH,
+    PROTOCOL_VERSION,
     AssignmentCleared,
     Preload,
     Reference,
@@ -23,20 +24,24 @@ from detnewton.nodes.transport.frames import (
     UpstreamMessage,
     WorkerJoined,
     WorkerLeft,
-    WorkerMessage,
+    WorkerReplaced,
     compute_upstream_limit,
+    needs_reference,
 )
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
 from detnewton.retrain.messages import (
+    Allocation,
     Assignment,
     Rejection,
     RejectionReason,
     RoundRequest,
     Submission,
+    WorkerIdentity,
+    WorkerMessage,
     reject_contribution,
 )
 from detnewton.security.http import build_unauthorized_error, get_bearer_token
-from detnewton.security.tokens import Claims, RelayClaims, TokenVerifier, WorkerClaims
+from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, RelayClaims, TokenVerifier, WorkerClaims
 
 logger = logging.getLogger(__name__)
 
@@ -53,11 +58,21 @@ class HubListener(Protocol):
         """The worker's last connection closed."""
 
     def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
-        """Handle a message whose shards and workers match the sender's credentials. Rejections go to the sender."""
+        """Handle a message whose workers match the sender's credentials. Rejections go to the sender."""
+
+
+def _identify_worker(claims: Claims | None, join: WorkerJoined) -> WorkerIdentity | None:
+    """Return the identity that `claims` permit, or None if they permit no worker of that name."""
+    if isinstance(claims, WorkerClaims):
+        return WorkerIdentity(claims.worker, join.site[:MAX_NAME_LENGTH], claims.shard)
+    if isinstance(claims, PoolClaims) and join.worker.startswith(claims.worker_prefix):
+        is_valid = len(join.worker) - len(claims.worker_prefix) <= MAX_NAME_LENGTH and join.worker.isprintable()
+        return WorkerIdentity(join.worker, claims.site) if is_valid else None
+    return None
 
 
 class Hub:
-    """Distributes the current assignment and request, also to later connections. No method blocks."""
+    """Distributes the current assignment, allocations and request, also to later connections. No method blocks."""
 
     def __init__(
         self,
@@ -68,19 +83,21 @@ class Hub:
         heartbeat: Heartbeat | None = None,
     ) -> None:
         self.refusal_counts: Counter[RejectionReason] = Counter()
-        """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED and MALFORMED."""
+        """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED and DUPLICATE_WORKER."""
         self._verifier = verifier
         self._listener = listener
         self._accepts_relays = accepts_relays
         self._heartbeat = heartbeat or Heartbeat()
-        self._registry = Registry(listener.handle_connect, listener.handle_disconnect)
+        self._registry = Registry(listener.handle_connect, listener.handle_disconnect, self._record_conflict)
         self._preload: bytes | None = None
         self._assignment: bytes | None = None
+        self._allocations: dict[str, bytes] = {}
         self._request: bytes | None = None
+        self._requested_digest: str | None = None
         self._reference: tuple[str, bytes] | None = None
         self._request_needs_reference = False
         self._largest_dimension = 0
-        self._next_warning_time = 0.0
+        self._next_warning_times: dict[RejectionReason, float] = {}
 
     def add_routes(self, application: web.Application) -> None:
         """Serve connections on `application`, and close them when it shuts down."""
@@ -89,6 +106,7 @@ class Hub:
             self.close_connections()
 
         application.router.add_get(CONNECT_PATH, self._handle_upgrade, allow_head=False)
+        application.router.add_get(r"/v{version:\d+}/connect", self._refuse_release, allow_head=False)
         application.on_shutdown.append(close_on_shutdown)
 
     def close_connections(self) -> None:
@@ -98,9 +116,13 @@ class Hub:
     def get_workers(self) -> list[ConnectedWorker]:
         return self._registry.get_workers()
 
-    def get_worker_token(self, worker: ConnectedWorker) -> str:
-        """Return the token of a directly connected worker, for a relay to present upstream."""
-        return self._registry.get_connections(worker.shard, worker.worker)[-1].token
+    def get_join_message(self, worker: str) -> WorkerJoined:
+        """Return what a connected worker presented, for a relay to pass upstream."""
+        return self._registry.get_join_message(worker)
+
+    def evict_process(self, message: WorkerReplaced) -> None:
+        """Disconnect a worker that an upstream hub has refused."""
+        self._registry.evict_process(message)
 
     def get_byte_counts(self) -> tuple[int, int]:
         """Return the message bytes sent and received since the hub was created."""
@@ -113,65 +135,125 @@ class Hub:
             self._broadcast_message(self._preload, Preload)
 
     def set_assignment(self, assignment: Assignment | None) -> None:
-        """Replace or clear the assignment, and clear the request. Every worker announces itself again."""
+        """Replace or clear the assignment, and clear the allocations and the request. Every worker reports again."""
         self._assignment = None if assignment is None else encode_value(assignment)
-        self._request = None
+        self._allocations.clear()
+        self._request = self._requested_digest = None
         self._preload = None if assignment else self._preload
         data = self._assignment or encode_value(AssignmentCleared())
         for connection in self._registry.connections:
             connection.channel.discard(RoundRequest)
+            for worker in connection.authorized_workers:
+                connection.channel.discard((Allocation, worker))
             connection.channel.send(data, Assignment)
+        self._registry.forget_departed_workers()
+
+    def send_allocation(self, allocation: Allocation) -> None:
+        """Deliver `allocation` to its worker, and again whenever that reconnects.
+
+        The allocations that are sent in one turn of the event loop reach a relay in shared frames.
+        """
+        self._allocations[allocation.worker] = encode_value(allocation)
+        for connection in self._registry.get_connections(allocation.worker):
+            self._send_allocation(connection, allocation.worker)
+
+    def discard_allocation(self, worker: str) -> None:
+        self._allocations.pop(worker, None)
 
     def set_request(self, request: RoundRequest | None, reference_blob: bytes | None = None) -> None:
-        """Replace or clear the request. `reference_blob` is the one it names, and goes only to clients that lack it."""
+        """Replace or clear the request. `reference_blob` is the one it names, and goes only to clients that lack it.
+
+        The blob of a starting round may instead be given later, to `set_reference`.
+        """
         if request is None:
-            self._request = None
+            self._request = self._requested_digest = None
             self._broadcast_message(encode_value(RequestCleared()), RoundRequest)
             return
-        digest = request.reference_digest
+        digest, is_needed = request.reference_digest, needs_reference(request)
         if digest is not None and (self._reference is None or self._reference[0] != digest):
-            if reference_blob is None:
+            if reference_blob is not None:
+                self._reference = (digest, encode_value(Reference(reference_blob)))
+            elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
-            self._reference = (digest, encode_value(Reference(reference_blob)))
-        self._request = encode_value(request)
-        self._request_needs_reference = digest is not None
+        self._request, self._requested_digest, self._request_needs_reference = encode_value(request), digest, is_needed
         self._largest_dimension = max(self._largest_dimension, request.dimension)
         for connection in self._registry.connections:
             self._send_request(connection)
 
+    def set_reference(self, digest: str, blob: bytes) -> None:
+        """Store a blob that arrived apart from its request, and deliver it if the current request names it."""
+        self._reference = (digest, encode_value(Reference(blob)))
+        for connection in self._registry.connections:
+            self._send_reference(connection)
+
     def send_rejection(self, rejection: Rejection) -> None:
         """Deliver a rejection that was not returned by `handle_message` to the worker that it names."""
-        for connection in self._registry.get_connections(rejection.shard, rejection.worker):
+        for connection in self._registry.get_connections(rejection.worker):
             connection.send_rejection(rejection)
 
     def _broadcast_message(self, data: bytes, key: type) -> None:
         for connection in self._registry.connections:
             connection.channel.send(data, key)
 
+    def _send_allocation(self, connection: Connection, worker: str) -> None:
+        if worker in self._allocations:
+            connection.channel.send(self._allocations[worker], (Allocation, worker), keeps_position=True)
+
     def _send_request(self, connection: Connection) -> None:
         if self._request is None:
             return
-        if self._request_needs_reference and self._reference and connection.reference_digest != self._reference[0]:
+        if self._request_needs_reference:
+            self._send_reference(connection)
+        connection.channel.send(self._request, RoundRequest)
+        self._send_reference(connection)
+
+    def _send_reference(self, connection: Connection) -> None:
+        if self._reference and self._requested_digest == self._reference[0] != connection.reference_digest:
             connection.reference_digest, data = self._reference
             connection.channel.send(data, Reference)
-        connection.channel.send(self._request, RoundRequest)
 
-    def _authenticate_request(self, request: web.Request) -> Claims:
-        claims = self._verifier.verify_token(get_bearer_token(request))
-        if claims is None or (isinstance(claims, RelayClaims) and not self._accepts_relays):
-            self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid or revoked")
-            raise build_unauthorized_error()
-        return claims
+    def _record_refusal(self, reason: RejectionReason, cause: str, count: int = 1) -> None:
+        """Count every refusal, but limit the log's rate: a refused client retries indefinitely."""
+        self.refusal_counts[reason] += count
+        if time.monotonic() >= self._next_warning_times.get(reason, 0.0):
+            self._next_warning_times[reason] = time.monotonic() + _WARNING_INTERVAL_SECONDS
+            logger.warning("refused as %s: %s", reason, cause)
 
     def _record_unauthorized(self, cause: str, count: int = 1) -> None:
-        """Count every refusal, but limit the log's rate: a client with a wrong token retries for ever."""
-        self.refusal_counts[RejectionReason.UNAUTHORIZED] += count
-        if time.monotonic() >= self._next_warning_time:
-            self._next_warning_time = time.monotonic() + _WARNING_INTERVAL_SECONDS
-            logger.warning("refused as unauthorized: %s", cause)
+        self._record_refusal(RejectionReason.UNAUTHORIZED, cause, count)
+
+    def _record_conflict(self, worker: str) -> None:
+        cause = f"two processes are connected as {worker!r}; the one that started later keeps the name"
+        self._record_refusal(RejectionReason.DUPLICATE_WORKER, cause)
+
+    def _refuse_token(self, request: web.Request) -> web.HTTPUnauthorized:
+        self._record_unauthorized(f"the token sent from {request.remote} is missing, invalid, revoked or not its own")
+        return build_unauthorized_error()
+
+    async def _refuse_release(self, request: web.Request) -> web.StreamResponse:
+        """Send the cause in a rejection, since release 0.1.0 logs that but not the body of a failed handshake."""
+        if (claims := self._verifier.verify_token(get_bearer_token(request))) is None:
+            raise self._refuse_token(request)
+        detail = (
+            f"{claims.name!r} runs another release: it uses protocol version {request.match_info['version']:.10}, and "
+            f"this node uses version {PROTOCOL_VERSION}; run one release on every node"
+        )
+        self._record_refusal(RejectionReason.MALFORMED, detail)
+        rejection = Rejection(reason=RejectionReason.MALFORMED, worker="", detail=detail)
+        websocket = web.WebSocketResponse(compress=False, max_msg_size=MAX_FRAME_BYTES, timeout=1.0)
+        with contextlib.suppress(ConnectionError):
+            await websocket.prepare(request)
+            await websocket.send_bytes(encode_value({**msgspec.to_builtins(rejection), "shard": ""}))
+            await websocket.close()
+        return websocket
 
     async def _handle_upgrade(self, request: web.Request) -> web.StreamResponse:
-        claims = self._authenticate_request(request)
+        worker, site, process_id = (request.query.get(key, "") for key in ("worker", "site", "process"))
+        join = WorkerJoined(get_bearer_token(request), worker, site, process_id)
+        claims = self._verifier.verify_token(join.token)
+        identity = _identify_worker(claims, join)
+        if claims is None or not (identity or (isinstance(claims, RelayClaims) and self._accepts_relays)):
+            raise self._refuse_token(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
         try:
             await websocket.prepare(request)
@@ -181,20 +263,22 @@ class Hub:
             return websocket
         connection = Connection(
             Channel(websocket, request.transport, UpstreamMessage, self._heartbeat),
-            token=get_bearer_token(request),
-            relay=claims.name if isinstance(claims, RelayClaims) else None,
+            client=identity.name if identity else claims.name,
+            is_relay=identity is None,
             reference_digest=request.query.get("reference"),
         )
         try:
             self._registry.add_connection(connection)
-            if isinstance(claims, WorkerClaims):
-                self._registry.add_worker(connection, claims, request.query.get("site", "")[:MAX_SITE_LENGTH])
+            if self._assignment is not None:
+                connection.channel.send(self._assignment, Assignment)
+            if identity is not None and not self._admit_worker(connection, identity, join):
+                await connection.channel.close_with(encode_value(WorkerReplaced(identity.name, process_id)))
+                return websocket
             await self._serve_connection(connection)
         except FrameError as error:
-            logger.warning("closing the connection of %r: %s", claims.name, error)
+            logger.warning("closing the connection of %r: %s", connection.client, error)
             self.refusal_counts[error.reason] += 1
-            shard, worker = (claims.shard, claims.worker) if isinstance(claims, WorkerClaims) else ("", "")
-            rejection = Rejection(reason=error.reason, shard=shard, worker=worker, detail=str(error))
+            rejection = Rejection(reason=error.reason, worker=identity.name if identity else "", detail=str(error))
             await connection.channel.close_with(encode_value(rejection))
         finally:
             connection.channel.abort()
@@ -202,9 +286,7 @@ class Hub:
         return websocket
 
     async def _serve_connection(self, connection: Connection) -> None:
-        if self._assignment is not None:
-            connection.channel.send(self._assignment, Assignment)
-            self._send_request(connection)
+        self._send_request(connection)
         if self._preload is not None:
             connection.channel.send(self._preload, Preload)
 
@@ -224,45 +306,46 @@ class Hub:
         elif isinstance(message, ReferenceMissing):
             connection.reference_digest = None
             self._send_request(connection)
-        elif connection.relay is None:
+        elif not connection.is_relay:
             raise FrameError(RejectionReason.UNAUTHORIZED, f"only a relay may send {type(message).__name__}")
         elif isinstance(message, WorkerLeft):
-            self._registry.remove_worker(connection, message.shard, message.worker)
+            self._registry.remove_worker(connection, message.worker)
         else:
             self._admit_relayed_worker(connection, message)
 
-    def _admit_relayed_worker(self, connection: Connection, message: WorkerJoined) -> None:
-        claims = self._verifier.verify_token(message.token)
-        if isinstance(claims, WorkerClaims):
-            self._registry.add_worker(connection, claims, message.site[:MAX_SITE_LENGTH])
+    def _admit_relayed_worker(self, connection: Connection, join: WorkerJoined) -> None:
+        if identity := _identify_worker(self._verifier.verify_token(join.token), join):
+            self._admit_worker(connection, identity, join)
         else:
-            self._record_unauthorized(f"relay {connection.relay!r} presented an invalid or revoked worker token")
+            self._record_unauthorized(f"relay {connection.client!r} presented an invalid or revoked worker token")
+
+    def _admit_worker(self, connection: Connection, identity: WorkerIdentity, join: WorkerJoined) -> bool:
+        if is_admitted := self._registry.add_worker(connection, identity, join):
+            self._send_allocation(connection, identity.name)
+        return is_admitted
 
     def _check_identities(self, connection: Connection, message: WorkerMessage) -> list[Rejection]:
         """Return the rejections of a message that names a worker for which the connection cannot speak."""
         tag = message.tag if isinstance(message, Submission) else None
-        senders = message.contributions if isinstance(message, Submission) else [message]
-        if connection.relay is None and len(senders) != 1:
-            raise FrameError(RejectionReason.MALFORMED, f"expected 1 contribution from a worker, got {len(senders)}")
-        authorized = [sender for sender in senders if (sender.shard, sender.worker) in connection.authorized_workers]
-        if len(authorized) == len(senders):
-            return []
-        sender_name = connection.relay or min(connection.authorized_workers)[1]
-        self._record_unauthorized(f"{sender_name!r} named another worker or shard", len(senders) - len(authorized))
+        workers = (
+            [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
+        )
+        if not connection.is_relay and len(workers) != 1:
+            raise FrameError(RejectionReason.MALFORMED, f"expected 1 contribution from a worker, got {len(workers)}")
         rejections = [
-            Rejection(reason=RejectionReason.UNAUTHORIZED, shard=sender.shard, worker=sender.worker, tag=tag)
-            for sender in senders
-            if (sender.shard, sender.worker) not in connection.authorized_workers
+            Rejection(reason=RejectionReason.UNAUTHORIZED, worker=worker, tag=tag)
+            for worker in workers
+            if worker not in connection.authorized_workers
         ]
-        if isinstance(message, Submission) and authorized:
-            rejections += self._handle_authorized_part(connection, message)
+        if rejections:
+            self._record_unauthorized(f"{connection.client!r} named another worker", len(rejections))
+            if isinstance(message, Submission) and len(rejections) < len(workers):
+                rejections += self._handle_authorized_part(connection, message)
         return rejections
 
     def _handle_authorized_part(self, connection: Connection, submission: Submission) -> Iterable[Rejection]:
         """Pass on the authorized contributions, unless a Hessian sum ties them to the others."""
-        authorized = [
-            item for item in submission.contributions if (item.shard, item.worker) in connection.authorized_workers
-        ]
+        authorized = [item for item in submission.contributions if item.worker in connection.authorized_workers]
         if submission.hessian is None:
             return self._listener.handle_message(msgspec.structs.replace(submission, contributions=authorized))
         return [reject_contribution(item, submission.tag, RejectionReason.OVERLAPPING_SUM) for item in authorized]

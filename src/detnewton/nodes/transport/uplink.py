@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from detnewton.formats.codec import compute_digest, encode_value
@@ -15,9 +16,10 @@ from detnewton.nodes.transport.frames import (
     ReferenceHeld,
     ReferenceMissing,
     RequestCleared,
-    WorkerMessage,
+    WorkerReplaced,
+    needs_reference,
 )
-from detnewton.retrain.messages import Assignment, Rejection, RoundRequest, Submission
+from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
 logger = logging.getLogger(__name__)
 
@@ -34,6 +36,7 @@ class Link:
     channel: Channel[DownstreamMessage]
     assignment: Assignment | None = None
     request: RoundRequest | None = None
+    allocations: dict[str, Allocation] = field(default_factory=dict)
 
 
 class UplinkListener(Protocol):
@@ -44,19 +47,40 @@ class UplinkListener(Protocol):
     def handle_link_closed(self) -> None: ...
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        """Also clears the request. Called again after a reconnection, when everything must be sent again."""
+        """Also clears the allocation and the request. Called again after a reconnection, when everything must be sent again."""
 
-    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None: ...
+    def handle_allocation(self, allocation: Allocation) -> None: ...
+
+    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
+        """`reference_blob` is None in the starting round, even if `request` names one."""
 
     def handle_preload(self, preload: Preload) -> None: ...
 
     def handle_rejection(self, rejection: Rejection) -> None: ...
 
 
+def _close_replaced_link(link: Link, message: WorkerReplaced) -> None:
+    logger.error(
+        "%s refused this worker: a process that started later also has the name %r. Stop one of them, or give each "
+        "its own --worker-name or shard credential",
+        link.url,
+        message.worker,
+    )
+    link.channel.abort()
+
+
 class Uplink:
     def __init__(
-        self, listener: UplinkListener, stale_epoch_timeout_seconds: float = STALE_EPOCH_TIMEOUT_SECONDS
+        self,
+        listener: UplinkListener,
+        stale_epoch_timeout_seconds: float = STALE_EPOCH_TIMEOUT_SECONDS,
+        *,
+        on_reference: Callable[[str, bytes], None] = lambda _digest, _blob: None,
+        on_replacement: Callable[[Link, WorkerReplaced], None] = _close_replaced_link,
     ) -> None:
+        """The callbacks are for a relay, which passes both kinds of message on to its workers."""
+        self._on_reference = on_reference
+        self._on_replacement = on_replacement
         self.links: list[Link] = []
         self.active_link: Link | None = None
         self.reference_digest: str | None = None
@@ -69,10 +93,12 @@ class Uplink:
         self._epoch_timer: asyncio.TimerHandle | None = None
 
     def send_message(self, message: WorkerMessage) -> None:
-        """Queue `message` for the hub being followed. Without one it is dropped: the next assignment asks again."""
+        """Queue `message` for the hub being followed, which receives every message, in order.
+
+        Without such a hub it is dropped: the next assignment asks again.
+        """
         if self.active_link is not None:
-            key = None if isinstance(message, Submission) else (message.shard, message.worker)
-            self.active_link.channel.send(encode_value(message), key)
+            self.active_link.channel.send(encode_value(message))
 
     def add_link(self, link: Link) -> None:
         self.links.append(link)
@@ -87,9 +113,13 @@ class Uplink:
         for message in messages:
             match message:
                 case Assignment():
-                    link.assignment, link.request = message, None
+                    link.assignment, link.request, link.allocations = message, None, {}
                 case AssignmentCleared():
-                    link.assignment, link.request = None, None
+                    link.assignment, link.request, link.allocations = None, None, {}
+                case Allocation():
+                    self._store_allocation(link, message)
+                case WorkerReplaced():
+                    self._on_replacement(link, message)
                 case RoundRequest():
                     link.request = message
                 case RequestCleared():
@@ -106,12 +136,19 @@ class Uplink:
         self._select_link()
         self._deliver_request(link)
 
+    def _store_allocation(self, link: Link, allocation: Allocation) -> None:
+        self._select_link()
+        link.allocations[allocation.worker] = allocation
+        if link is self.active_link:
+            self._listener.handle_allocation(allocation)
+
     def _store_reference(self, source: Link, blob: bytes) -> None:
         self.reference_digest, self._reference_blob = compute_digest(blob), blob
         data = encode_value(ReferenceHeld(self.reference_digest))
         for link in self.links:
             if link is not source:
                 link.channel.send(data, ReferenceHeld)
+        self._on_reference(self.reference_digest, blob)
 
     def _select_link(self) -> None:
         """Follow the link with the highest epoch, preferring the older link among equals."""
@@ -129,6 +166,8 @@ class Uplink:
             self._epoch_timer = loop.call_later(self._stale_epoch_timeout_seconds, self._reset_minimum_epoch)
         self._listener.handle_assignment(assignment)
         if link is not None:
+            for allocation in link.allocations.values():
+                self._listener.handle_allocation(allocation)
             self._deliver_request(link)
 
     def _reset_minimum_epoch(self) -> None:
@@ -139,7 +178,7 @@ class Uplink:
         request = link.request
         if link is not self.active_link or request is self._request:
             return
-        digest = request.reference_digest if request else None
+        digest = request.reference_digest if request and needs_reference(request) else None
         if digest is not None and digest != self.reference_digest:
             link.channel.send(encode_value(ReferenceMissing()), ReferenceMissing)
             link.request = request = digest = None  # The hub repeats the request after the blob.
