@@ -79,7 +79,7 @@ class Channel(Generic[MessageT]):
         return len(self._queue)
 
     def send(self, data: bytes, key: Hashable | None = None, *, keeps_position: bool = False) -> None:
-        """Queue an encoded message last. It replaces an unsent message with the same `key`, in place if `keeps_position`."""
+        """Queue an encoded message last. It replaces an unsent one with that `key`; in place if `keeps_position`."""
         if key is None:
             key = object()
         self._queue[key] = data

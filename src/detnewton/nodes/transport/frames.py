@@ -18,7 +18,7 @@ _BASE_MESSAGE_BYTES = 64 << 20
 _CONTRIBUTION_BASE_BYTES = 256 << 10
 _MAX_CONTRIBUTION_VECTOR_COUNT = 256
 _MAX_REFERENCE_TRIANGLE_COUNT = 64
-"""A reference blob has one triangle for each site. More sites fit if there are fewer than MAX_FEATURE_COUNT features."""
+"""A reference blob has one triangle for each site. With fewer features, more sites fit."""
 MAX_DOWNSTREAM_BYTES = _BASE_MESSAGE_BYTES + 8 * _MAX_REFERENCE_TRIANGLE_COUNT * count_hessian_values(
     MAX_FEATURE_COUNT + 1
 )
@@ -91,7 +91,7 @@ DownstreamMessage = (
 
 
 def needs_reference(request: RoundRequest) -> bool:
-    """Return whether the blob must precede `request`. The starting round does not use it, so it follows that request."""
+    """Return whether the blob must precede `request`. The starting round does not use it, so there it follows."""
     return request.reference_digest is not None and decode_value(request.task, RoundTask).base is not None
 
 

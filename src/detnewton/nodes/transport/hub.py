@@ -181,7 +181,9 @@ class Hub:
             self._send_request(connection)
 
     def set_reference(self, digest: str, blob: bytes) -> None:
-        """Store a blob that arrived apart from its request, and deliver it if the current request names it."""
+        """Store and deliver a blob that arrived after its request. It never displaces the current request's."""
+        if self._requested_digest not in (None, digest):
+            return
         self._reference = (digest, encode_value(Reference(blob)))
         for connection in self._registry.connections:
             self._send_reference(connection)

@@ -47,7 +47,7 @@ class UplinkListener(Protocol):
     def handle_link_closed(self) -> None: ...
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        """Also clears the allocation and the request. Called again after a reconnection, when everything must be sent again."""
+        """Also clears the allocation and the request. Repeated after a reconnection: all reports must be sent again."""
 
     def handle_allocation(self, allocation: Allocation) -> None: ...
 
