@@ -12,23 +12,23 @@ from detnewton.api import Health
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.formats.codec import compute_digest
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.relay.process import serve_relay
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.uplink import Uplink
-from detnewton.nodes.worker.service import Worker
-from detnewton.nodes.worker.shard_host import ShardHost
-from detnewton.nodes.worker.state import StateStore
+from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.retrain.messages import (
-    Announcement,
+    Allocation,
     Assignment,
-    Contribution,
+    Inventory,
     RoundRequest,
     RoundTag,
-    ShardSummary,
     Submission,
+    WorkerProgress,
 )
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
@@ -38,21 +38,47 @@ from tests.support.waiting import wait_until_async
 
 
 def build_assignment(epoch=1, snapshot="hour-0", **settings):
-    return Assignment(retrain_id="retrain", epoch=epoch, snapshot=snapshot, data_settings=DataSettings(**settings))
+    return Assignment(retrain_id="retrain", epoch=epoch, snapshots=[snapshot], data_settings=DataSettings(**settings))
 
 
-def build_request(round_number=1, *, epoch=1, dimension=3, is_pooled=False, reference_blob=None, task=b"task"):
+def build_allocation(worker, split_indices, number=1, epoch=1):
+    splits = {
+        index: Split(
+            FileEntry(0, f"region=east/{index}", f"region=east/part-{index:05}-{'0' * 36}.c000.snappy.parquet", 1, True)
+        )
+        for index in split_indices
+    }
+    return Allocation(retrain_id="retrain", epoch=epoch, worker=worker, number=number, feature_names=[], splits=splits)
+
+
+def build_request(
+    round_number=1,
+    *,
+    epoch=1,
+    dimension=3,
+    is_pooled=False,
+    is_start=False,
+    reference_blob=None,
+    hessian_senders=(),
+    digest="digest",
+):
+    point = np.zeros(dimension)
+    task = RoundTask(
+        kind=RoundKind.POOLED if is_pooled else RoundKind.DETERMINANTAL,
+        candidates=[point],
+        base=None if is_start else point,
+        hessian_senders=list(hessian_senders),
+    )
     return RoundRequest(
-        tag=RoundTag("retrain", round_number, epoch, "digest"),
-        is_pooled=is_pooled,
+        tag=RoundTag("retrain", round_number, epoch, digest),
         dimension=dimension,
         reference_digest=reference_blob and compute_digest(reference_blob),
-        task=task,
+        task=encode_value(task),
     )
 
 
-def build_contribution(shard, worker, value_count=3):
-    return Contribution(shard, worker, np.ones(1), np.ones(value_count), np.ones(1), np.ones(1))
+def build_contribution(worker, allocation_number=1, value_count=3):
+    return Contribution(worker, allocation_number, np.ones(value_count), *[np.ones(1)] * 4)
 
 
 class RecordingReplica:
@@ -65,10 +91,10 @@ class RecordingReplica:
         self.handle = lambda message: []
 
     def handle_connect(self, worker):
-        self.events.append(("connect", worker.worker))
+        self.events.append(("connect", worker.identity.name))
 
     def handle_disconnect(self, worker):
-        self.events.append(("disconnect", worker.worker))
+        self.events.append(("disconnect", worker.identity.name))
 
     def handle_message(self, message):
         self.messages.append(message)
@@ -78,16 +104,16 @@ class RecordingReplica:
         return [message for message in self.messages if isinstance(message, message_type)]
 
     def get_routes(self):
-        return {worker.worker: worker.relay for worker in self.hub.get_workers()}
+        return {worker.identity.name: worker.relay for worker in self.hub.get_workers()}
 
 
 class ScriptedWorker:
-    """Announces itself on every assignment, and submits only when told to."""
+    """Sends its inventory on every assignment, and submits only when told to."""
 
-    def __init__(self, shard, worker, **uplink_options):
-        self.shard, self.worker = shard, worker
+    def __init__(self, worker, **uplink_options):
+        self.worker = worker
         self.uplink = Uplink(self, **uplink_options)
-        self.assignment = self.request = self.reference_blob = self.preload = None
+        self.assignment = self.allocation = self.request = self.reference_blob = self.preload = None
         self.assignments, self.rejections = [], []
         self.opened_link_count = 0
 
@@ -98,19 +124,13 @@ class ScriptedWorker:
         pass
 
     def handle_assignment(self, assignment):
-        self.assignment, self.request = assignment, None
+        self.assignment, self.allocation, self.request = assignment, None, None
         self.assignments.append(assignment)
         if assignment:
-            summary = ShardSummary(
-                fingerprint="",
-                feature_names=[],
-                **dict.fromkeys(["row_count", "training_row_count"], 1),
-                **dict.fromkeys(["weight_sum", "training_weight_sum", "click_weight_sum", "offset_mean"], 1.0),
-                **dict.fromkeys(["means", "variances", "click_means", "minima", "maxima"], np.zeros(0)),
-            )
-            self.uplink.send_message(
-                Announcement(retrain_id="retrain", shard=self.shard, worker=self.worker, site="", summary=summary)
-            )
+            self.uplink.send_message(Inventory(retrain_id="retrain", worker=self.worker, files=None))
+
+    def handle_allocation(self, allocation):
+        self.allocation = allocation
 
     def handle_request(self, request, reference_blob):
         self.request, self.reference_blob = request, reference_blob
@@ -121,8 +141,11 @@ class ScriptedWorker:
     def handle_rejection(self, rejection):
         self.rejections.append(rejection)
 
+    def report_progress(self, **fields):
+        self.uplink.send_message(WorkerProgress(retrain_id="retrain", epoch=1, worker=self.worker, **fields))
+
     def submit(self, hessian=None, tag=None):
-        contributions = [build_contribution(self.shard, self.worker)]
+        contributions = [build_contribution(self.worker, self.allocation.number if self.allocation else 0)]
         self.uplink.send_message(Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian))
 
     async def wait_for_request(self, request):
@@ -178,30 +201,29 @@ class Network(contextlib.AsyncExitStack):
         self.push_async_callback(stop_task)
         return stop_task
 
-    def issue_worker_token(self, name, shard):
-        issue_credentials(self.security.directory, workers={name: [shard]})
-        return load_worker_credentials(self.security, name).token
+    def issue_worker_credentials(self, name, shard=None, site="site"):
+        """Return a shard's credentials or, for a `name` of the form POOL:WORKER, those of a pool's worker."""
+        name, _, worker_name = name.partition(":")
+        options = {"pools": {name: site}} if worker_name else {"workers": {name: [shard or name]}}
+        issue_credentials(self.security.directory, **options)
+        return load_worker_credentials(self.security, name, worker_name=worker_name or None, site=site)
+
+    def issue_worker_token(self, name, shard=None):
+        return self.issue_worker_credentials(name, shard).token
 
     def open_session(self, token):
         session = create_session(token, self.replica_credentials.tls.ca_certificate_path, [])
         self.push_async_callback(session.close)
         return session
 
-    def start_scripted_worker(self, name, replica_urls, relay_urls=(), shard=None, **uplink_options):
-        worker = ScriptedWorker(shard or name, name, **uplink_options)
-        worker.stop = self._connect_uplink(worker.uplink, name, worker.shard, replica_urls, relay_urls)
+    def start_scripted_worker(self, name, replica_urls, relay_urls=(), shard=None, site="site", **uplink_options):
+        worker, credentials = ScriptedWorker(name, **uplink_options), self.issue_worker_credentials(name, shard, site)
+        worker.stop = self.connect_uplink(worker.uplink, credentials, replica_urls, relay_urls)
         return worker
 
-    def start_worker(self, shard, data_directory, replica_urls, relay_urls=(), name=None, preload=None):
-        name = name or shard
-        host = ShardHost(shard, name, str(data_directory), StateStore(None, shard, name), thread_count=1)
-        worker = Worker(host, "site", preload)
-        self.start_task(worker.run())
-        worker.stop = self._connect_uplink(worker.uplink, name, shard, replica_urls, relay_urls)
-        return worker
-
-    def _connect_uplink(self, uplink, name, shard, replica_urls, relay_urls):
-        dialer = Dialer(self.open_session(self.issue_worker_token(name, shard)), uplink, "site")
+    def connect_uplink(self, uplink, credentials, replica_urls, relay_urls=()):
+        """Return the `stop` coroutine function."""
+        dialer = Dialer(self.open_session(credentials.token), uplink, credentials.identity)
         if relay_urls:
             return self.start_task(dialer.connect_relays(relay_urls, replica_urls))
         return self.start_task(dialer.connect_replicas(replica_urls))

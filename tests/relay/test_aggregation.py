@@ -1,48 +1,87 @@
+import math
 import random
 
 import numpy as np
 import pytest
 
-from detnewton.nodes.relay.aggregation import Entry, RoundAggregator, combine_entries
+from detnewton.nodes.relay.aggregation import Answer, RoundAggregator, combine_answers
 from detnewton.retrain.messages import Rejection, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
 
 REQUEST = build_request(dimension=2, is_pooled=True)
 
 
-def build_entry(shard, worker=None, value=1.0):
-    return Entry(build_contribution(shard, worker or shard), np.full(3, value, np.float32))
+def get_splits(worker):
+    """Workers whose names have the same first letter are each other's standbys."""
+    return frozenset([ord(worker[0])])
 
 
-def reject_entry(aggregator, shard, worker, reason):
-    aggregator.handle_rejection(Rejection(reason=reason, shard=shard, worker=worker, tag=REQUEST.tag), now=0)
+def build_answer(worker, value=1.0, site="east"):
+    hessian = None if value is None else np.full(3, value, np.float32)
+    return Answer(build_contribution(worker), hessian, site, get_splits(worker))
 
 
-def take_workers(aggregator):
-    return sorted(entry.contribution.worker for entry in aggregator.take_pending())
+def create_aggregator(awaited_workers=(), request=REQUEST):
+    aggregator = RoundAggregator(request, now=0)
+    for worker in awaited_workers:
+        aggregator.set_awaited_splits(worker, "east", get_splits(worker))
+    return aggregator
+
+
+def reject_answer(aggregator, worker, reason):
+    aggregator.handle_rejection(Rejection(reason=reason, worker=worker, tag=REQUEST.tag), now=0)
+
+
+def take_workers(aggregator, now=100):
+    return [sorted(answer.contribution.worker for answer in group) for group in aggregator.take_due_groups(now)]
 
 
 def test_sum_is_float64_and_independent_of_arrival_order():
-    entries = [build_entry("a", value=2.0**40), build_entry("b", value=1.0), build_entry("c", value=2.0**-20)]
-    forward, backward = (combine_entries(REQUEST.tag, order).hessian for order in (entries, entries[::-1]))
+    answers = [build_answer("a", 2.0**40), build_answer("b", 1.0), build_answer("c", 2.0**-20)]
+    forward, backward = (combine_answers(REQUEST.tag, order).hessian for order in (answers, answers[::-1]))
     assert forward.tolist() == backward.tolist() == [2.0**40 + 1] * 3
 
 
-def test_flush_is_immediate_once_every_shard_has_reported():
-    aggregator = RoundAggregator(REQUEST, {"a", "b", "c"}, now=0)
-    assert aggregator.get_flush_time() is None
-    aggregator.add_entry(build_entry("a"), now=3)
-    aggregator.add_entry(build_entry("b"), now=3)
+def test_flush_is_immediate_once_every_allocation_is_answered():
+    aggregator = create_aggregator(["a", "a-standby", "b", "c"])
+    assert aggregator.get_flush_time() == math.inf
+    aggregator.add_answer(build_answer("a"), now=3)
+    aggregator.add_answer(build_answer("b"), now=3)
     assert 3 < aggregator.get_flush_time() <= 3.25
-    aggregator.remove_awaited_shard("c")
-    assert aggregator.get_flush_time() <= 3
+    assert take_workers(aggregator, now=3) == []
+    aggregator.set_awaited_splits("c", "east", frozenset())
+    assert take_workers(aggregator, now=3) == [["a", "b"]]
+
+
+def test_hessian_waits_only_for_workers_that_owe_one():
+    aggregator = create_aggregator("abcd", build_request(dimension=2, hessian_senders="ab"))
+    aggregator.add_answer(build_answer("a"), now=3)
+    aggregator.add_answer(build_answer("c", None), now=3)
+    assert take_workers(aggregator, now=3) == []
+    aggregator.add_answer(build_answer("b"), now=3)
+    assert take_workers(aggregator, now=3) == [["a", "b"]]
+    assert take_workers(aggregator, now=3.01) == [["c"]]
+
+
+def test_each_site_has_its_own_sum():
+    aggregator = create_aggregator()
+    for worker, site in zip("abc", ["east", "west", "east"], strict=True):
+        aggregator.add_answer(build_answer(worker, site=site), now=0)
+    assert take_workers(aggregator) == [["a", "c"], ["b"]]
+
+
+def test_repeated_answer_and_answer_for_an_old_allocation_enter_no_sum():
+    aggregator = create_aggregator()
+    for answer in (build_answer("a"), build_answer("a"), build_answer("b"), build_answer("c")._replace(splits=None)):
+        aggregator.add_answer(answer, now=0)
+    assert take_workers(aggregator) == [["a", "b"], ["a"], ["c"]]
 
 
 def test_steady_arrivals_do_not_postpone_the_flush_indefinitely():
-    aggregator = RoundAggregator(REQUEST, {"straggler"}, now=0)
+    aggregator = create_aggregator(["straggler"])
     for index in range(100):
-        aggregator.add_entry(build_entry(f"shard-{index}"), now=3 + 0.05 * index)
-    assert aggregator.get_flush_time() < 4
+        aggregator.add_answer(build_answer(chr(1000 + index)), now=3 + 0.05 * index)
+    assert 3 < aggregator.get_flush_time() < 4
 
 
 @pytest.mark.parametrize(
@@ -53,46 +92,41 @@ def test_steady_arrivals_do_not_postpone_the_flush_indefinitely():
         (np.array([1, 1e200, 1]), RejectionReason.NON_FINITE),
         (np.ones(4), RejectionReason.MALFORMED),
         (np.ones(0), RejectionReason.MALFORMED),
-        (None, RejectionReason.MALFORMED),
     ],
 )
 def test_invalid_hessian_enters_no_sum(hessian, reason):
-    aggregator = RoundAggregator(REQUEST, {"a"}, now=0)
-    assert aggregator.add_entry(Entry(build_contribution("a", "a"), hessian), now=0) is reason
+    aggregator = create_aggregator("a")
+    assert aggregator.add_answer(build_answer("a")._replace(hessian=hessian), now=0) is reason
     assert take_workers(aggregator) == []
 
 
 def test_oversized_contribution_enters_no_batch():
-    aggregator = RoundAggregator(build_request(), {"a"}, now=0)
-    entry = Entry(build_contribution("a", "a", value_count=100_000), None)
-    assert aggregator.add_entry(entry, now=0) is RejectionReason.OVERSIZED
+    answer = build_answer("a", None)._replace(contribution=build_contribution("a", value_count=100_000))
+    assert create_aggregator("a", build_request()).add_answer(answer, now=0) is RejectionReason.OVERSIZED
 
 
 def test_standby_is_forwarded_only_in_place_of_a_rejected_primary():
-    aggregator = RoundAggregator(REQUEST, {"a", "b"}, now=0)
-    for shard in "ab":
-        aggregator.add_entry(build_entry(shard), now=0)
-        aggregator.add_entry(build_entry(shard, f"{shard}-standby"), now=0)
-    assert aggregator.add_entry(build_entry("a"), now=0) is RejectionReason.DUPLICATE_WORKER
-    assert take_workers(aggregator) == ["a", "b"]
+    aggregator = create_aggregator("ab")
+    for worker in ("a", "a-standby", "b", "b-standby"):
+        aggregator.add_answer(build_answer(worker), now=0)
+    assert take_workers(aggregator) == [["a", "b"]]
 
-    reject_entry(aggregator, "a", "a", RejectionReason.NON_FINITE)
-    reject_entry(aggregator, "b", "b", RejectionReason.DUPLICATE_SHARD)
+    reject_answer(aggregator, "a", RejectionReason.NON_FINITE)
+    reject_answer(aggregator, "b", RejectionReason.DUPLICATE_SHARD)
 
-    assert take_workers(aggregator) == ["a-standby"]
+    assert take_workers(aggregator) == [["a-standby"]]
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_no_sum_holds_a_shard_twice_under_arbitrary_rejections(seed):
-    generator, aggregator = random.Random(seed), RoundAggregator(REQUEST, set(), now=0)
+def test_no_sum_holds_a_split_twice_under_arbitrary_rejections(seed):
+    generator, aggregator = random.Random(seed), create_aggregator()
     reasons = [RejectionReason.OVERLAPPING_SUM, RejectionReason.DUPLICATE_SHARD, RejectionReason.NOT_ANNOUNCED]
     for _ in range(500):
-        shard = generator.choice("abc")
-        worker = shard + generator.choice("012")
+        worker = generator.choice("abc") + generator.choice("012")
         if generator.random() < 0.6:
-            aggregator.add_entry(build_entry(shard, worker), now=0)
+            aggregator.add_answer(build_answer(worker), now=0)
         else:
-            reject_entry(aggregator, shard, worker, generator.choice(reasons))
+            reject_answer(aggregator, worker, generator.choice(reasons))
         if generator.random() < 0.2:
-            shards = [worker[0] for worker in take_workers(aggregator)]
-            assert len(shards) == len(set(shards))
+            for workers in take_workers(aggregator):
+                assert len(workers) == len(set(map(get_splits, workers)))

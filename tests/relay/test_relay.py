@@ -1,19 +1,13 @@
 """A real relay between real connections, with and without faults."""
 
-import asyncio
 import gc
 
 import numpy as np
 import pytest
 
-from detnewton.formats.settings import Curvature
-from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, Submission
-from detnewton.retrain.replay import verify_record
-from tests.network_faults.harness import build_assignment, build_request
-from tests.network_faults.leader import InMemoryLeader
+from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerProgress
+from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
-from tests.support.reference import compute_model_gap
-from tests.support.shards import write_shards
 from tests.support.waiting import wait_until_async
 
 
@@ -22,7 +16,9 @@ async def start_site(network, request, worker_names="abc", reference_blob=None):
     relay_url, _ = network.start_relay("relay", [replica.url])
     workers = [network.start_scripted_worker(name, [], [relay_url]) for name in worker_names]
     replica.hub.set_assignment(build_assignment())
-    await wait_until_async(lambda: len(replica.get_messages(Announcement)) == len(workers))
+    await wait_until_async(lambda: len(replica.get_messages(Inventory)) == len(workers))
+    for index, name in enumerate(worker_names):
+        replica.hub.send_allocation(build_allocation(name, [index]))
     replica.hub.set_request(request, reference_blob)
     for worker in workers:
         await worker.wait_for_request(request)
@@ -31,7 +27,7 @@ async def start_site(network, request, worker_names="abc", reference_blob=None):
 
 def get_sums(replica):
     return [
-        ("".join(entry.shard for entry in submission.contributions), submission.hessian[0])
+        ("".join(entry.worker for entry in submission.contributions), submission.hessian[0])
         for submission in replica.get_messages(Submission)
     ]
 
@@ -56,16 +52,16 @@ async def test_straggler_does_not_hold_the_other_replies(network, hessian):
     await wait_until_async(lambda: len(replica.get_messages(Submission)) == 2)
 
 
-async def test_overlapping_sum_is_formed_again_without_the_rejected_shard(network):
+async def test_overlapping_sum_is_formed_again_without_the_rejected_worker(network):
     replica, workers = await start_site(network, build_request(is_pooled=True))
 
     def reject_sums_with_b(submission):
         reasons = {"a": "overlapping_sum", "b": "duplicate_shard", "c": "overlapping_sum"}
-        shards = [entry.shard for entry in submission.contributions]
+        names = [entry.worker for entry in submission.contributions]
         return [
-            Rejection(reason=RejectionReason(reasons[shard]), shard=shard, worker=shard, tag=submission.tag)
-            for shard in shards
-            if "b" in shards
+            Rejection(reason=RejectionReason(reasons[name]), worker=name, tag=submission.tag)
+            for name in names
+            if "b" in names
         ]
 
     replica.handle = reject_sums_with_b
@@ -156,28 +152,86 @@ async def test_relay_cut_off_from_only_the_leader_releases_its_workers_but_not_i
     await wait_until_async(lambda: followers[0].get_routes() == {"w": "relay"})
 
 
-@pytest.mark.parametrize("curvature", [Curvature.POOLED, Curvature.AUTO])
-async def test_each_shard_counts_once_with_standbys_and_a_connection_cut_in_every_round(network, tmp_path, curvature):
-    paths = write_shards(tmp_path / "hour-0", shard_count=6)
-    leader = await network.start_replica(InMemoryLeader)
-    upstream = [await network.enter_async_context(TcpProxy(leader.url)) for _ in range(2)]
-    relay_urls = [network.start_relay(f"relay-{index}", [proxy.url])[0] for index, proxy in enumerate(upstream)]
-    downstream = [await network.enter_async_context(TcpProxy(url)) for url in relay_urls]
-    for index, path in enumerate(paths):
-        urls = [proxy.url for proxy in (downstream if index % 2 else downstream[::-1])]
-        network.start_worker(path.stem, tmp_path, [leader.url], urls)
-        if index < 3:
-            network.start_worker(path.stem, tmp_path, [leader.url], urls[::-1] if index else urls, f"standby-{index}")
+async def test_allocation_follows_its_worker_to_another_relay(network):
+    replica = await network.start_replica()
+    first_url, stop_first = network.start_relay("first", [replica.url])
+    second_url, _ = network.start_relay("second", [replica.url])
+    proxy = await network.enter_async_context(TcpProxy(second_url))
+    proxy.cut_connections()
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.send_allocation(allocation := build_allocation("pool:a", [3]))
+    worker = network.start_scripted_worker("pool:a", [], [first_url, proxy.url])
+    assert await wait_until_async(lambda: worker.allocation) == allocation
 
-    async def cut_one_proxy(request):
-        await asyncio.sleep(0.002 * (request.tag.round_number % 3))
-        proxy = [*upstream, *downstream][request.tag.round_number % 4]
-        proxy.cut_connections()
-        proxy.restore_traffic()
+    proxy.restore_traffic()
+    await stop_first()
 
-    commits = await leader.run_retrain(tmp_path / "hour-0", cut_one_proxy, curvature=curvature)
+    await wait_until_async(lambda: worker.opened_link_count == 2 and worker.allocation == allocation)
 
-    blobs = {digest: blob for commit in commits for digest, blob in commit.blobs.items()}
-    for commit in commits:
-        assert verify_record(commit.record_digest, blobs.__getitem__).summary.shards == [path.stem for path in paths]
-    assert compute_model_gap(commits[-1].model, paths) <= 1e-8
+
+async def test_inventory_and_allocation_of_50000_files_pass(network):
+    replica, [worker] = await start_site(network, build_request(), "a")
+    allocation = build_allocation("a", range(50_000), number=2)
+    splits = list(allocation.splits.values())
+    inventory = Inventory(
+        retrain_id="retrain", worker="a", files=[split.file for split in splits], cached_splits=splits
+    )
+
+    replica.hub.send_allocation(allocation)
+    worker.uplink.send_message(inventory)
+
+    await wait_until_async(lambda: worker.allocation.number == 2 and len(replica.messages) == 2)
+    assert (worker.allocation, replica.messages[1]) == (allocation, inventory)
+
+
+@pytest.mark.parametrize("hessian", [None, np.ones(6)])
+async def test_progress_reports_are_complete_and_precede_the_submission(network, hessian):
+    replica, workers = await start_site(network, build_request(is_pooled=hessian is not None))
+    for worker in workers:
+        for byte_count in range(5):
+            worker.report_progress(read_byte_count=byte_count)
+        worker.submit(hessian)
+
+    await wait_until_async(lambda: sum(len(item.contributions) for item in replica.get_messages(Submission)) == 3)
+    byte_counts = {worker.worker: [] for worker in workers}
+    for message in replica.messages:
+        if isinstance(message, WorkerProgress):
+            byte_counts[message.worker].append(message.read_byte_count)
+        elif isinstance(message, Submission):
+            assert all(byte_counts[item.worker] == list(range(5)) for item in message.contributions)
+
+
+async def test_reopened_round_is_summed_again_without_the_worker_that_lost_its_splits(network):
+    replica, (first, second, idle) = await start_site(network, build_request(is_pooled=True))
+    first.submit(np.ones(6))
+    await wait_until_async(lambda: get_sums(replica))
+
+    replica.hub.send_allocation(build_allocation("a", [0, 2], number=2))
+    replica.hub.send_allocation(build_allocation("c", [], number=3))
+    replica.hub.set_request(request := build_request(is_pooled=True, digest="reopened"))
+    for worker in (first, second, idle):
+        await worker.wait_for_request(request)
+    first.submit(np.full(6, 20.0))
+    second.submit(np.full(6, 300.0))
+
+    await wait_until_async(lambda: len(get_sums(replica)) == 2)
+    assert get_sums(replica) == [("a", 1), ("ab", 320)]
+
+
+async def test_starting_round_does_not_wait_for_the_reference(network):
+    replica, blob = await network.start_replica(), bytes(1_000_000)
+    proxy = await network.enter_async_context(TcpProxy(replica.url, bytes_per_second=1e6))
+    worker = network.start_scripted_worker("w", [], [network.start_relay("relay", [proxy.url])[0]])
+    replica.hub.set_assignment(build_assignment())
+    await wait_until_async(lambda: replica.messages)
+
+    replica.hub.send_allocation(build_allocation("w", [0]))
+    replica.hub.set_request(request := build_request(is_start=True, reference_blob=blob), blob)
+
+    await worker.wait_for_request(request)
+    assert worker.allocation and worker.uplink.reference_digest is None
+    await wait_until_async(lambda: worker.uplink.reference_digest)
+    replica.hub.set_request(request := build_request(2, reference_blob=blob), blob)
+    await worker.wait_for_request(request)
+    assert worker.reference_blob == blob
+    assert replica.hub.get_byte_counts()[0] // len(blob) == 1

@@ -1,7 +1,9 @@
 import asyncio
 import base64
 import json
+import os
 import shutil
+import socket
 import ssl
 import stat
 
@@ -9,6 +11,7 @@ import pytest
 
 from detnewton.config.security import SecurityConfig
 from detnewton.errors import InputError
+from detnewton.retrain.messages import WorkerIdentity
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import (
     load_relay_credentials,
@@ -17,7 +20,7 @@ from detnewton.security.credentials import (
     read_token,
 )
 from detnewton.security.tls import create_client_context, create_server_context, validate_token_destination
-from detnewton.security.tokens import RelayClaims, Role, WorkerClaims
+from detnewton.security.tokens import PoolClaims, RelayClaims, Role, WorkerClaims
 
 
 def create_deployment(directory):
@@ -26,6 +29,7 @@ def create_deployment(directory):
         replicas={"a": ["a.example"], "b": ["b.example"]},
         relays={"r": ["127.0.0.1"]},
         workers={"single": ["day=1 é"], "multiple": ["s1", "s2"]},
+        pools={"pool": "east"},
     )
     return SecurityConfig(directory=str(directory))
 
@@ -59,7 +63,7 @@ def test_worker_needs_only_its_own_file(config, tmp_path):
     (tmp_path / "machine/workers").mkdir(parents=True)
     shutil.copy(tmp_path / "credentials/workers/single.json", tmp_path / "machine/workers")
     credentials = load_worker_credentials(SecurityConfig(directory=str(tmp_path / "machine")), "single")
-    assert (credentials.shard, credentials.worker) == ("day=1 é", "single")
+    assert credentials.identity == WorkerIdentity("single", "default", "day=1 é")
 
 
 def test_each_token_has_exactly_its_role(config):
@@ -81,11 +85,42 @@ def test_each_token_has_exactly_its_role(config):
 
 
 def test_worker_credential_is_valid_only_for_its_shards(config):
-    assert load_worker_credentials(config, "multiple", "s2").worker == "multiple/s2"
+    assert load_worker_credentials(config, "multiple", "s2").identity.name == "multiple/s2"
     with pytest.raises(InputError, match="not for shard 's3'"):
         load_worker_credentials(config, "multiple", "s3")
     with pytest.raises(InputError, match="no shard was selected"):
         load_worker_credentials(config, "multiple")
+
+
+def test_pool_credential_fixes_the_site_and_prefixes_each_name(config):
+    credentials = load_worker_credentials(config, "pool")
+    assert credentials.identity == WorkerIdentity(f"pool:{socket.gethostname()}-{os.getpid()}", "east")
+    assert load_replica_credentials(config, "a").verifier.verify_token(credentials.token) == PoolClaims("pool", "east")
+    assert load_worker_credentials(config, "pool", worker_name="single", site="east").identity.name == "pool:single"
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "message"),
+    [
+        ("pool", {"site": "west"}, "pool of site 'east', not for site 'west'"),
+        ("pool", {"shard": "s1"}, "not for shard 's1'"),
+        ("pool", {"worker_name": ""}, "invalid worker name"),
+        ("pool", {"worker_name": "a\nb"}, "invalid worker name"),
+        ("single", {"worker_name": "a"}, "only a pool's worker"),
+        ("single", {"site": "x" * 201}, "invalid site"),
+    ],
+)
+def test_options_that_contradict_the_credential_are_refused(config, name, options, message):
+    with pytest.raises(InputError, match=message):
+        load_worker_credentials(config, name, **options)
+
+
+def test_shard_credential_without_a_pool_field_loads(config, tmp_path):
+    path = tmp_path / "credentials/workers/single.json"
+    path.write_text(json.dumps({"format_version": 1, "tokens": json.loads(path.read_text())["tokens"]}))
+    assert load_worker_credentials(config, "single", site="west").identity == WorkerIdentity(
+        "single", "west", "day=1 é"
+    )
 
 
 def test_altered_foreign_and_malformed_tokens_are_refused(config, tmp_path):
@@ -118,7 +153,7 @@ def test_existing_deployment_is_not_overwritten(config, tmp_path):
     assert read_files(tmp_path) == files
 
 
-@pytest.mark.parametrize("name", ["../escape", "a/b", "", ".hidden", "x" * 201, "line\n"])
+@pytest.mark.parametrize("name", ["../escape", "a/b", "a:b", "", ".hidden", "x" * 201, "line\n"])
 def test_invalid_name_writes_nothing(tmp_path, name):
     with pytest.raises(InputError, match="invalid credential name"):
         create_credentials(tmp_path, replicas={"a": []}, workers={name: ["s"]})

@@ -1,12 +1,14 @@
 """What a hub delivers, and to whom."""
 
+import msgspec
 import numpy as np
 
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.registry import ConnectedWorker
-from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, Submission, count_hessian_values
-from tests.network_faults.harness import build_assignment, build_request
+from detnewton.optimizer.task import count_hessian_values
+from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerIdentity, WorkerProgress
+from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async
 
@@ -15,7 +17,7 @@ BLOB_BYTES = 300_000
 
 async def test_late_connection_receives_the_current_state(network):
     replica = await network.start_replica()
-    preload = Preload("hour-1", DataSettings())
+    preload = Preload(["hour-1"], DataSettings())
     replica.hub.set_assignment(build_assignment())
     replica.hub.set_request(build_request(1))
     replica.hub.set_request(request := build_request(2))
@@ -25,7 +27,7 @@ async def test_late_connection_receives_the_current_state(network):
     await worker.wait_for_request(request)
     assert await wait_until_async(lambda: worker.preload) == preload
     assert worker.assignments == [build_assignment()]
-    assert replica.hub.get_workers() == [ConnectedWorker("s", "w", "site", None)]
+    assert replica.hub.get_workers() == [ConnectedWorker(WorkerIdentity("w", "site", "s"), None)]
 
     replica.hub.set_request(None)
     await wait_until_async(lambda: worker.request is None)
@@ -42,7 +44,7 @@ async def test_chunked_submission_arrives_intact_and_its_rejection_returns(netwo
     worker = network.start_scripted_worker("w", [replica.url])
     await worker.wait_for_request(request)
     await wait_until_async(lambda: replica.messages)
-    rejection = Rejection(reason=RejectionReason.ROUND_CLOSED, shard="w", worker="w", tag=request.tag)
+    rejection = Rejection(reason=RejectionReason.ROUND_CLOSED, worker="w", tag=request.tag)
     replica.handle = lambda message: [rejection]
     hessian = np.random.default_rng(0).standard_normal(count_hessian_values(1001))
 
@@ -65,7 +67,7 @@ async def test_reference_is_sent_once_across_rounds_reconnections_and_leaders(ne
         if round_number == 2:
             first.hub.close_connections()
     second.hub.set_assignment(build_assignment(epoch=2))
-    await wait_until_async(lambda: second.get_messages(Announcement))
+    await wait_until_async(lambda: second.get_messages(Inventory))
     second.hub.set_request(request := build_request(4, epoch=2, reference_blob=blob), blob)
     await worker.wait_for_request(request)
 
@@ -101,7 +103,7 @@ async def test_stalled_worker_blocks_no_other_and_skips_superseded_requests(netw
     proxy.stall_traffic()
     task, round_count = bytes(1 << 20), 60
     for round_number in range(round_count):
-        replica.hub.set_request(request := build_request(round_number, task=task))
+        replica.hub.set_request(request := msgspec.structs.replace(build_request(round_number), task=task))
         await healthy.wait_for_request(request)
     proxy.restore_traffic()
 
@@ -138,10 +140,47 @@ async def test_rebuilt_cluster_with_a_lower_epoch_is_followed(network):
 
 async def test_overlapping_connections_of_one_worker_cause_no_disconnection(network):
     replica = await network.start_replica()
-    old, new = (network.start_scripted_worker("w", [replica.url]) for _ in range(2))
-    await wait_until_async(lambda: old.opened_link_count and new.opened_link_count)
-    await old.stop()
+    proxy = await network.enter_async_context(TcpProxy(replica.url))
+    worker = network.start_scripted_worker("w", [replica.url, proxy.url])
+    await wait_until_async(lambda: worker.opened_link_count == 2)
+    proxy.cut_connections()
+    await wait_until_async(lambda: len(worker.uplink.links) == 1)
     replica.hub.set_assignment(build_assignment())
 
     await wait_until_async(lambda: replica.messages)
     assert replica.events == [("connect", "w")]
+
+
+async def test_newest_allocation_reaches_only_its_worker_until_the_next_assignment(network):
+    replica = await network.start_replica()
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.send_allocation(build_allocation("pool:a", [0]))
+    replica.hub.send_allocation(allocation := build_allocation("pool:a", [1], number=2))
+    replica.hub.set_request(request := build_request())
+    owner, other = (network.start_scripted_worker(name, [replica.url]) for name in ("pool:a", "pool:b"))
+    for worker in (owner, other):
+        await worker.wait_for_request(request)
+    assert (owner.allocation, other.allocation) == (allocation, None)
+
+    replica.hub.set_assignment(build_assignment(epoch=2))
+    replica.hub.set_request(request := build_request(epoch=2))
+    replica.hub.close_connections()
+    await wait_until_async(lambda: owner.opened_link_count == 2)
+    await owner.wait_for_request(request)
+    assert owner.allocation is None
+
+
+async def test_progress_reports_arrive_in_order_and_before_the_submission(network):
+    replica = await network.start_replica()
+    replica.hub.set_assignment(build_assignment())
+    replica.hub.set_request(request := build_request())
+    worker = network.start_scripted_worker("w", [replica.url])
+    await worker.wait_for_request(request)
+
+    for byte_count in range(300):
+        worker.report_progress(read_byte_count=byte_count)
+    worker.submit()
+
+    await wait_until_async(lambda: replica.get_messages(Submission))
+    assert [report.read_byte_count for report in replica.get_messages(WorkerProgress)] == list(range(300))
+    assert isinstance(replica.messages[-1], Submission)

@@ -1,13 +1,14 @@
 import numpy as np
 
 from detnewton.nodes.transport.channel import Heartbeat
-from detnewton.retrain.messages import Submission, count_hessian_values
+from detnewton.optimizer.task import count_hessian_values
+from detnewton.retrain.messages import Submission
 from tests.network_faults.harness import build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async
 
 
-async def test_silent_worker_is_disconnected_and_announces_again(network):
+async def test_silent_worker_is_disconnected_and_reports_again(network):
     replica = await network.start_replica(heartbeat=Heartbeat(0.1, max_silent_intervals=10))
     proxy = await network.enter_async_context(TcpProxy(replica.url))
     replica.hub.set_assignment(build_assignment())

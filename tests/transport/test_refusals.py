@@ -3,12 +3,14 @@
 import aiohttp
 import numpy as np
 import pytest
+from aiohttp import web
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
-from detnewton.retrain.messages import Rejection, RejectionReason, ShardFailure, Submission
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerIdentity, WorkerProgress
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
+from detnewton.security.tls import create_server_context
 from detnewton.security.tokens import Role
 from tests.network_faults.harness import build_assignment, build_contribution, build_request
 from tests.support.waiting import wait_until_async
@@ -30,8 +32,8 @@ async def receive_rejections(websocket):
     return [(entry.worker, entry.reason) for entry in (payload if isinstance(payload, list) else [payload])]
 
 
-def encode_submission(*identities, hessian=None):
-    contributions = [build_contribution(*identity) for identity in identities]
+def encode_submission(*workers, hessian=None):
+    contributions = [build_contribution(worker) for worker in workers]
     return encode_value(Submission(tag=TAG, contributions=contributions, hessian=hessian))
 
 
@@ -44,7 +46,7 @@ async def test_other_tokens_cannot_connect(network, caplog):
         assert (response.status, (await response.json())["error"]) == (401, "unauthenticated")
     assert replica.hub.refusal_counts == {RejectionReason.UNAUTHORIZED: len(tokens)}
     assert replica.events == []
-    assert "the token sent from 127.0.0.1 is missing, invalid or revoked" in caplog.text
+    assert "the token sent from 127.0.0.1 is missing, invalid, revoked" in caplog.text
     assert not any(token in caplog.text for token in tokens[2:])
 
 
@@ -60,9 +62,9 @@ async def test_other_tokens_cannot_connect(network, caplog):
         pytest.param(["text"], RejectionReason.MALFORMED, id="invalid_length"),
         pytest.param(["200000", b"x"], RejectionReason.MALFORMED, id="short_chunk"),
         pytest.param([encode_submission()], RejectionReason.MALFORMED, id="no_contribution"),
-        pytest.param([encode_submission(("s", "w"), ("s", "w"))], RejectionReason.MALFORMED, id="batch"),
+        pytest.param([encode_submission("w", "w")], RejectionReason.MALFORMED, id="batch"),
         pytest.param([str(compute_upstream_limit(0, 1) + 1)], RejectionReason.OVERSIZED, id="declared_length"),
-        pytest.param([encode_value(WorkerLeft("s", "w"))], RejectionReason.UNAUTHORIZED, id="relay_message"),
+        pytest.param([encode_value(WorkerLeft("w"))], RejectionReason.UNAUTHORIZED, id="relay_message"),
     ],
 )
 async def test_bad_frame_is_refused_and_closes_only_its_connection(network, frames, reason):
@@ -89,11 +91,11 @@ async def test_oversized_frame_closes_the_connection(network):
     assert replica.hub.refusal_counts == {RejectionReason.OVERSIZED: 1}
 
 
-async def test_worker_cannot_name_another_shard_or_worker(network):
+async def test_worker_cannot_name_another_worker(network):
     replica = await network.start_replica()
     websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
-    failure = ShardFailure(retrain_id="retrain", shard="other", worker="w", message="", is_input_error=True)
-    for data in (encode_submission(("other", "w")), encode_submission(("s", "other")), encode_value(failure)):
+    progress = WorkerProgress(retrain_id="retrain", epoch=1, worker="other")
+    for data in (encode_submission("other"), encode_value(progress)):
         await websocket.send_bytes(data)
         assert [reason for _, reason in await receive_rejections(websocket)] == [RejectionReason.UNAUTHORIZED]
     assert replica.messages == []
@@ -102,14 +104,15 @@ async def test_worker_cannot_name_another_shard_or_worker(network):
 async def test_relay_speaks_only_for_workers_whose_tokens_it_presented(network):
     replica = await network.start_replica()
     websocket = await open_relay_websocket(network, replica)
-    joins = [WorkerJoined(network.issue_worker_token("w", "s"), "site"), WorkerJoined("forged", "site")]
+    tokens = {"w": network.issue_worker_token("w", "s"), "x": network.issue_worker_token("pool:x")}
+    joins = [WorkerJoined(token, name, "site", "1") for name, token in [*tokens.items(), ("x", "invalid")]]
     await websocket.send_bytes(encode_value(joins))
 
-    await websocket.send_bytes(encode_submission(("s", "w"), ("t", "x"), hessian=np.ones(6)))
+    await websocket.send_bytes(encode_submission("w", "x", hessian=np.ones(6)))
     assert await receive_rejections(websocket) == [("x", "unauthorized"), ("w", "overlapping_sum")]
     assert replica.messages == []
 
-    await websocket.send_bytes(encode_submission(("s", "w"), ("t", "x")))
+    await websocket.send_bytes(encode_submission("w", "x"))
     assert await receive_rejections(websocket) == [("x", "unauthorized")]
     assert [entry.worker for entry in replica.messages[0].contributions] == ["w"]
     assert replica.get_routes() == {"w": "relay"}
@@ -121,8 +124,50 @@ async def test_relay_cannot_disconnect_a_direct_worker(network):
     await wait_until_async(lambda: replica.events)
     websocket = await open_relay_websocket(network, replica)
 
-    await websocket.send_bytes(encode_value(WorkerLeft("s", "w")))
-    await websocket.send_bytes(encode_submission(("s", "w")))
+    await websocket.send_bytes(encode_value(WorkerLeft("w")))
+    await websocket.send_bytes(encode_submission("w"))
 
     assert await receive_rejections(websocket) == [("w", "unauthorized")]
     assert replica.events == [("connect", "w")]
+
+
+@pytest.mark.parametrize("name", ["", "w", "west:a", "eastern:a", "east:" + "a" * 201, "east:a\n"])
+async def test_pool_token_permits_no_name_outside_its_pool(network, name):
+    replica = await network.start_replica()
+    session = network.open_session(network.issue_worker_token("east:a"))
+    response = await session.get(replica.url + CONNECT_PATH, params={"worker": name})
+    assert (response.status, replica.events) == (401, [])
+
+
+async def test_site_of_a_pool_worker_comes_from_its_token(network):
+    replica = await network.start_replica()
+    session = network.open_session(network.issue_worker_credentials("pool:a", site="east").token)
+    async with session.ws_connect(replica.url + CONNECT_PATH, params={"worker": "pool:b", "site": "west"}):
+        [worker] = await wait_until_async(replica.hub.get_workers)
+    assert worker.identity == WorkerIdentity("pool:b", "east")
+
+
+async def test_worker_of_protocol_version_1_is_told_the_cause(network, caplog):
+    replica = await network.start_replica()
+    replica.hub.set_assignment(build_assignment())
+    websocket = await network.open_session(network.issue_worker_token("w")).ws_connect(replica.url + "/v1/connect")
+
+    rejection = decode_value(await websocket.receive_bytes(), dict)
+
+    assert rejection.keys() == {"type", "reason", "shard", "worker", "tag", "detail"}
+    assert "'w' runs another release: it uses protocol version 1" in rejection["detail"]
+    assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
+    assert rejection["detail"] in caplog.text
+    assert replica.events == []
+
+
+async def test_worker_names_the_cause_if_the_hub_lacks_its_protocol_version(network, caplog):
+    runner = web.AppRunner(web.Application())
+    await runner.setup()
+    network.push_async_callback(runner.cleanup)
+    context = create_server_context(network.replica_credentials.tls, "127.0.0.1")
+    await web.TCPSite(runner, "127.0.0.1", 0, ssl_context=context).start()
+
+    network.start_scripted_worker("w", [f"https://127.0.0.1:{runner.addresses[0][1]}"])
+
+    await wait_until_async(lambda: "it runs another release" in caplog.text)

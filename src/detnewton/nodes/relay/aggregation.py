@@ -52,7 +52,7 @@ class _Batch:
     """The answers that will form one submission, and the workers whose answers could still join them."""
 
     def __init__(self, *, is_sum: bool, start_time: float) -> None:
-        self.answers: dict[str, Answer] = {}
+        self.answers: dict[SplitSet | str | None, Answer] = {}
         self.awaited_workers: dict[SplitSet, set[str]] = {}
         self._is_sum = is_sum
         self._start_time = self._earliest_flush_time = start_time
@@ -60,7 +60,8 @@ class _Batch:
         self._byte_count = 0
 
     def add_answer(self, answer: Answer, now: float) -> None:
-        self.answers[answer.contribution.worker] = answer
+        """In a sum, `answer` replaces one for the same splits."""
+        self.answers[answer.splits if self._is_sum else answer.contribution.worker] = answer
         self._byte_count += _count_bytes(answer.contribution)
         quiet_seconds = delay_seconds = _BATCH_DELAY_SECONDS
         if self._is_sum:
