@@ -1,140 +1,231 @@
+"""A worker's messages, when allocations change and reads stall or fail."""
+
 import asyncio
-import logging
+import errno
 
 import pytest
 
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import DataLocation, compute_listing_digest, list_files
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
-from detnewton.retrain.messages import Announcement, Rejection, RejectionReason, ShardFailure, Submission
-from tests.network_faults.harness import build_assignment, build_request
-from tests.network_faults.leader import InMemoryLeader
-from tests.support.reference import compute_model_gap
-from tests.support.shards import write_shards
+from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerProgress
+from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
-def count_loads(caplog):
-    caplog.set_level(logging.INFO, "detnewton.nodes.worker")
-    return lambda: caplog.messages.count("shard loaded")
+def paths(tmp_path):
+    return write_shards(tmp_path / "hour-0", shard_count=4, row_count=100)
 
 
-async def assign_snapshot(replica, assignment):
-    replica.messages.clear()
-    replica.hub.set_assignment(assignment)
-    return (await wait_until_async(lambda: replica.messages))[0]
+async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
+    leader, entries = start_worker(), list(list_files(DataLocation(str(tmp_path)), ["hour-0"]))
+    digest = compute_listing_digest(entries)
+
+    assert (await leader.assign_window("hour-0", listing_digests={"": digest})).files is None
+    assert (await leader.assign_window("hour-0", listing_digests={"site": "other", "": digest})).files == entries
 
 
-async def test_shard_is_reloaded_only_when_its_files_or_settings_change(network, tmp_path, count_loads):
-    write_shards(tmp_path / "hour-0", shard_count=1, row_count=100)
-    first, second = await network.start_replica(), await network.start_replica()
-    network.start_worker("shard-0", tmp_path, [first.url, second.url])
+async def test_inventory_follows_late_files_and_the_marker(start_worker, tmp_path):
+    leader = start_worker("shard-0")
+    inventory = await leader.assign_window("hour-0")
+    assert (inventory.files, inventory.is_input_error) == ([], False) and "hour-0" in inventory.error
 
-    assert (await assign_snapshot(first, build_assignment(1))).summary.row_count == 100
-    assert (await assign_snapshot(second, build_assignment(2))).summary.row_count == 100
-    assert count_loads() == 1
-
-    write_shards(tmp_path / "hour-0", shard_count=1, row_count=150)
-    assert (await assign_snapshot(second, build_assignment(3))).summary.row_count == 150
-    assert (await assign_snapshot(second, build_assignment(4, features=("x1",)))).summary.feature_names == ["x1"]
-    assert count_loads() == 3
-
-
-async def test_preloaded_shard_serves_the_assignment(network, tmp_path, count_loads):
-    for hour in (0, 1):
-        write_shards(tmp_path / f"hour-{hour}", shard_count=1, row_count=100 + hour)
-    replica = await network.start_replica()
-    network.start_worker("shard-0", tmp_path, [replica.url], preload=Preload("hour-0", DataSettings()))
-    await wait_until_async(lambda: count_loads() == 1)
-    replica.hub.set_preload(Preload("hour-1", DataSettings()))
-    await wait_until_async(lambda: count_loads() == 2)
-
-    assert (await assign_snapshot(replica, build_assignment(snapshot="hour-1"))).summary.row_count == 101
-    assert count_loads() == 2
-
-
-async def test_preload_hint_waits_for_the_end_of_the_assignment(network, tmp_path, count_loads):
-    for hour in (0, 1):
-        write_shards(tmp_path / f"hour-{hour}", shard_count=1, row_count=100)
-    leader = await network.start_replica(InMemoryLeader)
-    network.start_worker("shard-0", tmp_path, [leader.url])
-
-    async def send_hint(_request):
-        assert count_loads() == 1
-        leader.hub.set_preload(Preload("hour-1", DataSettings()))
-
-    assert (await leader.run_retrain(tmp_path / "hour-0", send_hint))[-1].model.converged
-    await wait_until_async(lambda: count_loads() == 2)
-
-
-async def test_late_shard_is_reported_and_then_announced(network, tmp_path):
-    replica = await network.start_replica()
-    network.start_worker("shard-0", tmp_path, [replica.url])
-
-    failure = await assign_snapshot(replica, build_assignment())
-    assert isinstance(failure, ShardFailure) and not failure.is_input_error and "hour-0" in failure.message
-
-    write_shards(tmp_path / "staging", shard_count=1)
+    write_shards(tmp_path / "staging", shard_count=2)
     (tmp_path / "staging").rename(tmp_path / "hour-0")
-    await wait_until_async(lambda: replica.get_messages(Announcement))
+    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].files)
+    (tmp_path / "hour-0" / "_SUCCESS").touch()
+    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].marked_ages == [0])
+
+    inventory = leader.get_messages(Inventory)[-1]
+    assert ([entry.path for entry in inventory.files], inventory.error) == (["shard-0.parquet"], "")
 
 
-async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(network, tmp_path):
-    [path] = write_shards(tmp_path / "hour-0", shard_count=1)
+async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(start_worker, tmp_path, paths):
+    [path] = write_shards(tmp_path / "hour-1", shard_count=1)
     path.write_bytes(path.read_bytes()[:1000])
-    write_shards(tmp_path / "hour-1", shard_count=1)
-    replica = await network.start_replica()
-    network.start_worker("shard-0", tmp_path, [replica.url])
+    leader = start_worker()
 
-    failure = await assign_snapshot(replica, build_assignment())
-    assert failure.is_input_error and "shard-0.parquet" in failure.message
-    assert (await assign_snapshot(replica, build_assignment(snapshot="../hour-1"))).is_input_error
-    assert isinstance(await assign_snapshot(replica, build_assignment(snapshot="hour-1")), Announcement)
-
-
-async def test_worker_survives_an_undecodable_request(network, tmp_path):
-    write_shards(tmp_path / "hour-0", shard_count=1)
-    leader = await network.start_replica(InMemoryLeader)
-    network.start_worker("shard-0", tmp_path, [leader.url])
-    await assign_snapshot(leader, build_assignment())
-
-    leader.hub.set_request(build_request(dimension=6, task=b"\xc1"))
-
-    assert not (await wait_until_async(lambda: leader.get_messages(ShardFailure)))[0].is_input_error
-    assert (await leader.run_retrain(tmp_path / "hour-0"))[-1].model.converged
+    inventory = await leader.assign_window("hour-1")
+    assert inventory.is_input_error and "shard-0.parquet" in inventory.error
+    assert (await leader.assign_window("../hour-0")).is_input_error
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    await leader.run_round(paths)
 
 
-async def test_retrain_completes_when_every_round_loses_its_connections(network, tmp_path, count_loads):
-    paths = write_shards(tmp_path / "hour-0", shard_count=3)
-    leader = await network.start_replica(InMemoryLeader)
-    for path in paths:
-        network.start_worker(path.stem, tmp_path, [leader.url])
-
-    async def close_connections(request):
-        await asyncio.sleep(0.001 * request.tag.round_number)
-        leader.hub.close_connections()
-
-    commits = await leader.run_retrain(tmp_path / "hour-0", close_connections)
-
-    assert compute_model_gap(commits[-1].model, paths) <= 1e-8
-    assert count_loads() == 3
+async def test_parts_of_a_file_cover_its_rows_once(start_worker, paths):
+    leader = start_worker()
+    entry = (await leader.assign_window("hour-0")).files[0]
+    leader.allocate_splits({part: Split(entry, part, 7) for part in range(7)})
+    await leader.run_round(paths[:1])
 
 
-async def test_reply_refused_as_not_announced_is_repeated_after_an_announcement(network, tmp_path):
-    write_shards(tmp_path / "hour-0", shard_count=1)
-    leader = await network.start_replica(InMemoryLeader)
-    network.start_worker("shard-0", tmp_path, [leader.url])
+async def test_empty_file_needs_no_matching_features(start_worker, tmp_path, paths):
+    write_columns(tmp_path / "hour-0" / "empty.parquet", build_columns(0, feature_count=2))
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    await leader.run_round(paths)
 
-    async def refuse_first_reply(request):
-        handle = leader.handle
 
-        def refuse_reply(message):
-            assert isinstance(message, Submission)
-            leader.handle = handle
-            return [Rejection(reason=RejectionReason.NOT_ANNOUNCED, shard="shard-0", worker="shard-0", tag=request.tag)]
+async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_has_moved(start_worker, paths, reads):
+    reads.stall_file("hour-0/shard-0")
+    reads.stall_file("hour-0/shard-1")
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files([2, 0, 1])
+    leader.send_request()
+    await wait_until_async(lambda: [m for m in leader.get_messages(WorkerProgress) if m.busy_seconds > 0.5])
+    assert leader.get_messages(WorkerProgress)[-1].completed_share == pytest.approx(1 / 3, abs=0.02)
+    assert not leader.get_answers()
 
-        leader.handle = refuse_reply
+    leader.allocate_files([2, 3])
 
-    commits = await leader.run_retrain(tmp_path / "hour-0", refuse_first_reply)
+    await leader.check_answer(paths[2:])
+    assert set(reads.counts.values()) == {1}
+    assert leader.get_messages(WorkerProgress)[-1].completed_share == 1
 
-    assert len(leader.get_messages(Announcement)) == 1 + len(commits)
+
+async def test_split_that_moves_after_its_evaluation_leaves_the_sums(start_worker, paths, reads):
+    gate = reads.stall_file("hour-0/shard-1")
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files([0, 1, 2])
+    leader.send_request()
+    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 2)
+
+    leader.allocate_files([1, 2, 3])
+    gate.set()
+
+    await leader.check_answer(paths[1:])
+    assert set(reads.counts.values()) == {1}
+
+
+async def test_unavailable_split_is_reported_with_its_size_and_retried(start_worker, paths, reads):
+    reads.errors["hour-0/shard-1"] = DataUnavailableError(OSError(errno.EIO, "I/O error"))
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    leader.send_request()
+    await wait_until_async(lambda: reads.counts["hour-0/shard-1"] > 3)
+    [failures] = [message.failures for message in leader.get_messages(WorkerProgress) if message.failures]
+    assert (list(failures), failures[1].is_input_error, failures[1].size) == ([1], False, SplitSize(100, 100))
+    assert not leader.get_answers()
+
+    reads.errors.clear()
+
+    await leader.check_answer(paths)
+
+
+async def test_invalid_split_holds_up_the_answer_only_while_it_is_allocated(start_worker, paths, reads):
+    write_columns(paths[3], build_columns(70, feature_count=4))
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    leader.send_request()
+    failure = (await wait_until_async(lambda: leader.collect_reports("failures")))[3]
+    assert failure.is_input_error and failure.size.row_count == 70
+    assert "shard-3.parquet" in failure.message and "missing ['x4']" in failure.message
+
+    leader.allocate_files([0, 1, 2])
+
+    await leader.check_answer(paths[:3])
+
+
+async def test_only_the_newest_request_is_answered(start_worker, paths, reads):
+    gate = reads.stall_file("hour-0/shard-1")
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    leader.send_request()
+    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 3)
+
+    leader.send_request()
+    gate.set()
+
+    await leader.check_answer(paths)
+    assert len(leader.get_messages(Submission)) == 1
+
+
+async def test_answer_is_repeated_under_a_new_allocation_only_if_it_was_stale(start_worker, paths):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files([0, 1])
+    await leader.run_round(paths[:2])
+    leader.allocate_files([1, 2])
+    await wait_until_async(lambda: 2 in leader.collect_reports("loaded"))
+    assert len(leader.get_answers()) == 1
+
+    reason = RejectionReason.STALE_ALLOCATION
+    leader.worker.handle_rejection(Rejection(reason=reason, worker="worker", tag=leader.request.tag))
+
+    await leader.check_answer(paths[1:3], answer_count=2)
+
+
+async def test_everything_is_repeated_for_a_leader_that_forgot_the_worker(start_worker, paths):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    await leader.run_round(paths)
+    leader.messages.clear()
+
+    reason = RejectionReason.NOT_ANNOUNCED
+    leader.worker.handle_rejection(Rejection(reason=reason, worker="worker", tag=leader.request.tag))
+
+    await leader.check_answer(paths)
+    assert isinstance(leader.messages[0], Inventory) and isinstance(leader.messages[-1], Submission)
+
+
+async def test_loading_continues_through_a_change_of_leader_and_a_storage_outage(start_worker, tmp_path, paths, reads):
+    gate = reads.stall_file("hour-0/shard-1")
+    leader = start_worker()
+    await leader.assign_window("hour-0", retrain_id="retrain")
+    leader.allocate_files()
+    leader.send_request()
+    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 3)
+    leader.worker.handle_assignment(None)
+    await leader.assign_window("hour-0", retrain_id="retrain", epoch=2)
+    leader.allocate_files()
+    gate.set()
+    await leader.run_round(paths)
+
+    (tmp_path / "hour-0").rename(tmp_path / "offline")
+    assert len((await leader.assign_window("hour-0", retrain_id="retrain", epoch=3)).cached_splits) == 4
+    leader.allocate_files()
+
+    await leader.run_round(sorted((tmp_path / "offline").iterdir()))
+    assert set(reads.counts.values()) == {1}
+
+
+async def test_worker_survives_an_undecodable_request(start_worker, paths, caplog):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    leader.send_request()
+    request = leader.request
+    leader.worker.handle_request(type(request)(tag=request.tag, dimension=6, reference_digest=None, task=b"\xc1"), None)
+    await wait_until_async(lambda: "cannot evaluate the request" in caplog.messages)
+    await leader.run_round(paths)
+
+
+async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, paths, reads):
+    for hour in (1, 2):
+        new_paths = write_shards(tmp_path / f"hour-{hour}", shard_count=1, row_count=100 + hour)
+    leader = start_worker("shard-0", preload=Preload(["hour-0"], DataSettings()))
+    await wait_until_async(lambda: reads.counts["hour-0/shard-0"])
+    await leader.assign_window("hour-1")
+    await wait_until_async(lambda: reads.counts["hour-1/shard-0"])
+
+    leader.worker.handle_preload(Preload(["hour-2"], DataSettings()))
+    await asyncio.sleep(0.1)
+    assert not reads.counts["hour-2/shard-0"]
+    leader.worker.handle_assignment(None)
+    await wait_until_async(lambda: reads.counts["hour-2/shard-0"])
+
+    assert len((await leader.assign_window("hour-2")).cached_splits) == 1
+    leader.allocate_files()
+    await leader.run_round(new_paths)
+    assert set(reads.counts.values()) == {1}

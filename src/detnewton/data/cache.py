@@ -45,6 +45,8 @@ class CachedSplit:
     summary: SplitSummary | None = None
     """Set once every chunk has been loaded."""
     has_exact_features: bool = False
+    is_lenient: bool = False
+    """It was requested as part of an older snapshot, whose columns may differ."""
 
 
 class SplitCache:
@@ -56,7 +58,8 @@ class SplitCache:
     def __init__(self, memory_limit: int) -> None:
         self.memory_limit = memory_limit
         self.memory = TileMemory()
-        self.condition = threading.Condition()
+        self.condition = threading.Condition(self.memory.lock)
+        """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
         self._splits: dict[SplitKey, CachedSplit] = {}
         """From the least to the most recently allocated."""
@@ -68,8 +71,9 @@ class SplitCache:
         """Return the cached split, or a new one with no chunk."""
         key = SplitKey(get_file_key(file), split.part, split.part_count, columns)
         cached = self._splits.get(key)
-        if cached is None or (split.file.age == 0 and cached.chunk_summaries and not cached.has_exact_features):
+        if cached is None or (split.file.age == 0 and cached.is_lenient and not cached.has_exact_features):
             cached = self._splits[key] = CachedSplit(key)
+        cached.is_lenient |= split.file.age > 0
         return cached
 
     def list_keys(self) -> list[SplitKey]:

@@ -81,7 +81,7 @@ class SplitReader:
     """
 
     def __init__(self, file: DataFile, split: Split, settings: DataSettings, feature_names: Sequence[str]) -> None:
-        self._file, self._split, self._settings = file, split, settings
+        self.file, self._split, self._settings = file, split, settings
         self._feature_count = len(feature_names)
         self._negative_labels: set[int] = set()
         with translate_read_errors(f"file {file.path}"):
@@ -164,7 +164,7 @@ class SplitReader:
 
     def check_unchanged(self) -> None:
         """Raise `DataUnavailableError` if the file is no longer the one that was listed."""
-        file = self._file
+        file = self.file
         with translate_read_errors(self._context):
             entry = file.filesystem.get_file_info(file.path)
             # An object store may list milliseconds, but it states whole seconds for one object.

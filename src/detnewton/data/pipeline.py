@@ -18,6 +18,7 @@ from detnewton.data.listing import measure_split
 from detnewton.data.loading import ChunkSummary, SplitReader, summarize_split
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import RowSpan
+from detnewton.errors import InputError
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
 from detnewton.numerics.split_rows import SplitRows
 
@@ -27,6 +28,7 @@ _MIN_LOAD_COUNT = 2
 _MAX_REMOTE_LOAD_COUNT = 16
 _THREAD_FILE_BYTES = 16 * 2**20
 """Splits that are too small to occupy every thread are loaded side by side."""
+_DEADLOCK_TIMEOUT_SECONDS = 1.0
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
 
@@ -111,7 +113,7 @@ class SplitPipeline:
     def allocate_splits(
         self, splits: Mapping[int, tuple[Split, DataFile | None]], columns: ColumnKey, window: Collection[FileKey]
     ) -> None:
-        """Replace the allocation, and try its failed splits again. An unchanged split keeps its file and its progress."""
+        """Replace the allocation, and try its unavailable splits again. An unchanged split keeps its progress."""
         with self._condition:
             previous, self._splits = self._splits, {}
             for index, (split, file) in splits.items():
@@ -200,15 +202,13 @@ class SplitPipeline:
     def _bind_split(
         self, old: _AllocatedSplit | None, index: int, split: Split, file: DataFile | None, columns: ColumnKey
     ) -> _AllocatedSplit:
-        is_same = old is not None and old.split == split and old.cached is not None and old.cached.key.columns == columns
-        if old is not None and is_same and old.failure is None:
-            return old
         if file is None:
             error = DataUnavailableError(f"file {split.file.path} of {split.file.byte_count} bytes is not listed")
             return _AllocatedSplit(index, split, None, None, failure=LoadFailure(error, SplitSize()))
         cached = self._cache.get_split(file, split, columns)
-        if old is not None and is_same and old.cached is cached:
-            old.failure = None
+        if old is not None and old.split == split and old.cached is cached:
+            if old.failure is not None and not isinstance(old.failure.error, InputError):
+                old.failure = None
             return old
         return _AllocatedSplit(index, split, file, cached)
 
@@ -220,7 +220,9 @@ class SplitPipeline:
         self._incomplete = {s for s in splits if s.failure or s.cached in self._loading or not s.is_loaded()}
         self._queued = deque(s for s in splits if s in self._incomplete and not s.failure)
         self._ready = deque((s, k) for cached, s in owners.items() for k in cached.chunks if k not in s.scanned_chunks)
-        self._evictable = [item for item in self._evictable if item[0] in owners and item[1] in owners[item[0]].scanned_chunks]
+        self._evictable = [
+            item for item in self._evictable if item[0] in owners and item[1] in owners[item[0]].scanned_chunks
+        ]
         self._start_loads()
 
     def _start_loads(self) -> None:
@@ -253,7 +255,7 @@ class SplitPipeline:
             failure = LoadFailure(error.with_traceback(None), measure_split(file, split, cached.key.columns.settings))
         with self._condition:
             allocated = self._loading.pop(cached)
-            if allocated.is_allocated and allocated.split == split and failure:
+            if allocated.is_allocated and allocated.split == split and failure is not None:
                 allocated.failure = failure
             elif allocated.is_allocated and not allocated.is_loaded():
                 self._queued.appendleft(allocated)
@@ -287,28 +289,36 @@ class SplitPipeline:
     def _load_chunk(self, reader: SplitReader, cached: CachedSplit, index: int, span: RowSpan) -> None:
         byte_count = span.row_count * reader.row_byte_count
         with self._condition:
-            self._condition.wait_for(partial(self._make_room, cached, byte_count))
+            make_room = partial(self._make_room, cached, byte_count)
+            while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS) and not self._is_deadlocked():
+                pass
             self._cache.reserve_bytes(byte_count)
             self._reserving.add(cached)
+        chunk = None
         try:
             report_progress = partial(self._record_progress, cached, index, span.row_count)
-            rows, summary = reader.load_chunk(span, self._cache.memory, self.thread_count, report_progress)
-            self._publish_chunk(cached, index, rows, summary)
+            chunk = reader.load_chunk(span, self._cache.memory, self.thread_count, report_progress)
         finally:
             with self._condition:
                 self._reserving.remove(cached)
                 self._cache.release_bytes(byte_count)
+                if chunk is not None:
+                    self._publish_chunk(cached, index, *chunk)
+                    del chunk
 
     def _make_room(self, cached: CachedSplit, byte_count: int) -> bool:
-        """Return whether the load may proceed. It exceeds the limit only if the scan could otherwise never end."""
         self._get_owner(cached)
         has_room = self._cache.make_room(byte_count)
         while not has_room and self._evictable:
             evicted, index = self._evictable.pop()
             evicted.chunks.pop(index)
             has_room = self._cache.has_room(byte_count)
+        return has_room
+
+    def _is_deadlocked(self) -> bool:
+        """Return whether nothing will free memory, which a stalled read may hold. A load then exceeds the limit."""
         is_loading = any(self._loading[other].is_allocated for other in self._reserving)
-        return has_room or not (self._ready or self._is_scan_evaluating or is_loading)
+        return not (self._ready or self._is_scan_evaluating or is_loading)
 
     def _record_progress(self, cached: CachedSplit, index: int, row_count: int, share: float) -> None:
         with self._condition:
@@ -319,14 +329,13 @@ class SplitPipeline:
                 self.read_byte_count += allocated.split.byte_count * share * row_count / allocated.estimated_row_count
 
     def _publish_chunk(self, cached: CachedSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
-        with self._condition:
-            allocated = self._get_owner(cached)
-            if index == len(cached.chunk_summaries) and cached.summary is None:
-                cached.chunk_summaries.append(summary)
-            elif cached.chunk_summaries[index : index + 1] != [summary]:
-                raise self._reject_change(cached)
-            self._cache.add_chunk(cached, index, rows)
-            self._ready.append((allocated, index))
+        allocated = self._get_owner(cached)
+        if index == len(cached.chunk_summaries) and cached.summary is None:
+            cached.chunk_summaries.append(summary)
+        elif cached.chunk_summaries[index : index + 1] != [summary]:
+            raise self._reject_change(cached)
+        self._cache.add_chunk(cached, index, rows)
+        self._ready.append((allocated, index))
 
     def _reject_change(self, cached: CachedSplit) -> Exception:
         self._cache.forget_split(cached)

@@ -13,7 +13,13 @@ import numba
 import numpy as np
 
 from detnewton.numerics.intrinsics import prefetch_line
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE, ROW_KEY_MULTIPLIER
+from detnewton.numerics.layout import (
+    CACHE_LINE_BYTES,
+    COLUMN_GROUP_SIZE,
+    MAX_MARGIN,
+    ROW_GROUP_SIZE,
+    ROW_KEY_MULTIPLIER,
+)
 
 Function = TypeVar("Function")
 

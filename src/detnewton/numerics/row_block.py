@@ -5,7 +5,13 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, ROW_KEY_MULTIPLIER, STATISTIC_COUNT
+from detnewton.numerics.layout import (
+    CACHE_LINE_BYTES,
+    COLUMN_GROUP_SIZE,
+    ROW_GROUP_SIZE,
+    ROW_KEY_MULTIPLIER,
+    STATISTIC_COUNT,
+)
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel

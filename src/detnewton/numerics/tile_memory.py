@@ -24,7 +24,7 @@ class TileMemory:
     """
 
     def __init__(self) -> None:
-        self._lock = threading.Lock()
+        self.lock = threading.RLock()
         self._returned: deque[mmap.mmap] = deque()
         """Appended to by finalizers, which must not take the lock."""
         self._spare: deque[mmap.mmap] = deque()
@@ -36,7 +36,7 @@ class TileMemory:
         # The kernel aligns a mapping to huge pages if its size is a multiple of theirs.
         unit = _HUGE_PAGE_BYTES if 4 * cell_count >= _MIN_ROUNDED_BYTES else mmap.PAGESIZE
         byte_count = math.ceil(4 * cell_count / unit) * unit
-        with self._lock:
+        with self.lock:
             self._collect_mappings()
             if self._spare:
                 mapping = self._spare.popleft()
@@ -52,12 +52,12 @@ class TileMemory:
         return cells.reshape(shape)
 
     def count_spare_bytes(self) -> int:
-        with self._lock:
+        with self.lock:
             self._collect_mappings()
             return self._spare_byte_count
 
     def limit_spare_bytes(self, max_byte_count: int) -> None:
-        with self._lock:
+        with self.lock:
             self._collect_mappings()
             self._release_bytes(self._spare_byte_count - max_byte_count)
 

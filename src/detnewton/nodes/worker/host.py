@@ -10,7 +10,7 @@ import numpy as np
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.cache import ColumnKey, get_file_key
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.pipeline import Scan, SplitPipeline
+from detnewton.data.pipeline import Scan, ScanAbortedError, SplitPipeline
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import FileEntry, Split
@@ -20,7 +20,6 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Allocation, Assignment, RoundRequest, RoundTag, Submission
-
 
 
 @dataclass(frozen=True)
@@ -47,8 +46,9 @@ class SplitHost:
         self._listing = Listing()
         self._step = self._create_step()
         self._step_lock = threading.Lock()
-        self._scan_numbers = itertools.count()
         self._answer: Answer | None = None
+        self._hessian_source = 0
+        """Stands for the round and the allocated splits at the start of the last scan."""
 
     async def list_files(self, assignment: Assignment) -> Listing:
         """A storage outage does not withdraw the files that were listed for the same retrain: they may be in memory."""
@@ -91,16 +91,27 @@ class SplitHost:
 
     async def evaluate_request(self, assignment: Assignment, request: RoundRequest, blob: bytes | None) -> Answer:
         """Scan the allocated splits; raise `ScanAbortedError` if the scan is stopped."""
-        answer = self._answer
-        if answer is None or (answer.tag, answer.version) != (request.tag, self.pipeline.version):
-            scan = self.pipeline.start_scan()
-            arguments = self._step, scan, request, blob, assignment.half_life
-            self._answer = answer = await run_in_daemon_thread(self._evaluate_scan, *arguments)
-            self.pipeline.stop_scan()
+        previous, version = self._answer, self.pipeline.version
+        if previous is not None and (previous.tag, previous.version) == (request.tag, version):
+            return previous
+        source = version << 32 | request.tag.round_number
+        is_reopened, self._hessian_source = source == self._hessian_source, source
+        arguments = self._step, self.pipeline.start_scan(), source, request, blob, assignment.half_life
+        answer = await run_in_daemon_thread(self._evaluate_scan, *arguments)
+        self.pipeline.stop_scan()
+        if is_reopened and answer.version != version:
+            raise ScanAbortedError  # The step may have reused a Hessian that lacks the splits added meanwhile.
+        self._answer = answer
         return answer
 
     def _evaluate_scan(
-        self, step: WorkerStep, scan: Scan, request: RoundRequest, blob: bytes | None, half_life: float | None
+        self,
+        step: WorkerStep,
+        scan: Scan,
+        hessian_source: int,
+        request: RoundRequest,
+        blob: bytes | None,
+        half_life: float | None,
     ) -> Answer:
         def weigh_rows(index: int, split: Split, rows: SplitRows) -> WeightedRows:
             return WeightedRows(index, rows, compute_decay(split.file.age, half_life))
@@ -108,8 +119,7 @@ class SplitHost:
         task = decode_value(request.task, RoundTask)
         chunks = itertools.starmap(weigh_rows, self.pipeline.read_scan(scan))
         with self._step_lock:
-            # A scan may take in splits while it runs, so its own number identifies the rows of a cached Hessian.
-            result = step.evaluate(task, blob, next(self._scan_numbers), self.pipeline.count_rows(), chunks)
+            result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
         return Answer(request.tag, scan.version, *result)
 
     def _create_step(self) -> WorkerStep:

@@ -40,7 +40,6 @@ class Storage:
     location: DataLocation
     identity: WorkerIdentity
     marker: str
-    """The file that marks a snapshot as complete; "" if there is none."""
 
     def list_window(self, snapshots: list[str], settings: DataSettings, needs_fingerprints: bool) -> Listing:
         """Block until the storage has answered. Errors are part of the result."""
@@ -48,10 +47,9 @@ class Storage:
         site, shard = self.identity.site, self.identity.shard
 
         def list_snapshot(age: int) -> tuple[bool, dict[FileEntry, DataFile] | DetnewtonError]:
-            is_marked = False
             try:
                 # The marker is read first, so that a listing with the marker has every file.
-                is_marked = bool(self.marker) and has_marker(self.location, snapshots[age], self.marker, site=site)
+                is_marked = has_marker(self.location, snapshots[age], self.marker, site=site)
                 return is_marked, list_snapshot_files(self.location, snapshots[age], age, site=site, shard=shard)
             except DetnewtonError as error:
                 return False, error

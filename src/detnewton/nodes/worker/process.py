@@ -3,18 +3,18 @@
 import asyncio
 import os
 import random
-import sys
 from collections.abc import Sequence
 
 from detnewton.config.security import SecurityConfig
-from detnewton.config.worker import DEFAULT_SITE, WorkerConfig
-from detnewton.errors import InputError
+from detnewton.config.worker import WorkerConfig, parse_byte_count
+from detnewton.data.listing import DataLocation
+from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.system_memory import find_default_memory_limit
 from detnewton.nodes.transport.dialer import Dialer
-from detnewton.nodes.transport.frames import MAX_SITE_LENGTH, Preload
+from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.runtime import run_until_signal
+from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import Worker
-from detnewton.nodes.worker.shard_host import ShardHost
-from detnewton.nodes.worker.state import StateStore
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
 
@@ -25,38 +25,34 @@ def run_worker(
     *,
     name: str,
     shard: str | None = None,
-    site: str = DEFAULT_SITE,
-    data_directory: str,
+    site: str | None = None,
+    worker_name: str | None = None,
+    location: DataLocation,
+    marker: str = SUCCESS_MARKER,
     replica_urls: Sequence[str],
     relay_urls: Sequence[str] = (),
     preload: Preload | None = None,
 ) -> None:
-    """Serve one shard of the credential `name` until SIGINT or SIGTERM. `relay_urls` are the relays of `site`."""
-    if len(site) > MAX_SITE_LENGTH:
-        raise InputError(f"site has {len(site)} characters, expected at most {MAX_SITE_LENGTH}")
-    credentials = load_worker_credentials(security, name, shard)
-    state = StateStore(config.state_directory, credentials.shard, credentials.worker)
-    thread_count = config.thread_count or _count_available_cores()
-    host = ShardHost(credentials.shard, credentials.worker, data_directory, state, thread_count)
+    """Serve under the credential `name` until SIGINT or SIGTERM. `relay_urls` are the relays of the worker's site."""
+    credentials = load_worker_credentials(security, name, shard, worker_name=worker_name, site=site)
+    identity = credentials.identity
+    thread_count = config.thread_count or len(os.sched_getaffinity(0))
+    memory_limit = parse_byte_count(config.memory_limit) if config.memory_limit else find_default_memory_limit()
     # A stable order for each worker spreads a site's workers evenly over its relays.
-    ordered_relay_urls = random.Random(credentials.worker).sample(list(relay_urls), len(relay_urls))
+    ordered_relay_urls = random.Random(identity.name).sample(list(relay_urls), len(relay_urls))
 
-    async def serve_shard() -> None:
-        worker = Worker(host, site, preload)
+    async def serve_leader() -> None:
+        worker = Worker(Storage(location, identity, marker), memory_limit, thread_count, preload)
         urls = [*replica_urls, *relay_urls]
         async with (
             create_session(credentials.token, credentials.ca_certificate_path, urls) as session,
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(worker.run())
-            dialer = Dialer(session, worker.uplink, site)
+            dialer = Dialer(session, worker.uplink, identity)
             if relay_urls:
                 await dialer.connect_relays(ordered_relay_urls, replica_urls if config.direct_fallback else ())
             else:
                 await dialer.connect_replicas(replica_urls)
 
-    run_until_signal(serve_shard())
-
-
-def _count_available_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+    run_until_signal(serve_leader())

@@ -78,4 +78,8 @@ class Worker:
 
     def _notify_load_failure(self) -> None:
         with suppress(RuntimeError):  # The event loop is closed.
-            self._loop.call_soon_threadsafe(lambda: self._session and self._session.handle_load_failure())
+            self._loop.call_soon_threadsafe(self._handle_load_failure)
+
+    def _handle_load_failure(self) -> None:
+        if self._session is not None:
+            self._session.handle_load_failure()

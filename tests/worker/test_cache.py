@@ -1,0 +1,117 @@
+"""What a worker reads again, across rounds, retrains and windows."""
+
+import os
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.data.cache import SplitCache
+from detnewton.formats.settings import DataSettings
+from detnewton.retrain.messages import WorkerProgress
+from tests.support.shards import build_columns, write_columns, write_shards
+from tests.support.waiting import wait_until_async
+
+
+def write_plain_file(path, seed, row_count=1000):
+    """Files of one row count have one size."""
+    values = np.random.default_rng(seed).random((2, row_count), np.float32)
+    path.parent.mkdir(exist_ok=True)
+    table = pa.table({"x": values[0], "label": (values[1] < 0.3).astype(np.float32)})
+    pq.write_table(table, path, use_dictionary=False, compression="none", write_statistics=False)
+    return path
+
+
+async def run_retrain(leader, snapshots, paths, decays=None, **fields):
+    await leader.assign_window(*snapshots, **fields)
+    leader.allocate_files()
+    await leader.run_round(paths, decays)
+
+
+async def test_window_reads_only_its_new_snapshot(start_worker, tmp_path, reads):
+    paths = [write_plain_file(tmp_path / f"hour-{hour}" / "part.parquet", hour) for hour in range(5)]
+    leader = start_worker()
+    for newest in (2, 3, 4):
+        hours = range(newest, newest - 3, -1)
+        snapshots, window = [f"hour-{hour}" for hour in hours], [paths[hour] for hour in hours]
+        await run_retrain(leader, snapshots, window, [1, 0.5, 0.25], half_life=1)
+
+    assert list(reads.counts.values()) == [1] * 5
+    assert sorted(split.file.age for split in leader.inventory.cached_splits) == [1, 2]
+    assert leader.get_messages(WorkerProgress)[-1].read_byte_count == paths[4].stat().st_size
+
+
+async def test_older_snapshot_may_have_other_columns_but_the_newest_may_not(start_worker, tmp_path):
+    new_path = write_columns(tmp_path / "new" / "part.parquet", build_columns(100, 3))
+    old_columns = {name: values for name, values in build_columns(900, 5).items() if name != "x1"}
+    old_path = write_columns(tmp_path / "old" / "part.parquet", old_columns | {"note": ["text"] * 900})
+    leader = start_worker()
+    await run_retrain(leader, ["new", "old"], [new_path, old_path])
+    feature_names = leader.inventory.feature_names
+
+    inventory = await leader.assign_window("old")
+    leader.inventory = type(inventory)(retrain_id="", worker="", files=inventory.files, feature_names=feature_names)
+    leader.allocate_files()
+
+    assert (await wait_until_async(lambda: leader.collect_reports("failures")))[0].is_input_error
+
+
+async def test_file_is_read_again_only_if_it_or_the_settings_change(start_worker, tmp_path, reads):
+    path, leader = write_plain_file(tmp_path / "hour" / "part.parquet", 0), start_worker()
+    os.utime(path, (0, 0))
+    for settings in (DataSettings(), DataSettings(features=("x",))) * 2:
+        await run_retrain(leader, ["hour"], [path], data_settings=settings)
+    assert reads.counts["hour/part"] == 2
+
+    write_plain_file(path, 1)
+
+    await run_retrain(leader, ["hour"], [path])
+
+
+async def test_snapshot_that_left_the_window_gives_up_its_memory_below_the_limit(start_worker, tmp_path, reads):
+    paths = [write_plain_file(tmp_path / f"hour-{hour}" / "part.parquet", hour) for hour in range(2)]
+    leader = start_worker()
+    for hour in (0, 1, 0):
+        await run_retrain(leader, [f"hour-{hour}"], [paths[hour]])
+    assert reads.counts["hour-0/part"] == 2
+
+
+@pytest.mark.parametrize(("file_count", "row_count"), [(40, 3000), (1, 120_000)])
+async def test_data_above_the_limit_is_streamed_within_it(
+    start_worker, tmp_path, reads, monkeypatch, file_count, row_count
+):
+    paths = write_shards(tmp_path / "hour", shard_count=file_count, row_count=row_count)
+    used_byte_counts, reserve_bytes = [], SplitCache.reserve_bytes
+
+    def record_reservation(cache, byte_count):
+        reserve_bytes(cache, byte_count)
+        used_byte_counts.append(cache.used_byte_count)
+
+    monkeypatch.setattr(SplitCache, "reserve_bytes", record_reservation)
+    leader = start_worker(memory_limit=2 * 10**6)
+    await run_retrain(leader, ["hour"], paths)
+    chunk_count = reads.counts.total()
+    for _ in range(3):
+        await leader.run_round(paths)
+
+    assert max(used_byte_counts) <= 2 * 10**6
+    assert 3 * chunk_count < reads.counts.total() <= 4 * chunk_count - 3
+
+
+async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_path):
+    paths = [write_plain_file(tmp_path / "hour" / f"part-{index}.parquet", index, 5000) for index in range(8)]
+    for path in paths:
+        os.utime(path, (0, 0))
+    leader = start_worker(memory_limit=10**6)
+    await run_retrain(leader, ["hour"], paths)
+    for index, path in enumerate(paths):
+        write_plain_file(path, 100 + index, 5000)
+        os.utime(path, (0, 0))
+
+    leader.send_request()
+
+    failures = await wait_until_async(
+        lambda: [failure for failure in leader.collect_reports("failures").values() if failure.is_input_error]
+    )
+    assert "its rows changed" in failures[0].message and not leader.get_answers()
