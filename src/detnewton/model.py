@@ -36,6 +36,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     converged: bool
     coverage: float
     missing_shards: list[str]
+    """What the objective omits: whole shards by name, and files of a pool's other shards by path."""
     round_count: int
     pooled_round_count: int
     retrain_id: str = ""
@@ -45,6 +46,13 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     standard_errors: list[float | None] | None = None
     """One for each coefficient; an entry is None if the data does not determine it."""
     intercept_standard_error: float | None = None
+    label: str | None = None
+    row_count: int | None = None
+    """The training rows. `label` and `row_count` are None in a model of release 0.1.0."""
+    l1: float = 0.0
+    standardize: bool = False
+    window: int = 1
+    half_life: float | None = None
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:

@@ -9,8 +9,8 @@ import numpy as np
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
-"""Of round records, checkpoints, references and worker state."""
+FORMAT_VERSION = 2
+"""Of round records and checkpoints."""
 
 # Extension code -> element type. Arrays are one-dimensional on the wire; a matrix is a list of rows or is packed.
 _DTYPES: dict[int, np.dtype] = {4: np.dtype("<f4"), 8: np.dtype("<f8")}

@@ -43,11 +43,12 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     """The recorded evidence for this round's kind."""
     shards: list[str]
-    """The shards counted."""
+    """The shards that are counted in full."""
     absent_shards: list[str]
     coverage: float
     """The smaller of the row share and the sample weight share, of the whole snapshot."""
-    loss: float
+    loss: float | None
+    """The exact objective of the newest accepted point; None before the first."""
     gap_estimate: float | None
     weights: WeightDiagnostics | None
     rejections: dict[str, int]
@@ -55,7 +56,14 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     timings: dict[str, float]
     """Seconds: `quorum` (request to minimum coverage) and `gather` (request to close)."""
     slowest_shards: dict[str, float]
-    """Response seconds of the slowest few shards of each site."""
+    """Response seconds of the slowest few workers of each site, by shard or, in a pool, by worker name."""
+    worker_count: int = 0
+    """The workers whose contributions are counted."""
+    read_byte_counts: dict[str, int] = {}
+    """By worker: the bytes that it read from storage since the previous round."""
+    moved_split_count: int = 0
+    reopen_count: int = 0
+    """How often the request was repeated, after splits had been moved or excluded."""
 
 
 class Metrics(msgspec.Struct, frozen=True, kw_only=True):
@@ -79,6 +87,11 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True):
     overall: Comparison
     sites: dict[str, Comparison]
     violations: list[str]
+    expected_log_loss: float | None = None
+    """The candidate's on new rows, which the gate compares with the log-loss of the model in service."""
+    parameter_count: float | None = None
+    """The effective number, after the penalty's shrinkage."""
+    effective_sample_size: float | None = None
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -88,6 +101,58 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     is_input_error: bool = False
     gate: GateReport | None = None
+    shard_errors: dict[str, str] = {}
+    """The cause for each of the model's `missing_shards`, or for each shard that made the retrain fail."""
+
+
+class WorkerState(enum.StrEnum):
+    LISTING = "listing"
+    """Its inventory has not arrived."""
+    IDLE = "idle"
+    """It has no splits."""
+    WORKING = "working"
+    SLOW = "slow"
+    SILENT = "silent"
+    ANSWERED = "answered"
+    FAILED = "failed"
+    DISCONNECTED = "disconnected"
+
+
+class WorkerActivity(msgspec.Struct, frozen=True, kw_only=True):
+    """One worker's part in the open round."""
+
+    worker: str
+    site: str
+    state: WorkerState
+    split_count: int
+    byte_count: int
+    completed_share: float
+    busy_seconds: float
+    read_byte_count: int
+    """Read from storage in this retrain."""
+    error: str = ""
+
+
+class MoveCause(enum.StrEnum):
+    DISCONNECTED = "disconnected"
+    SILENT = "silent"
+    FAILED = "failed"
+    """The worker could not read the splits, or its contribution was invalid."""
+    SLOW = "slow"
+    """The worker was projected to finish well after its peers."""
+
+
+class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
+    """Splits that were taken from one worker at one time."""
+
+    round_number: int
+    age_seconds: float
+    """The age of the retrain at the time of the move."""
+    worker: str
+    cause: MoveCause
+    split_count: int
+    byte_count: int
+    recipient_count: int
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,8 +161,11 @@ class Progress(msgspec.Struct, frozen=True, kw_only=True):
     state: RetrainState
     reason: str
     round_number: int
-    """0 while the workers load."""
+    """0 while the workers list their files. They load in round 1."""
     coverage: float
     awaited_shards: list[str]
     shard_errors: dict[str, str]
     rejections: dict[str, int]
+    workers: list[WorkerActivity] = []
+    moves: list[SplitMove] = []
+    """The most recent ones, oldest first."""

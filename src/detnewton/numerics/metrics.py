@@ -34,3 +34,11 @@ def compute_auc(statistics: np.ndarray) -> float:
     """Return the area under the ROC curve; rows in one bin count as ties."""
     non_clicks, clicks = statistics[3:].reshape(2, _BIN_COUNT)
     return float(clicks @ (np.cumsum(non_clicks) - non_clicks / 2) / (clicks.sum() * non_clicks.sum()))
+
+
+def compute_unsampled_loss(statistics: np.ndarray, bin_center: float, negative_sampling_rate: float) -> float:
+    """Return the mean log-loss on the rows before their non-clicks were sampled, from the margin histograms."""
+    non_clicks, clicks = statistics[3:].reshape(2, _BIN_COUNT) / [[negative_sampling_rate], [1.0]]
+    margins = bin_center + math.log(negative_sampling_rate) + _BIN_WIDTH * (np.arange(_BIN_COUNT) - (_BIN_COUNT - 1) / 2)
+    loss = non_clicks @ np.logaddexp(0, margins) + clicks @ np.logaddexp(0, -margins)
+    return float(loss / (non_clicks.sum() + clicks.sum()))

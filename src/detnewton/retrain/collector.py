@@ -1,24 +1,28 @@
-"""The admission rule of one round (P1): exactly this round's tag, each shard once, each worker once."""
+"""The admission rule of one request (P1): exactly its tag, each worker once, each split once."""
 
-import math
+from collections.abc import Callable
+from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.optimizer.responses import Response
+from detnewton.optimizer.task import Contribution, ContributionLayout, RoundTask, count_hessian_values, is_bounded
 from detnewton.retrain.messages import (
-    Contribution,
     Rejection,
     RejectionReason,
     RoundRequest,
     RoundTag,
     Submission,
-    count_hessian_values,
-    get_arrays,
     reject_contribution,
 )
-from detnewton.retrain.task import RoundTask, Scalar, compute_expected_layout
 
-_MAX_MAGNITUDE = 1e150
-"""Larger values count as non-finite, since their sums and products could overflow."""
+
+class Claim(NamedTuple):
+    """What a contribution covers, by the leader's own account of the allocation that it names."""
+
+    site: str
+    splits: list[int]
+    weight_sum: float
 
 
 def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
@@ -34,71 +38,70 @@ def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
 
 
 class Collector:
-    """Holds the accepted submissions of one round. The audit passes recorded submissions through it again."""
-
-    def __init__(self, request: RoundRequest, task: RoundTask, excluded_shards: list[str]) -> None:
+    def __init__(self, request: RoundRequest, task: RoundTask) -> None:
         self.request = request
-        self.task = task
-        self.submissions: list[Submission] = []
+        self.responses: list[Response] = []
+        self.response_tags: list[RoundTag] = []
+        self.hessian_sums: dict[str, np.ndarray] = {}
+        self.covered_splits: set[int] = set()
+        self.workers: set[str] = set()
+        self.byte_count = 0
         self.is_closed = False
-        self._excluded_shards = set(excluded_shards)
-        self._shards: set[str] = set()
-        self._workers: set[str] = set()
-        self._owing_shards = {shard for point in task.pending for shard in point.missing_shards}
-        self._common_layout = compute_expected_layout(task, "")
+        self._task = task
+        self._layout = ContributionLayout(task)
 
-    def add_submission(self, submission: Submission, weight_sums: list[float | RejectionReason]) -> list[Rejection]:
-        """Accept what is admissible, and return the rest's rejections.
-
-        `weight_sums` holds, for each contribution, the announced training weight or the reason why there is none.
-        """
-        common_reason = compare_tags(submission.tag, self.request.tag) or self._check_hessian(submission)
-        accepted, rejections = [], []
-        for contribution, weight_sum in zip(submission.contributions, weight_sums, strict=True):
-            if reason := common_reason or self._check_contribution(contribution, weight_sum):
+    def add_submission(
+        self, submission: Submission, find_claim: Callable[[Contribution], Claim | RejectionReason]
+    ) -> list[Rejection]:
+        """Accept what is admissible, and return the rest's rejections."""
+        common_reason = compare_tags(submission.tag, self.request.tag) or self._check_hessian(submission.hessian)
+        accepted: list[Response] = []
+        rejections = []
+        for contribution in submission.contributions:
+            claim = common_reason or (RejectionReason.DUPLICATE_WORKER if contribution.worker in self.workers else None)
+            claim = claim or find_claim(contribution)
+            reason = self._check_contribution(contribution, claim, submission) if isinstance(claim, Claim) else claim
+            if reason is not None:
                 rejections.append(reject_contribution(contribution, submission.tag, reason))
-                continue
-            accepted.append(contribution)
-            self._shards.add(contribution.shard)
-            self._workers.add(contribution.worker)
-        if rejections and submission.hessian is not None:
-            # The Hessian sum includes the rejected shards.
-            self._shards.difference_update(item.shard for item in accepted)
-            self._workers.difference_update(item.worker for item in accepted)
-            rejections += [reject_contribution(c, submission.tag, RejectionReason.OVERLAPPING_SUM) for c in accepted]
-        elif accepted:
-            self.submissions.append(Submission(tag=submission.tag, contributions=accepted, hessian=submission.hessian))
+            elif isinstance(claim, Claim):
+                accepted.append(Response(claim.site, claim.splits, contribution))
+                self.workers.add(contribution.worker)
+                self.covered_splits.update(claim.splits)
+        if submission.hessian is not None and (rejections or len({response.site for response in accepted}) > 1):
+            # The sum includes the Hessians of the rejected contributions, or of another site.
+            for response in accepted:
+                self.workers.remove(response.contribution.worker)
+                self.covered_splits.difference_update(response.splits)
+            reason = RejectionReason.OVERLAPPING_SUM
+            return rejections + [reject_contribution(item.contribution, submission.tag, reason) for item in accepted]
+        self._store_responses(accepted, submission)
         return rejections
 
-    def _check_hessian(self, submission: Submission) -> RejectionReason | None:
+    def _store_responses(self, responses: list[Response], submission: Submission) -> None:
+        self.responses += responses
+        self.response_tags += [submission.tag] * len(responses)
+        self.byte_count += sum(array.nbytes for response in responses for array in response.contribution.get_arrays())
+        if submission.hessian is not None and responses:
+            self.byte_count += submission.hessian.nbytes
+            if (site := responses[0].site) not in self.hessian_sums:
+                self.hessian_sums[site] = np.zeros(len(submission.hessian))
+            self.hessian_sums[site] += submission.hessian
+
+    def _check_hessian(self, hessian: np.ndarray | None) -> RejectionReason | None:
         if self.is_closed:
             return RejectionReason.ROUND_CLOSED
-        if submission.hessian is None:
-            return RejectionReason.MALFORMED if self.request.is_pooled else None
-        dimension = self.request.dimension
-        if not self.request.is_pooled or len(submission.hessian) != count_hessian_values(dimension):
+        if hessian is None:
+            return None
+        if len(hessian) != count_hessian_values(self.request.dimension):
             return RejectionReason.MALFORMED
-        return None if _is_bounded(submission.hessian) else RejectionReason.NON_FINITE
+        return None if is_bounded(hessian) else RejectionReason.NON_FINITE
 
-    def _check_contribution(self, item: Contribution, weight_sum: float | RejectionReason) -> RejectionReason | None:
-        if item.shard in self._excluded_shards:
-            return RejectionReason.EXCLUDED_SHARD
-        if item.shard in self._shards:
+    def _check_contribution(self, item: Contribution, claim: Claim, submission: Submission) -> RejectionReason | None:
+        if not self.covered_splits.isdisjoint(claim.splits):
             return RejectionReason.DUPLICATE_SHARD
-        if item.worker in self._workers:
-            return RejectionReason.DUPLICATE_WORKER
-        if isinstance(weight_sum, RejectionReason):
-            return weight_sum
-        arrays = get_arrays(item)
-        is_owing = item.shard in self._owing_shards
-        layout = compute_expected_layout(self.task, item.shard) if is_owing else self._common_layout
-        if tuple((len(array), array.itemsize) for array in arrays) != layout:
-            return RejectionReason.MALFORMED
-        if not _is_bounded(np.concatenate(arrays)):
+        if not is_bounded(np.concatenate(item.get_arrays())):
             return RejectionReason.NON_FINITE
-        is_consistent = math.isclose(item.scalars[Scalar.WEIGHT_SUM], weight_sum, rel_tol=1e-9)
-        return None if is_consistent and 0 < item.scalars[Scalar.SAMPLING_RATE] <= 1 else RejectionReason.MALFORMED
-
-
-def _is_bounded(values: np.ndarray) -> bool:
-    return float(np.abs(values).max()) < _MAX_MAGNITUDE
+        has_right_hessian = (submission.hessian is not None) == self._task.expects_hessian(item.worker)
+        if has_right_hessian and self._layout.is_well_formed(item, claim.splits, claim.weight_sum):
+            return None
+        return RejectionReason.MALFORMED

@@ -1,28 +1,60 @@
-"""The shard table of a retrain, and the coverage rule (P3)."""
+"""The coverage rule (P3). Data of unknown size counts at an upper bound, and without one the coverage is 0."""
 
 import numpy as np
 
-from detnewton.formats.settings import ManifestEntry
+from detnewton.retrain.split_table import WEIGHT_TOLERANCE, SplitTable
 
 
-class ShardInfo(ManifestEntry, frozen=True, kw_only=True):
-    """A manifest entry, and what the shard announced. Until it does, the training counts are the manifest's."""
+class Coverage:
+    """The denominators of one revision of the table. Arrays of shape (2, count) hold row counts and weight sums.
 
-    site: str = ""
-    training_row_count: int
-    training_weight_sum: float
-    click_weight_sum: float | None = None
+    Coverage is the smallest of four shares: of the rows and of the decayed sample weight, in the window and in its
+    newest snapshot. The newest snapshot of a long window is under 10% of it, but is what the retrain is for.
+    """
 
+    def __init__(self, table: SplitTable) -> None:
+        self._table = table
+        columns, declared = table.columns, table.declared_sizes
+        self._is_unknown = np.isnan(columns.sizes)
+        self._sizes = np.where(self._is_unknown, 0.0, columns.sizes)
+        known = self._sum_by_shard(self._sizes, columns.is_active)
+        has_unknown = self._sum_by_shard(self._is_unknown, columns.is_active) > 0
+        # A bound that the known splits already exceed is no bound.
+        totals = np.where(has_unknown, np.where(declared >= known, declared, np.inf), known)
+        is_short = known < declared * np.array([[1.0], [1 - WEIGHT_TOLERANCE]])
+        self._totals = np.where(table.is_exact & is_short, declared, totals)
 
-def compute_coverage(row_counts: np.ndarray, weight_sums: np.ndarray, mask: np.ndarray) -> float:
-    """Return the smaller of the row share and the sample weight share of the shards in `mask`."""
-    shares = (counts[mask].sum() / total if (total := counts.sum()) else 1.0 for counts in (row_counts, weight_sums))
-    return float(min(shares))
+    def compute_share(self, mask: np.ndarray) -> float:
+        """Return the coverage of the splits in `mask`."""
+        return float(self._divide_by_totals(self._sum_by_shard(self._sizes, mask)).min())
 
+    def compute_attainable_share(self, is_lost: np.ndarray) -> float:
+        """Return the highest coverage that can be reached without the splits in `is_lost`."""
+        is_kept = self._table.columns.is_active & ~is_lost
+        # The unknown part of a shard is attributed to its lost splits once all of its other splits are measured.
+        is_settled = self._table.find_shards(is_lost) & (self._sum_by_shard(self._is_unknown, is_kept) == 0)
+        remainders = self._totals - self._sum_by_shard(self._sizes, is_kept)
+        lost = np.where(is_settled, remainders, self._sum_by_shard(self._sizes, is_lost))
+        if np.isinf(lost).any():
+            return 0.0
+        if np.isinf(self._totals).any():
+            return 1.0
+        return float(self._divide_by_totals(self._totals - lost).min())
 
-def compute_table_coverage(shards: list[ShardInfo], included: set[str]) -> float:
-    return compute_coverage(
-        np.array([info.row_count for info in shards], float),
-        np.array([info.weight_sum for info in shards]),
-        np.array([info.shard in included for info in shards], bool),
-    )
+    def find_unbounded_shards(self) -> np.ndarray:
+        return np.asarray(np.isinf(self._totals).any(axis=0))
+
+    def _sum_by_shard(self, values: np.ndarray, mask: np.ndarray) -> np.ndarray:
+        shard_indices, shard_count = self._table.columns.shard_indices, len(self._table.shards)
+        return np.array([np.bincount(shard_indices, row * mask, shard_count) for row in values], float)
+
+    def _divide_by_totals(self, parts: np.ndarray) -> np.ndarray:
+        if np.isinf(self._totals).any():
+            return np.zeros(1)
+        numerators, denominators = self._sum_shards(parts), self._sum_shards(self._totals)
+        shares: np.ndarray = np.divide(numerators, denominators, out=np.ones(4), where=denominators > 0)
+        return shares
+
+    def _sum_shards(self, values: np.ndarray) -> np.ndarray:
+        newest = values[:, self._table.ages == 0].sum(axis=1)
+        return np.array([values[0].sum(), (values[1] * self._table.decays).sum(), *newest])

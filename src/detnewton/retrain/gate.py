@@ -1,59 +1,77 @@
-"""The release gate: compares a converged model with the model in service and with the last published hour."""
+"""The release gate: compares a converged model with the model in service and with the last published hour.
+
+See journal/release-gate.md.
+"""
 
 import math
+from collections import defaultdict
+from dataclasses import dataclass
 
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.formats.gate_baseline import GateBaseline, remove_sampling
 from detnewton.formats.reports import Comparison, GateReport, Metrics
 from detnewton.formats.settings import TrainingSettings
-from detnewton.numerics.metrics import STATISTIC_COUNT, compute_auc, compute_class_weights, compute_entropy
+from detnewton.numerics.metrics import (
+    STATISTIC_COUNT,
+    compute_auc,
+    compute_class_weights,
+    compute_entropy,
+    compute_unsampled_loss,
+)
 from detnewton.numerics.summation import sum_rows
-from detnewton.retrain.coverage import ShardInfo
-from detnewton.retrain.optimizer.checkpoint import Checkpoint, GateBaseline
-from detnewton.retrain.optimizer.responses import Responses
-from detnewton.retrain.task import Scalar
+from detnewton.optimizer.result import Convergence
+from detnewton.retrain.split_table import SplitTable
 
 _SIGNIFICANT_DEVIATION_COUNT = 4.0
 _MAX_CLICK_RATIO = 4.0
 
 
-def sum_scores_by_site(checkpoint: Checkpoint, responses: Responses) -> dict[str, np.ndarray]:
-    """Weight each shard's validation statistics by its sample weight sum, and add them by site."""
-    if not responses.task.scored_points:
-        return {}
-    scores = responses.stack_scores()
-    weighted = scores * responses.get_scalar(Scalar.WEIGHT_SUM)[:, None]
-    weighted[:, ::STATISTIC_COUNT] = scores[:, ::STATISTIC_COUNT]
-    site_by_shard = {info.shard: info.site for info in checkpoint.shards}
-    sites = np.array([site_by_shard[shard] for shard in responses.shards])
-    return {site: sum_rows(weighted[sites == site]) for site in sorted(set(sites.tolist()))}
+@dataclass(frozen=True)
+class _Sample:
+    """The training rows of a site, or of all sites, as they are in the files."""
+
+    click_rate: float
+    effective_size: float
+    """The number of equally weighted rows that would be as informative."""
+
+    @property
+    def effective_click_count(self) -> float:
+        return self.effective_size * min(self.click_rate, 1 - self.click_rate)
 
 
-def evaluate_gate(checkpoint: Checkpoint) -> tuple[GateReport | None, GateBaseline]:
-    """Return the report on a converged checkpoint (None without validation rows), and the next hour's baseline."""
-    shards = [info for info in checkpoint.get_declared_shards() if info.training_weight_sum > 0]
-    shards_by_site = {site: [info for info in shards if info.site == site] for site in {i.site for i in shards}}
-    scores = {site: values for site, values in checkpoint.history[-1].scores.items() if values[3:STATISTIC_COUNT].any()}
-    overall = _compare_models(sum_rows(np.array(list(scores.values())))) if scores else None
+def evaluate_gate(
+    table: SplitTable, included_splits: list[int], result: Convergence, previous: GateBaseline | None
+) -> tuple[GateReport | None, GateBaseline]:
+    """Return the report on a converged model (None without validation rows), and the next hour's baseline."""
+    settings, sampling_rate = table.settings, table.settings.negative_sampling_rate
+    sample, site_samples = _summarize_samples(table, included_splits)
     baseline = GateBaseline(
-        click_rate=_compute_click_rate(shards),
-        site_click_rates={site: _compute_click_rate(shards_by_site[site]) for site in sorted(shards_by_site)},
-        normalized_entropy=overall.candidate.normalized_entropy if overall else None,
+        click_rate=remove_sampling(sample.click_rate, sampling_rate),
+        site_click_rates={site: remove_sampling(item.click_rate, sampling_rate) for site, item in site_samples.items()},
+        normalized_entropy=None,
+        effective_click_count=sample.effective_click_count,
     )
-    if overall is None:
+    scores = {site: values for site, values in result.scores.items() if values[3:STATISTIC_COUNT].any()}
+    if not scores:
         return None, baseline
-    settings, previous = checkpoint.settings, checkpoint.gate_baseline
-    sites = {site: _compare_models(values) for site, values in scores.items()}
+    statistics = sum_rows(np.array(list(scores.values())))
+    overall, sites = _compare_models(statistics), {site: _compare_models(values) for site, values in scores.items()}
+    optimism = result.parameter_count / sample.effective_size
+    previous_count = previous.effective_click_count if previous else None
+    volume_ratio = min(1.0, sample.effective_click_count / previous_count) if previous_count else 1.0
+    expected_loss, loss_violation = _check_loss(overall, optimism, volume_ratio, settings)
+    baseline = replace(baseline, normalized_entropy=_estimate_entropy(statistics, overall, sample, optimism, settings))
 
     def find_changes(expected: GateBaseline) -> list[str]:
         checks = [
-            _check_information(overall, expected),
-            _check_clicks("the snapshot", shards, overall, expected.click_rate, settings),
+            _check_information(baseline.normalized_entropy, expected.normalized_entropy, overall),
+            _check_clicks("the snapshot", sample, overall, expected.click_rate, settings),
             *(
-                _check_clicks(f"site {site!r}", shards_by_site[site], sites[site], rate, settings)
+                _check_clicks(f"site {site!r}", site_samples[site], sites[site], rate, settings)
                 for site, rate in expected.site_click_rates.items()
-                if len(sites) > 1 and site in sites and site in shards_by_site
+                if len(sites) > 1 and site in sites and site in site_samples
             ),
         ]
         return [change for change in checks if change]
@@ -68,14 +86,28 @@ def evaluate_gate(checkpoint: Checkpoint) -> tuple[GateReport | None, GateBaseli
         is_held_out=settings.holdout_fraction > 0,
         overall=overall,
         sites=sites,
-        violations=[violation for violation in (_check_loss(overall, settings), *changes) if violation],
+        violations=[violation for violation in (loss_violation, *changes) if violation],
+        expected_log_loss=expected_loss,
+        parameter_count=result.parameter_count,
+        effective_sample_size=sample.effective_size,
     )
     return report, baseline
 
 
-def _compute_click_rate(shards: list[ShardInfo]) -> float:
-    click_weight = math.fsum(info.click_weight_sum or 0.0 for info in shards)
-    return click_weight / math.fsum(info.training_weight_sum for info in shards)
+def _summarize_samples(table: SplitTable, included_splits: list[int]) -> tuple[_Sample, dict[str, _Sample]]:
+    terms_by_site, decays = defaultdict(list), table.decays.tolist()
+    for record in (table.records[index] for index in included_splits):
+        if (summary := record.summary) and (decay := decays[record.shard_index]) * summary.training_weight_sum > 0:
+            weights = decay * summary.training_weight_sum, decay * summary.click_weight_sum
+            terms_by_site[record.site].append((*weights, decay**2 * summary.squared_weight_sum))
+
+    def summarize_terms(terms: list[tuple[float, float, float]]) -> _Sample:
+        weight_sum, click_weight_sum, squared_weight_sum = map(math.fsum, zip(*terms, strict=True))
+        effective_size = weight_sum / squared_weight_sum * weight_sum if squared_weight_sum else 1.0
+        return _Sample(click_weight_sum / weight_sum, effective_size)
+
+    overall = summarize_terms([term for terms in terms_by_site.values() for term in terms])
+    return overall, {site: summarize_terms(terms) for site, terms in sorted(terms_by_site.items())}
 
 
 def _compare_models(statistics: np.ndarray) -> Comparison:
@@ -106,17 +138,50 @@ def _estimate_noise(comparison: Comparison) -> float:
     return 1 / math.sqrt(1 + comparison.row_count * min(comparison.click_rate, 1 - comparison.click_rate))
 
 
-def _check_loss(comparison: Comparison, settings: TrainingSettings) -> str | None:
-    candidate, current = comparison.candidate, comparison.current
-    limit = 1 + settings.gate_max_loss_increase + _estimate_noise(comparison)
-    if current is None or candidate.log_loss <= limit * current.log_loss:
+def _check_loss(
+    comparison: Comparison, optimism: float, volume_ratio: float, settings: TrainingSettings
+) -> tuple[float, str | None]:
+    """Return the candidate's expected log-loss on new rows, and the violation if the model in service has a lower one.
+
+    A model's loss on new rows exceeds that on its training rows by `optimism` (Akaike), half of which is its excess over
+    the best possible loss. The candidate has the benefit of the doubt in proportion to its `volume_ratio`.
+    """
+    is_held_out, measured_loss = settings.holdout_fraction > 0, comparison.candidate.log_loss
+    expected_loss = measured_loss if is_held_out else measured_loss + optimism
+    if comparison.current is None:
+        return expected_loss, None
+    current_loss = comparison.current.log_loss
+    noise = _estimate_noise(comparison) * current_loss
+    limit = (1 + settings.gate_max_loss_increase) * current_loss + volume_ratio * optimism
+    if is_held_out:
+        # What the volumes predict without drift, as far as the held-out rows allow it.
+        predicted_loss = current_loss + (1 - volume_ratio) * optimism / 2
+        expected_loss = min(max(predicted_loss, measured_loss - noise), measured_loss + noise)
+    else:
+        limit += volume_ratio * noise
+    if expected_loss <= limit:
+        return expected_loss, None
+    violation = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
+    return expected_loss, violation + f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+
+
+def _estimate_entropy(
+    statistics: np.ndarray, comparison: Comparison, sample: _Sample, optimism: float, settings: TrainingSettings
+) -> float | None:
+    """Return the candidate's normalized entropy on new rows whose non-clicks are not sampled."""
+    entropy, rate = comparison.candidate.normalized_entropy, settings.negative_sampling_rate
+    if entropy is None:
         return None
-    return f"log-loss is {candidate.log_loss:.6g}, against {current.log_loss:.6g} for the model in service"
+    optimism_share = 0.0 if settings.holdout_fraction else optimism / compute_entropy(comparison.click_rate)
+    if rate < 1:
+        bin_center = math.log(sample.click_rate / (1 - sample.click_rate))
+        loss = compute_unsampled_loss(statistics[:STATISTIC_COUNT], bin_center, rate)
+        entropy = loss / compute_entropy(remove_sampling(comparison.click_rate, rate))
+    return entropy + optimism_share
 
 
-def _check_information(comparison: Comparison, previous: GateBaseline) -> str | None:
+def _check_information(entropy: float | None, previous_entropy: float | None, comparison: Comparison) -> str | None:
     """Detect an hour whose labels no longer follow its features: no model could do well on it."""
-    entropy, previous_entropy = comparison.candidate.normalized_entropy, previous.normalized_entropy
     if entropy is None or previous_entropy is None:
         return None
     if entropy - previous_entropy <= max(0.6 * (1 - previous_entropy), _estimate_noise(comparison)):
@@ -127,12 +192,14 @@ def _check_information(comparison: Comparison, previous: GateBaseline) -> str | 
 
 
 def _check_clicks(
-    subject: str, shards: list[ShardInfo], comparison: Comparison, previous_rate: float, settings: TrainingSettings
+    subject: str, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
 ) -> str | None:
     """Detect a significant change of the click rate that the model in service does not predict from the features."""
-    rate, row_count = _compute_click_rate(shards), sum(info.training_row_count for info in shards)
-    if abs(rate - previous_rate) <= _SIGNIFICANT_DEVIATION_COUNT * math.sqrt(previous_rate / row_count):
+    sampled_previous_rate = remove_sampling(previous_rate, 1 / settings.negative_sampling_rate)
+    deviation = math.sqrt(sampled_previous_rate / sample.effective_size)
+    if abs(sample.click_rate - sampled_previous_rate) <= _SIGNIFICANT_DEVIATION_COUNT * deviation:
         return None
+    rate = remove_sampling(sample.click_rate, settings.negative_sampling_rate)
     calibration = comparison.current.calibration if comparison.current else None
     is_predicted = calibration is not None and 0.8 < calibration < 1.25
     if is_predicted or settings.gate_min_click_ratio * previous_rate <= rate <= _MAX_CLICK_RATIO * previous_rate:

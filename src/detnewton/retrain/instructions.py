@@ -4,7 +4,13 @@ import msgspec
 
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
-from detnewton.retrain.messages import RoundRequest
+from detnewton.retrain.messages import Allocation, RoundRequest
+
+
+class Allocate(msgspec.Struct, frozen=True):
+    """Send each allocation to its worker, and again whenever that worker reconnects."""
+
+    allocations: list[Allocation]
 
 
 class Broadcast(msgspec.Struct, frozen=True):
@@ -19,12 +25,12 @@ class CloseRound(msgspec.Struct, frozen=True):
 
 
 class Finish(msgspec.Struct, frozen=True):
-    """The retrain ended without a new version."""
+    """The retrain ended without a new version. After an abandoned renewal, `outcome` is the one already saved."""
 
     outcome: Outcome
 
 
-Instruction = Broadcast | CloseRound | Finish
+Instruction = Allocate | Broadcast | CloseRound | Finish
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):
@@ -33,7 +39,7 @@ class Commit(msgspec.Struct, frozen=True, kw_only=True):
     model: Model
     summary: RoundSummary
     outcome: Outcome | None
-    """Set on a retrain's last round. It is saved atomically with the version."""
+    """Set on a retrain's last round. It is saved atomically with the version. None for the renewal."""
     blobs: dict[str, bytes]
     """New blobs by digest."""
     record_digest: str

@@ -103,6 +103,8 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Spent on that request so far."""
     read_byte_count: int = 0
     """Read from storage under this assignment so far."""
+    allocation_number: int | None = None
+    """Of the allocation to which `completed_share` refers."""
 
 
 class RoundTag(msgspec.Struct, frozen=True, array_like=True):

@@ -1,53 +1,101 @@
-"""Round records, and the one function that derives a version from a round's inputs (P5)."""
+"""Checkpoints and round records, and what follows from them for both the leader and the audit.
 
-from typing import TypeVar
+They contain the optimizer's state, so they cannot be defined in `formats`, which lies below the optimizer.
+"""
+
+from typing import Self, TypeVar
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from detnewton.errors import DetnewtonError
-from detnewton.formats.codec import FORMAT_VERSION, decode_value
-from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
-from detnewton.formats.settings import Curvature
+from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
+from detnewton.formats.gate_baseline import GateBaseline
+from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
-from detnewton.retrain.coverage import ShardInfo, compute_table_coverage
-from detnewton.retrain.gate import evaluate_gate
-from detnewton.retrain.messages import RoundRequest, Submission
-from detnewton.retrain.optimizer.anchors import apply_exclusion
-from detnewton.retrain.optimizer.checkpoint import Checkpoint
-from detnewton.retrain.optimizer.convergence import GAP_TOLERANCE, MINIMUM_LOSS
-from detnewton.retrain.optimizer.responses import Responses
-from detnewton.retrain.optimizer.update import RoundUpdater, Update
-from detnewton.retrain.task import Reference, RoundTask
-from detnewton.retrain.worker_reference import factor_reference
+from detnewton.optimizer.reference import Reference
+from detnewton.optimizer.responses import RoundInputs
+from detnewton.optimizer.start import change_splits
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.step import StepRecord
+from detnewton.optimizer.task import RoundTask
+from detnewton.retrain.messages import RoundRequest, RoundTag
+from detnewton.retrain.split_table import SplitTable
 
 T = TypeVar("T")
 
 
-class RoundInputs(msgspec.Struct, frozen=True, kw_only=True, eq=False):
-    """Everything besides the parent checkpoint and its reference that shapes a step."""
+class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """A retrain's state after a round: enough for another leader to continue it."""
 
-    excluded_shards: list[str]
-    request: RoundRequest
-    submissions: list[Submission]
-    shards: list[ShardInfo]
-    column_ranges: np.ndarray
-    """`shards` and `column_ranges` include the announcements that arrived since the parent checkpoint."""
+    format_version: int = FORMAT_VERSION
+    retrain_id: str
+    snapshots: list[str]
+    feature_names: list[str]
+    """In file order. The optimizer's are sorted."""
+    optimizer: OptimizerState
+    split_table: bytes
+    included_splits: list[int] = []
+    """The splits of the objective in that round."""
+    split_errors: dict[int, str] = {}
+    """The cause for each split whose content was refused."""
+    worker_count: int = 0
+    gate_baseline: GateBaseline | None
+
+    def decode_table(self) -> SplitTable:
+        return SplitTable.decode_blob(self.split_table, self.snapshots, self.optimizer.settings)
 
 
 class RoundRecord(msgspec.Struct, frozen=True, kw_only=True, eq=False):
-    format_version: int
+    """The round's split table and included splits are in the checkpoint that it produced."""
+
+    format_version: int = FORMAT_VERSION
     spec_digest: str
     parent_checkpoint_digest: str
     checkpoint_digest: str
+    request: RoundRequest
     inputs: RoundInputs
-    origin: np.ndarray
-    step: np.ndarray
-    """The model, in the basis, is `origin - step`."""
+    response_tags: list[RoundTag]
+    """The tag under which each of `inputs.responses` was submitted."""
+    step: StepRecord
     model: Model
     summary: RoundSummary
     outcome: Outcome | None
+
+
+class Parent(msgspec.Struct, frozen=True, eq=False):
+    """The committed state that a round starts from, both encoded and decoded."""
+
+    checkpoint: Checkpoint
+    checkpoint_blob: bytes
+    checkpoint_digest: str
+    reference: Reference | None
+    reference_blob: bytes | None
+
+    @classmethod
+    def load(cls, checkpoint_blob: bytes, reference_blob: bytes | None) -> Self:
+        """`reference_blob` is ignored if the checkpoint names no reference."""
+        checkpoint, digest = decode_stored(checkpoint_blob, Checkpoint), compute_digest(checkpoint_blob)
+        if (reference_digest := checkpoint.optimizer.reference_digest) is None:
+            return cls(checkpoint, checkpoint_blob, digest, None, None)
+        if reference_blob is None or compute_digest(reference_blob) != reference_digest:
+            raise DetnewtonError(f"the checkpoint's reference {reference_digest} is missing or corrupt")
+        return cls(checkpoint, checkpoint_blob, digest, decode_value(reference_blob, Reference), reference_blob)
+
+    def derive_state(self, included_splits: list[int]) -> OptimizerState:
+        """Return the optimizer's state for a round whose objective has `included_splits`."""
+        old, new = set(self.checkpoint.included_splits), set(included_splits)
+        return change_splits(self.checkpoint.optimizer, sorted(new - old), sorted(old - new))
+
+    def build_request(self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int) -> RoundRequest:
+        encoded_task = encode_value(task)
+        digest = compute_digest(encode_value((self.checkpoint_digest, reopen_count, encoded_task)))
+        return RoundRequest(
+            tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),
+            dimension=task.dimension,
+            reference_digest=state.reference_digest,
+            task=encoded_task,
+        )
 
 
 class _Header(msgspec.Struct):
@@ -55,7 +103,7 @@ class _Header(msgspec.Struct):
 
 
 def decode_stored(blob: bytes, expected_type: type[T]) -> T:
-    """Decode a record, a checkpoint or a reference."""
+    """Decode a record or a checkpoint."""
     format_version = decode_value(blob, _Header).format_version
     if format_version != FORMAT_VERSION:
         raise DetnewtonError(
@@ -64,74 +112,12 @@ def decode_stored(blob: bytes, expected_type: type[T]) -> T:
     return decode_value(blob, expected_type)
 
 
-def combine_round(
-    parent: Checkpoint, reference: Reference | None, inputs: RoundInputs, version: int
-) -> tuple[Update, Model, Outcome | None]:
-    """Raise InputError if the objective has no unique optimum."""
-    opening = apply_exclusion(parent, inputs.excluded_shards)
-    closing = replace(opening, shards=inputs.shards, column_ranges=inputs.column_ranges)
-    responses = Responses(decode_value(inputs.request.task, RoundTask), inputs.submissions)
-    updater = RoundUpdater(closing, reference, responses, opening.compute_declared_weight())
-    update = updater.compute_update(inputs.request.tag.request_digest)
-    checkpoint, outcome = update.checkpoint, None
-    if checkpoint.gap_bound is not None:
-        report, baseline = evaluate_gate(checkpoint)
-        update = replace(update, checkpoint=replace(checkpoint, gate_baseline=baseline))
-        if report and report.violations:
-            outcome = Outcome(state=RetrainState.REJECTED, reason="; ".join(report.violations), gate=report)
-        else:
-            reason = f"converged in {checkpoint.round_count} rounds"
-            outcome = Outcome(state=RetrainState.PUBLISHED, reason=reason, gate=report)
-    elif update.point.is_anchor and update.point.loss < MINIMUM_LOSS:
-        reason = f"not converged: the data is separable and the loss tends to 0; raise l2 from {parent.settings.l2}"
-        outcome = Outcome(state=RetrainState.FAILED, reason=reason)
-    elif checkpoint.round_count >= checkpoint.settings.max_rounds:
-        outcome = Outcome(state=RetrainState.FAILED, reason=_explain_round_limit(update))
-    return update, build_model(update.checkpoint, update.reference, version), outcome
+def find_file_order(feature_names: list[str]) -> np.ndarray:
+    """Return the index of each of `feature_names` in the sorted order."""
+    indices = {name: index for index, name in enumerate(sorted(feature_names))}
+    return np.array([indices[name] for name in feature_names], np.intp)
 
 
-def build_model(checkpoint: Checkpoint, reference: Reference | None, version: int) -> Model:
-    positions = {name: index for index, name in enumerate(sorted(checkpoint.feature_names))}
-    file_order = [positions[name] for name in checkpoint.feature_names]
-    coefficients, intercept = checkpoint.basis.convert_to_raw(checkpoint.plan.candidates[0])
-    declared_shards = {info.shard for info in checkpoint.get_declared_shards()}
-    model = Model(
-        version=version,
-        snapshot=checkpoint.snapshot,
-        feature_names=checkpoint.feature_names,
-        coefficients=coefficients[file_order].tolist(),
-        intercept=intercept,
-        l2=checkpoint.settings.l2,
-        converged=checkpoint.gap_bound is not None,
-        coverage=compute_table_coverage(checkpoint.shards, declared_shards),
-        missing_shards=checkpoint.excluded_shards,
-        round_count=checkpoint.round_count,
-        pooled_round_count=checkpoint.pooled_round_count,
-        retrain_id=checkpoint.retrain_id,
-        offset_column=checkpoint.settings.offset,
-        gap_bound=checkpoint.gap_bound,
-    )
-    if not (model.converged and checkpoint.settings.standard_errors and reference):
-        return model
-    inverse_factor = factor_reference(reference, checkpoint.compute_penalty()).inverse_factor
-    covariance_root = inverse_factor / np.sqrt(checkpoint.compute_declared_weight())
-    errors, intercept_error = checkpoint.basis.convert_standard_errors(covariance_root)
-    return replace(model, standard_errors=errors[file_order].tolist(), intercept_standard_error=intercept_error)
-
-
-def _explain_round_limit(update: Update) -> str:
-    checkpoint, weights = update.checkpoint, update.weights
-    settings = checkpoint.settings
-    reason = f"not converged after max_rounds = {settings.max_rounds}"
-    if weights and weights.exponent < 0.2 and settings.curvature is not Curvature.AUTO:
-        spread = f"log-determinants {weights.log_determinant_range:.0f} apart"
-        return f"{reason}: the shards' Hessians differ ({spread}); use curvature 'auto'"
-    if settings.l2 == 0:
-        return f"{reason}: with l2 = 0, separable or collinear data has no unique optimum; set l2 above 0"
-    if update.reference and min(checkpoint.gap_estimates, default=1.0) < GAP_TOLERANCE:
-        solver = factor_reference(update.reference, checkpoint.compute_penalty())
-        sensitivities = solver.compute_sensitivities(checkpoint.column_ranges)[:-1]
-        if sensitivities.max(initial=0.0) > 1 / GAP_TOLERANCE:
-            name = sorted(checkpoint.feature_names)[sensitivities.argmax()]
-            return f"{reason}: column {name!r} has values too extreme for the gap to be verified; clip it or raise l2"
-    return reason
+def count_training_rows(table: SplitTable, splits: list[int]) -> int:
+    summaries = (table.records[index].summary for index in splits)
+    return sum(summary.training_row_count for summary in summaries if summary)

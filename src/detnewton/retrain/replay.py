@@ -1,33 +1,27 @@
-"""Offline verification of one round record against P1, P3 and P5."""
+"""Offline verification of one round record against P1, P3 and P5. It does not use the collector, whose work it checks."""
 
 import math
 from collections.abc import Callable
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from detnewton.errors import AuditError, InputError
+from detnewton.errors import AuditError
 from detnewton.formats.codec import compute_digest, decode_value, encode_value
-from detnewton.formats.reports import RoundSummary
+from detnewton.formats.reports import RetrainState, RoundKind, RoundSummary
 from detnewton.formats.settings import MINIMUM_COVERAGE, RetrainSpec
+from detnewton.formats.splits import SplitSize
 from detnewton.model import Model
-from detnewton.retrain.collector import Collector
-from detnewton.retrain.coverage import compute_table_coverage
-from detnewton.retrain.messages import RejectionReason
-from detnewton.retrain.optimizer.anchors import apply_exclusion
-from detnewton.retrain.optimizer.checkpoint import Checkpoint
-from detnewton.retrain.optimizer.request import build_request, build_task
-from detnewton.retrain.records import RoundRecord, combine_round, decode_stored
-from detnewton.retrain.round import Parent
-
-STEP_TOLERANCE = 1e-9
-# Diagnostics that shape no step, and that a plain BLAS call computes.
-_FIELD_TOLERANCES = {
-    "standard_errors": 1e-3,
-    "intercept_standard_error": 1e-3,
-    "gap_estimates": 1e-3,
-    "gap_bound": 1e-3,
-}
+from detnewton.optimizer.convergence import GAP_TOLERANCE
+from detnewton.optimizer.replay import verify_step
+from detnewton.optimizer.request import build_task
+from detnewton.optimizer.start import plan_renewal
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.task import ContributionLayout
+from detnewton.retrain.coverage import Coverage
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored, find_file_order
+from detnewton.retrain.split_table import SplitTable
 
 
 class VerifiedRound(msgspec.Struct, frozen=True, kw_only=True):
@@ -46,23 +40,31 @@ def verify_record(record_digest: str, read_blob: Callable[[str], bytes]) -> Veri
         _require(compute_digest(blob) == digest, f"blob {digest} does not match its checksum")
         return blob
 
+    def read_checkpoint(digest: str) -> Parent:
+        blob = read_verified_blob(digest)
+        reference_digest = decode_stored(blob, Checkpoint).optimizer.reference_digest
+        return Parent.load(blob, read_verified_blob(reference_digest) if reference_digest else None)
+
     try:
         record = decode_stored(read_verified_blob(record_digest), RoundRecord)
         spec = decode_value(read_verified_blob(record.spec_digest), RetrainSpec)
-        parent_blob = read_verified_blob(record.parent_checkpoint_digest)
-        reference_digest = decode_stored(parent_blob, Checkpoint).reference_digest
-        parent = Parent.load(parent_blob, read_verified_blob(reference_digest) if reference_digest else None)
-        result = decode_stored(read_verified_blob(record.checkpoint_digest), Checkpoint)
+        parent, result = read_checkpoint(record.parent_checkpoint_digest), read_checkpoint(record.checkpoint_digest)
+        parent_table, table = parent.checkpoint.decode_table(), result.checkpoint.decode_table()
     except msgspec.DecodeError as error:
         raise AuditError(f"record {record_digest} or a blob that it names is malformed: {error}") from error
-    _verify_admission(record, parent)
-    _verify_coverage(record, spec)
-    _verify_step(record, parent, result)
+    included_splits = result.checkpoint.included_splits
+    state = parent.derive_state(included_splits)
+    if record.summary.kind is RoundKind.RENEWAL:
+        state = plan_renewal(state) or state
+    _verify_table(spec, parent_table, table)
+    _verify_admission(record, parent, state, table, included_splits)
+    _verify_coverage(record, spec, table, included_splits)
+    _verify_model(record, parent, state, result)
     return VerifiedRound(
         model=record.model,
         summary=record.summary,
         checkpoint_digest=record.checkpoint_digest,
-        parent_checkpoint_digest=record.parent_checkpoint_digest if parent.checkpoint.round_count else None,
+        parent_checkpoint_digest=record.parent_checkpoint_digest if parent.checkpoint.optimizer.round_count else None,
     )
 
 
@@ -71,83 +73,73 @@ def _require(condition: bool, message: str) -> None:
         raise AuditError(message)
 
 
-def _verify_admission(record: RoundRecord, parent: Parent) -> None:
-    inputs, summary = record.inputs, record.summary
-    opening = apply_exclusion(parent.checkpoint, inputs.excluded_shards)
-    task = build_task(opening, parent.reference)
-    request = build_request(opening, task, summary.epoch)
-    _require(encode_value(request) == encode_value(inputs.request), "P1: the request does not follow from the parent")
-    collector = Collector(request, task, inputs.excluded_shards)
-    weight_sums = {info.shard: info.training_weight_sum for info in inputs.shards}
-    for submission in inputs.submissions:
-        announced = [weight_sums.get(item.shard, RejectionReason.UNKNOWN_SHARD) for item in submission.contributions]
-        for rejection in collector.add_submission(submission, announced):
-            raise AuditError(f"P1: the contribution of shard {rejection.shard!r} is inadmissible: {rejection.reason}")
-    # Checked again without the collector, so that a defect there cannot hide itself.
-    contributions = [item for submission in inputs.submissions for item in submission.contributions]
-    _require(all(batch.tag == request.tag for batch in inputs.submissions), "P1: a submission has another tag")
-    _require(len({item.worker for item in contributions}) == len(contributions), "P1: a worker is counted twice")
-    shards = sorted(item.shard for item in contributions)
-    _require(shards == sorted(set(summary.shards)), "P1: the contributions are not those of the summary, once each")
+def _verify_table(spec: RetrainSpec, parent_table: SplitTable, table: SplitTable) -> None:
+    _require(table.settings == spec.settings, "P3: the checkpoint's settings are not the retrain's")
+    old_shards, shards = ([replace(shard, lister="") for shard in item.shards] for item in (parent_table, table))
+    _require(old_shards == shards, "P3: the shards are not those of the parent checkpoint")
+    for entry in (entry for entry in spec.manifest if not entry.is_upper_bound):
+        index = table.shard_indices.get((0, entry.shard))
+        is_equal = index is not None and shards[index].size == SplitSize(entry.row_count, entry.weight_sum)
+        _require(is_equal, f"P3: the size of shard {entry.shard!r} is not the manifest's")
+    _require(len(table) >= len(parent_table), "P1: the split table has lost splits")
+    for index, (old, new) in enumerate(zip(parent_table.records, table.records, strict=False)):
+        is_same = (old.shard_index, old.split) == (new.shard_index, new.split) and old.summary in (None, new.summary)
+        _require(is_same, f"P1: split {index} is not the parent checkpoint's")
+    parts: dict[tuple[int, str], list[tuple[int, int]]] = {}
+    for record in table.records:
+        if record.split and not record.is_retired:
+            key = (record.split.file.age, record.split.file.path)
+            parts.setdefault(key, []).append((record.split.part, record.split.part_count))
+    for (_, path), found in parts.items():
+        is_partition = sorted(found) == [(part, len(found)) for part in range(len(found))]
+        _require(is_partition, f"P1: the splits of {path} do not have each of its rows once")
 
 
-def _verify_coverage(record: RoundRecord, spec: RetrainSpec) -> None:
-    _require(spec.compute_id() == record.summary.retrain_id, "P3: the manifest is not this retrain's")
-    manifest = {entry.shard: entry for entry in spec.manifest}
-    table = record.inputs.shards
-    _require([info.shard for info in table] == sorted(manifest), "P3: the shard table is not the manifest's")
-    for info in table:
-        entry = manifest[info.shard]
-        is_replaced_bound = entry.is_upper_bound and info.click_weight_sum is not None
-        is_equal = (info.row_count, info.weight_sum) == (entry.row_count, entry.weight_sum)
-        _require(is_replaced_bound or is_equal, f"P3: the size of shard {info.shard!r} is not the manifest's")
-    coverage = compute_table_coverage(table, set(record.summary.shards))
-    minimum = max(MINIMUM_COVERAGE, spec.settings.minimum_coverage)
-    _require(coverage >= minimum, f"P3: coverage {coverage:.6f} is below {minimum}")
-    _require(math.isclose(coverage, record.summary.coverage), f"P3: the summary misstates coverage {coverage:.6f}")
+def _verify_admission(
+    record: RoundRecord, parent: Parent, state: OptimizerState, table: SplitTable, included_splits: list[int]
+) -> None:
+    summary, responses, task = record.summary, record.inputs.responses, build_task(state)
+    request = parent.build_request(state, task, summary.epoch, summary.reopen_count)
+    _require(encode_value(request) == encode_value(record.request), "P1: the request does not follow from the parent")
+    is_same_round = (summary.retrain_id, summary.round_number) == (request.tag.retrain_id, request.tag.round_number)
+    _require(is_same_round and summary.kind is task.kind, "P1: the summary is another round's")
+    _require(len({r.contribution.worker for r in responses}) == len(responses), "P1: a worker is counted twice")
+    _require(record.response_tags == [request.tag] * len(responses), "P1: a contribution has another tag")
+    splits = [index for response in responses for index in response.splits]
+    _require(len(set(splits)) == len(splits), "P1: a split is counted twice")
+    is_partition = sorted(splits + record.inputs.absent_splits) == included_splits
+    _require(is_partition, "P1: the covered and the absent splits are not the included ones, once each")
+    is_active = table.columns.is_active
+    _require(all(0 <= i < len(table) and is_active[i] for i in included_splits), "P1: an included split does not exist")
+    layout = ContributionLayout(task)
+    for response in responses:
+        weight_sum = math.fsum(table.columns.training_weights[response.splits].tolist())
+        is_consistent = layout.is_well_formed(response.contribution, response.splits, weight_sum)
+        _require(is_consistent, f"P1: the contribution of {response.contribution.worker!r} is not of its splits")
 
 
-def _verify_step(record: RoundRecord, parent: Parent, result: Checkpoint) -> None:
-    try:
-        update, model, outcome = combine_round(
-            parent.checkpoint, parent.reference, record.inputs, record.summary.version
-        )
-    except InputError as error:
-        raise AuditError(f"P5: the round cannot be recomputed: {error}") from error
-    _compare_values("origin", record.origin, update.point.coordinates, 0.0)
-    _compare_values("step", record.step, update.step, STEP_TOLERANCE)
-    _compare_values("checkpoint", result, update.checkpoint, STEP_TOLERANCE)
-    _compare_values("model", record.model, model, STEP_TOLERANCE)
-    _compare_values("outcome", record.outcome and record.outcome.state, outcome and outcome.state, 0.0)
+def _verify_coverage(record: RoundRecord, spec: RetrainSpec, table: SplitTable, included_splits: list[int]) -> None:
+    coverage, is_included = Coverage(table), table.build_mask(included_splits)
+    is_covered = table.build_mask(index for response in record.inputs.responses for index in response.splits)
+    share, minimum = coverage.compute_share(is_covered), max(MINIMUM_COVERAGE, spec.settings.minimum_coverage)
+    _require(share >= minimum, f"P3: coverage {share:.6f} is below {minimum}")
+    _require(math.isclose(share, record.summary.coverage), f"P3: the summary misstates coverage {share:.6f}")
+    shards = table.get_shard_names(~table.find_shards(table.columns.is_active & ~is_covered))
+    _require(shards == record.summary.shards, "P3: the summary misstates which shards are counted")
+    missing_shards = list(table.group_by_name(table.columns.is_active & ~is_included))
+    is_declared = math.isclose(coverage.compute_share(is_included), record.model.coverage)
+    _require(is_declared and missing_shards == record.model.missing_shards, "P3: the model misstates what it includes")
 
 
-def _compare_values(path: str, recorded: object, recomputed: object, tolerance: float) -> None:
-    """Compare structures recursively. Numbers and vectors may differ by `tolerance`, relative to their norm."""
-    if isinstance(recorded, msgspec.Struct) and isinstance(recomputed, msgspec.Struct):
-        # A reason is text for people, with rounded numbers in it.
-        for field in (name for name in recorded.__struct_fields__ if name != "reason"):
-            values = getattr(recorded, field), getattr(recomputed, field)
-            _compare_values(f"{path}.{field}", *values, _FIELD_TOLERANCES.get(field, tolerance))
-    elif isinstance(recorded, dict) and isinstance(recomputed, dict) and recorded.keys() == recomputed.keys():
-        for key, value in recorded.items():
-            _compare_values(f"{path}[{key!r}]", value, recomputed[key], tolerance)
-    elif _is_numeric(recorded) and _is_numeric(recomputed):
-        expected, actual = np.asarray(recomputed), np.asarray(recorded)
-        _require(actual.shape == expected.shape, f"P5: {path} has shape {actual.shape}, expected {expected.shape}")
-        error, norm = float(np.linalg.norm(actual - expected)), float(np.linalg.norm(expected))
-        _require(
-            error <= tolerance * norm, f"P5: {path} differs from its recomputation by {error:.3g} (norm {norm:.3g})"
-        )
-    elif isinstance(recorded, list) and isinstance(recomputed, list) and len(recorded) == len(recomputed):
-        if recorded and isinstance(recorded[0], str | msgspec.Struct) and recorded == recomputed:
-            return
-        for index, values in enumerate(zip(recorded, recomputed, strict=True)):
-            _compare_values(f"{path}[{index}]", *values, tolerance)
-    else:
-        _require(encode_value(recorded) == encode_value(recomputed), f"P5: {path} differs from its recomputation")
-
-
-def _is_numeric(value: object) -> bool:
-    return isinstance(value, float | np.ndarray) or (
-        isinstance(value, list) and bool(value) and isinstance(value[0], float)
-    )
+def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, result: Parent) -> None:
+    model = record.model
+    _require(model.feature_names == parent.checkpoint.feature_names, "P5: the model's features are not the retrain's")
+    coefficients = np.zeros(len(model.coefficients))
+    coefficients[find_file_order(model.feature_names)] = model.coefficients
+    verify_step(state, parent.reference, record.inputs, record.step, coefficients, model.intercept, result.reference)
+    accepted = result.checkpoint.optimizer.accepted
+    is_accepted = accepted is not None and np.array_equal(accepted.coefficients, [*coefficients, model.intercept])
+    is_verified = is_accepted and model.gap_bound is not None and model.gap_bound <= GAP_TOLERANCE
+    _require(model.converged == is_verified, "P5: the model is converged without a bound at an accepted point")
+    is_released = record.outcome is not None and record.outcome.state is not RetrainState.FAILED
+    _require(model.converged == (is_released or record.summary.kind is RoundKind.RENEWAL), "P5: the outcome is not the model's")

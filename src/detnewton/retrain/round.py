@@ -1,179 +1,126 @@
-"""One round at the leader, from its request to the commit that records it."""
+"""One round at the leader, from its request to the inputs that are fixed when it closes."""
 
 import heapq
-from collections import Counter, defaultdict
-from typing import Self
+import math
+from collections import defaultdict
+from collections.abc import Callable
 
-import msgspec
 import numpy as np
 
-from detnewton.errors import DetnewtonError
-from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
-from detnewton.formats.reports import RoundSummary
-from detnewton.formats.settings import RetrainSpec
-from detnewton.retrain.collector import Collector
-from detnewton.retrain.coverage import compute_table_coverage
-from detnewton.retrain.instructions import Commit
-from detnewton.retrain.messages import Contribution, Rejection, RejectionReason, Submission, get_arrays
-from detnewton.retrain.optimizer.anchors import apply_exclusion
-from detnewton.retrain.optimizer.checkpoint import Checkpoint
-from detnewton.retrain.optimizer.initialization import compute_column_ranges
-from detnewton.retrain.optimizer.request import build_request, build_task
-from detnewton.retrain.optimizer.update import Update
-from detnewton.retrain.records import RoundInputs, RoundRecord, combine_round, decode_stored
-from detnewton.retrain.roster import Roster
-from detnewton.retrain.task import Reference
+from detnewton.formats.reports import RoundKind
+from detnewton.optimizer.request import build_task
+from detnewton.optimizer.responses import RoundInputs
+from detnewton.optimizer.start import plan_renewal
+from detnewton.optimizer.task import Contribution
+from detnewton.retrain.collector import Claim, Collector
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission
+from detnewton.retrain.readers import Readers
+from detnewton.retrain.records import Parent
+from detnewton.retrain.workers import Worker
 
-_SLOWEST_SHARD_COUNT = 3
-
-
-class Parent(msgspec.Struct, frozen=True, eq=False):
-    """The committed state that a round starts from, both encoded and decoded."""
-
-    checkpoint: Checkpoint
-    checkpoint_blob: bytes
-    reference: Reference | None
-    reference_blob: bytes | None
-
-    @classmethod
-    def load(cls, checkpoint_blob: bytes, reference_blob: bytes | None) -> Self:
-        """`reference_blob` is ignored if the checkpoint names no reference."""
-        checkpoint = decode_stored(checkpoint_blob, Checkpoint)
-        if checkpoint.reference_digest is None:
-            return cls(checkpoint, checkpoint_blob, None, None)
-        if reference_blob is None or compute_digest(reference_blob) != checkpoint.reference_digest:
-            raise DetnewtonError(f"the checkpoint's reference {checkpoint.reference_digest} is missing or corrupt")
-        return cls(checkpoint, checkpoint_blob, decode_stored(reference_blob, Reference), reference_blob)
+_SLOWEST_WORKER_COUNT = 3
 
 
 class Round:
-    def __init__(self, parent: Parent, roster: Roster, excluded_shards: list[str], epoch: int, now: float) -> None:
-        opening = apply_exclusion(parent.checkpoint, excluded_shards)
-        task = build_task(opening, parent.reference)
-        self.plan = opening.plan
-        self.collector = Collector(build_request(opening, task, epoch), task, excluded_shards)
-        self.is_reported = roster.build_mask([])
-        self._parent = parent
-        self._roster = roster
-        self._excluded_shards = excluded_shards
-        self._start_time = now
-        self._response_seconds: dict[str, float] = {}
-        self._closed: tuple[RoundInputs, dict[str, float], dict[str, int]] | None = None
+    """Reopening replaces the request and discards its contributions, which the workers repeat from their caches."""
+
+    def __init__(
+        self, parent: Parent, readers: Readers, included_splits: list[int], epoch: int, is_renewal: bool, now: float
+    ) -> None:
+        self.parent = parent
+        self.start_time = now
+        self.reopen_count = -1
+        self.moved_split_count = 0
+        self._readers = readers
+        self._epoch = epoch
+        self._is_renewal = is_renewal
+        self.open_request(included_splits, now)
+
+    @property
+    def number(self) -> int:
+        return self.collector.request.tag.round_number
+
+    @property
+    def is_renewal(self) -> bool:
+        return self.state.plan.kind is RoundKind.RENEWAL
+
+    def open_request(self, included_splits: list[int], now: float) -> None:
+        state = self.parent.derive_state(included_splits)
+        self.state = (plan_renewal(state) if self._is_renewal else None) or state
+        self.reopen_count += 1
+        self.included_splits = included_splits
+        self.request_time = now
+        self.response_seconds: dict[Worker, float] = {}
+        task = build_task(self.state)
+        self.collector = Collector(self.parent.build_request(self.state, task, self._epoch, self.reopen_count), task)
+
+    def change_splits(self, included_splits: list[int]) -> bool:
+        """Adopt `included_splits` if the request and its contributions remain valid, and return whether they do."""
+        if self.state.frame is not None or self.parent.checkpoint.optimizer.frame is not None:
+            return False
+        if not self.collector.covered_splits.issubset(included_splits):
+            return False
+        self.included_splits = included_splits
+        return True
 
     def add_submission(self, submission: Submission, now: float) -> list[Rejection]:
-        accepted_count = len(self.collector.submissions)
-        weight_sums = [self._get_announced_weight(item) for item in submission.contributions]
-        rejections = self.collector.add_submission(submission, weight_sums)
-        for accepted in self.collector.submissions[accepted_count:]:
-            for item in accepted.contributions:
-                self.is_reported[self._roster.indices[item.shard]] = True
-                self._response_seconds[item.shard] = now - self._start_time
+        accepted_count = len(self.collector.responses)
+        rejections = self.collector.add_submission(submission, self._find_claim)
+        names = [response.contribution.worker for response in self.collector.responses[accepted_count:]]
+        for worker in (self._readers.workers_by_name[name] for name in names):
+            self.response_seconds[worker] = now - self.start_time
+            worker.record_answer(now - self.request_time)
         return rejections
 
-    def close(self, quorum_time: float, rejection_counts: Counter[str], now: float) -> None:
-        """Fix the round's inputs. Nothing that `build_commit` reads changes afterwards."""
-        self.collector.is_closed = True
-        inputs = RoundInputs(
-            excluded_shards=self._excluded_shards,
-            request=self.collector.request,
-            submissions=self.collector.submissions,
-            shards=list(self._roster.shards),
-            column_ranges=self._merge_column_ranges(),
-        )
-        timings = {"quorum": quorum_time - self._start_time, "gather": now - self._start_time}
-        self._closed = inputs, timings, dict(rejection_counts)
+    def build_inputs(self, get_owner: Callable[[int], Worker | None]) -> RoundInputs:
+        """Close the round. Its responses are in the order of the workers' names."""
+        collector = self.collector
+        collector.is_closed = True
+        absent_splits = [index for index in self.included_splits if index not in collector.covered_splits]
+        responses = sorted(collector.responses, key=lambda response: response.contribution.worker)
+        weights = self._estimate_weights(absent_splits, get_owner) if absent_splits else {}
+        return RoundInputs(responses, dict(sorted(collector.hessian_sums.items())), absent_splits, weights)
 
-    def build_commit(self, spec: RetrainSpec, version: int) -> tuple[Commit, Parent]:
-        assert self._closed is not None
-        parent, inputs = self._parent, self._closed[0]
-        update, model, outcome = combine_round(parent.checkpoint, parent.reference, inputs, version)
-        reference_blob = parent.reference_blob if update.reference else None
-        if update.reference and update.reference is not parent.reference:
-            reference_blob = encode_value(update.reference)
-        result = Parent(update.checkpoint, encode_value(update.checkpoint), update.reference, reference_blob)
-        spec_blob = encode_value(spec)
-        record = RoundRecord(
-            format_version=FORMAT_VERSION,
-            spec_digest=compute_digest(spec_blob),
-            parent_checkpoint_digest=compute_digest(parent.checkpoint_blob),
-            checkpoint_digest=compute_digest(result.checkpoint_blob),
-            inputs=inputs,
-            origin=update.point.coordinates,
-            step=update.step,
-            model=model,
-            summary=self._build_summary(update, version),
-            outcome=outcome,
-        )
-        record_blob = encode_value(record)
-        record_digest, reference_digest = compute_digest(record_blob), update.checkpoint.reference_digest
-        blobs = {record_digest: record_blob, record.checkpoint_digest: result.checkpoint_blob}
-        if reference_digest and reference_blob and reference_digest != parent.checkpoint.reference_digest:
-            blobs[reference_digest] = reference_blob
-        if parent.checkpoint.round_count == 0:
-            blobs |= {record.spec_digest: spec_blob, record.parent_checkpoint_digest: parent.checkpoint_blob}
-        inherited = (record.spec_digest, record.parent_checkpoint_digest, parent.checkpoint.reference_digest)
-        commit = Commit(
-            model=model,
-            summary=record.summary,
-            outcome=outcome,
-            blobs=blobs,
-            record_digest=record_digest,
-            checkpoint_digest=record.checkpoint_digest,
-            reference_digest=reference_digest,
-            dependency_digests=sorted({*blobs, *filter(None, inherited)}),
-        )
-        return commit, result
+    def find_slowest_workers(self) -> dict[str, float]:
+        workers_by_site, seconds = defaultdict(list), self.response_seconds
+        for worker in seconds:
+            workers_by_site[worker.identity.site].append(worker)
+        return {
+            worker.identity.shard or worker.name: seconds[worker]
+            for workers in workers_by_site.values()
+            for worker in heapq.nlargest(_SLOWEST_WORKER_COUNT, workers, key=seconds.__getitem__)
+        }
 
-    def _get_announced_weight(self, item: Contribution) -> float | RejectionReason:
-        if item.shard not in self._roster.indices:
-            return RejectionReason.UNKNOWN_SHARD
-        if not self._roster.has_announced(item.shard, item.worker):
+    def _find_claim(self, contribution: Contribution) -> Claim | RejectionReason:
+        worker = self._readers.workers_by_name.get(contribution.worker)
+        if worker is None or worker.inventory is None:
             return RejectionReason.NOT_ANNOUNCED
-        return self._roster.shards[self._roster.indices[item.shard]].training_weight_sum
+        if not 0 < contribution.allocation_number <= len(worker.allocations):
+            return RejectionReason.STALE_ALLOCATION
+        splits = worker.allocations[contribution.allocation_number - 1]
+        if not splits or not set(worker.splits).issuperset(splits):
+            return RejectionReason.STALE_ALLOCATION
+        if not self._readers.split_errors.keys().isdisjoint(splits):
+            return RejectionReason.STALE_ALLOCATION
+        if not worker.announced_splits.issuperset(splits):
+            return RejectionReason.NOT_ANNOUNCED
+        weight_sum = math.fsum(self._readers.table.columns.training_weights[splits].tolist())
+        return Claim(worker.identity.site, sorted(splits), weight_sum)
 
-    def _merge_column_ranges(self) -> np.ndarray:
-        """Include the shards that announced themselves after the parent checkpoint."""
-        checkpoint = self._parent.checkpoint
-        ranges = checkpoint.column_ranges
-        for info in checkpoint.shards:
-            summary = self._roster.summaries.get(info.shard) if info.click_weight_sum is None else None
-            if summary is not None and summary.training_weight_sum > 0:
-                order = np.argsort(summary.feature_names)
-                shard_ranges = compute_column_ranges(checkpoint.basis, summary.minima[order], summary.maxima[order])
-                ranges = np.maximum(ranges, shard_ranges)
-        return ranges
-
-    def _build_summary(self, update: Update, version: int) -> RoundSummary:
-        assert self._closed is not None
-        inputs, timings, rejection_counts = self._closed
-        checkpoint, tag, seconds = update.checkpoint, inputs.request.tag, self._response_seconds
-        shards_by_site = defaultdict(list)
-        for info in inputs.shards:
-            if info.shard in seconds:
-                shards_by_site[info.site].append(info.shard)
-        byte_count = sum(
-            array.nbytes for batch in inputs.submissions for item in batch.contributions for array in get_arrays(item)
-        )
-        return RoundSummary(
-            version=version,
-            retrain_id=tag.retrain_id,
-            round_number=tag.round_number,
-            epoch=tag.epoch,
-            kind=self.plan.kind,
-            uses_reference=inputs.request.reference_digest is not None,
-            reason=self.plan.reason,
-            shards=sorted(seconds),
-            absent_shards=[info.shard for info in inputs.shards if info.shard not in seconds],
-            coverage=compute_table_coverage(inputs.shards, set(seconds)),
-            loss=update.point.loss,
-            gap_estimate=checkpoint.gap_bound or (checkpoint.gap_estimates[-1] if checkpoint.gap_estimates else None),
-            weights=update.weights,
-            rejections=rejection_counts,
-            contribution_bytes=byte_count + sum(b.hessian.nbytes for b in inputs.submissions if b.hessian is not None),
-            timings=timings,
-            slowest_shards={
-                shard: seconds[shard]
-                for shards in shards_by_site.values()
-                for shard in heapq.nlargest(_SLOWEST_SHARD_COUNT, shards, key=seconds.__getitem__)
-            },
-        )
+    def _estimate_weights(self, splits: list[int], get_owner: Callable[[int], Worker | None]) -> dict[str, float]:
+        """An unloaded split is assumed to be like the loaded ones: by its bytes, or else like their mean shard."""
+        table = self._readers.table
+        columns = table.columns
+        is_loaded = ~np.isnan(columns.training_weights)
+        loaded_weight = columns.training_weights[is_loaded].sum()
+        weight_per_byte = loaded_weight / max(columns.byte_counts[is_loaded].sum(), 1.0)
+        weight_per_shard = loaded_weight / max(int(table.find_shards(is_loaded).sum()), 1)
+        estimates = np.where(columns.is_placeholder, weight_per_shard, weight_per_byte * columns.byte_counts)
+        estimates = np.where(is_loaded, columns.training_weights, estimates)
+        weights: dict[str, float] = defaultdict(float)
+        for index in splits:
+            if (owner := get_owner(index)) is not None:
+                weights[owner.identity.site] += float(estimates[index])
+            elif table.records[index].site:
+                weights[table.records[index].site] += float(estimates[index])
+        return dict(sorted(weights.items()))

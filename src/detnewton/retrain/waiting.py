@@ -1,104 +1,97 @@
-"""When to stop waiting for absent shards, and which to declare missing. Coverage (P3) overrides every timeout."""
+"""When to start without an inventory, and when to close or reopen a round. Coverage (P3) overrides every timeout."""
 
+import enum
 import math
 
 import numpy as np
 
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.optimizer.checkpoint import Checkpoint
-from detnewton.retrain.roster import Roster
+from detnewton.retrain.liveness import SplitStatus
+from detnewton.retrain.readers import Readers
 
-_ROUND_EXTENSION = 0.5
-_LOADING_EXTENSION = 1.0
-"""Time allowed to absent shards after the minimum coverage, as a multiple of the time taken to reach it."""
+_GRACE_RATIO = 0.5
+"""Time allowed to late workers after the minimum coverage, as a multiple of the time taken to reach it."""
 
 
-class WaitPolicy:
-    """Times one phase after another: the loading, then each round."""
+class Verdict(enum.Enum):
+    WAIT = enum.auto()
+    CLOSE = enum.auto()
+    REOPEN = enum.auto()
+    EXCLUDE_OVERDUE = enum.auto()
 
-    def __init__(self, roster: Roster, timing: TimingSettings, minimum_coverage: float, now: float, age: float) -> None:
-        self._roster = roster
+
+class InventoryWait:
+    """The first assignment is the only one that costs nothing to get right, so it waits briefly for every worker."""
+
+    def __init__(self, readers: Readers, timing: TimingSettings, expected_worker_count: int, now: float) -> None:
+        self._readers = readers
         self._timing = timing
-        self._minimum_coverage = minimum_coverage
-        self._deadline = now - age + timing.deadline_seconds
-        self._last_shortage_time = now
-        self._readmitted = roster.build_mask([])
-        self._disconnect_grace = timing.disconnect_grace_seconds
-        self.start_phase(now, self._readmitted.copy(), is_loading=True)
+        self._expected_worker_count = expected_worker_count
+        self._start_time = self._last_arrival_time = now
+        self._majority_time = math.inf
+        self._are_workers_arriving = False
 
-    def start_phase(
-        self, now: float, excluded: np.ndarray, *, is_loading: bool = False, is_awaited: bool = False
-    ) -> None:
-        self.start_time = now
+    def record_connection(self, now: float) -> None:
+        """A worker has connected after the start, as all do after a change of leader."""
+        self._are_workers_arriving, self._last_arrival_time = True, now
+
+    def is_over(self, now: float) -> bool:
+        connected = [worker for worker in self._readers.workers if worker.is_connected]
+        listed_count = sum(worker.inventory is not None for worker in connected)
+        if self._majority_time == math.inf:
+            if not (listed_count and self._is_majority_readable()):
+                return False
+            self._majority_time = now
+        is_settled = not self._are_workers_arriving and listed_count >= self._expected_worker_count
+        if listed_count == len(connected) and (is_settled or not any(worker.is_pool_member for worker in connected)):
+            return True
+        grace = self._timing.straggler_grace_seconds
+        if now >= self._majority_time + max(grace, self._timing.disconnect_grace_seconds):
+            return True
+        if 2 * listed_count < len(connected):
+            self._last_arrival_time = now
+        return now >= max(self._last_arrival_time, self._majority_time) + grace
+
+    def _is_majority_readable(self) -> bool:
+        """Less than half of the data must not choose the features. Shards count equally if their sizes are unknown."""
+        table, columns = self._readers.table, self._readers.table.columns
+        weights = np.nan_to_num(table.declared_sizes[0]) + 1
+        if all(shard.is_listed for shard in table.shards):
+            weights = np.bincount(columns.shard_indices, columns.byte_counts + 1, len(table.shards))
+        is_readable = [any(map(self._readers.has_reader, indices[-1:])) for indices in table.shard_splits]
+        return bool(2 * weights[is_readable].sum() >= weights.sum())
+
+
+class RoundWait:
+    """Times one request."""
+
+    def __init__(self, timing: TimingSettings, is_awaited: bool, now: float) -> None:
         self.quorum_time: float | None = None
-        self.excluded = excluded
-        self._extension = _LOADING_EXTENSION if is_loading else _ROUND_EXTENSION
-        self._is_awaited = np.full(len(excluded), is_awaited)
+        self._timing = timing
+        self._is_awaited = is_awaited
+        self._start_time = now
 
-    def stop_awaiting(self, shard: str) -> None:
-        """The shard's answer was invalid, and another is unlikely, so it gets only the ordinary grace period."""
-        self._is_awaited[self._roster.indices[shard]] = False
-
-    def has_coverage(self, mask: np.ndarray) -> bool:
-        return self._roster.compute_coverage(mask) >= self._minimum_coverage
-
-    def has_shortage(self) -> bool:
-        """Return whether the shards that have a usable worker cannot reach the minimum coverage."""
-        return not self.has_coverage(self._roster.is_available & ~self.excluded)
-
-    def is_phase_complete(self, reported: np.ndarray, now: float) -> bool:
-        if not self.has_coverage(reported):
+    def choose_verdict(
+        self, statuses: np.ndarray, has_quorum: bool, has_shortage: bool, max_wait: float, now: float
+    ) -> Verdict:
+        """`statuses` are those of the included splits."""
+        counts = np.bincount(statuses, minlength=len(SplitStatus))
+        if has_shortage:
+            self._start_time = now
+        if not has_quorum:
             self.quorum_time = None
-            if self.has_shortage():
-                self._last_shortage_time = now
-            return False
-        if self.quorum_time is None:
+        elif self.quorum_time is None:
             self.quorum_time = now
-        roster = self._roster
-        absent = ~(reported | self.excluded | roster.is_invalid)
-        if (absent & ~roster.is_available & ~self._find_dead(now)).any():
-            # A worker that keeps reconnecting must not hold the phase open.
-            return now >= self.quorum_time + 2 * self._disconnect_grace
-        slow = absent & roster.is_available
-        return not slow.any() or now >= self.quorum_time + self._compute_grace(reported, slow, self.quorum_time)
-
-    def choose_excluded(self, checkpoint: Checkpoint, now: float) -> np.ndarray:
-        """Return the shards to declare missing from the next round on. One that returns is readmitted once."""
-        roster = self._roster
-        excluded = roster.build_mask(checkpoint.excluded_shards)
-        abandoned = roster.build_mask(checkpoint.stragglers.abandoned_shards)
-        returned = excluded & self._find_ready() & ~abandoned & ~self._readmitted
-        self._readmitted |= returned
-        if returned.any() and 2 * self._disconnect_grace <= self._timing.straggler_timeout_seconds:
-            # The grace period was too short, and each change of the excluded set restarts the convergence check.
-            self._disconnect_grace *= 2
-        chosen: np.ndarray = (excluded & ~returned) | abandoned | roster.is_invalid | self._find_dead(now)
-        if not self.has_coverage(roster.is_available & ~chosen):
-            chosen = (excluded & ~self._find_ready()) | roster.is_invalid
-        return chosen
-
-    def find_needed(self, now: float) -> np.ndarray:
-        """Return the excluded shards that are ready again, if the open round cannot reach its coverage without them."""
-        is_overdue = now > self.start_time + self._timing.straggler_timeout_seconds
-        is_stalled = self.quorum_time is None and (is_overdue or self.has_shortage())
-        needed: np.ndarray = self.excluded & self._find_ready() & is_stalled
-        return needed
-
-    def _find_ready(self) -> np.ndarray:
-        ready: np.ndarray = self._roster.is_available & self._roster.is_announced
-        return ready
-
-    def _find_dead(self, now: float) -> np.ndarray:
-        """Workers often return together, so the grace period starts again when a shortage ends."""
-        since = np.maximum(self._roster.unavailable_since, self._last_shortage_time)
-        dead: np.ndarray = now >= since + self._disconnect_grace
-        return dead
-
-    def _compute_grace(self, reported: np.ndarray, slow: np.ndarray, quorum_time: float) -> float:
-        timing, row_counts = self._timing, self._roster.row_counts
-        # A shard larger than every reporter is expected to take longer in proportion.
-        size_ratio = max(1.0, row_counts[slow].max() / row_counts[reported].max(initial=1))
-        elapsed = quorum_time - max(self.start_time, self._last_shortage_time)
-        grace = math.inf if self._is_awaited[slow].any() else elapsed * ((1 + self._extension) * size_ratio - 1)
-        limit = min(timing.straggler_timeout_seconds, self._deadline - quorum_time)
-        return float(max(timing.straggler_grace_seconds, min(grace, limit)))
+        if counts[SplitStatus.EXPECTED]:
+            return Verdict.WAIT
+        if counts[SplitStatus.DEFERRED] and (self._is_awaited or not has_quorum):
+            return Verdict.REOPEN
+        if self.quorum_time is None:
+            return Verdict.WAIT
+        grace = max(self._timing.straggler_grace_seconds, _GRACE_RATIO * (self.quorum_time - self._start_time))
+        if (counts[SplitStatus.LATE] or counts[SplitStatus.OVERDUE]) and now < self.quorum_time + grace:
+            return Verdict.WAIT
+        if self._is_awaited and counts[SplitStatus.COVERED] < len(statuses):
+            return Verdict.EXCLUDE_OVERDUE if counts[SplitStatus.OVERDUE] else Verdict.WAIT
+        # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
+        return Verdict.WAIT if counts[SplitStatus.UNAVAILABLE] and now < self.quorum_time + max_wait else Verdict.CLOSE

@@ -1,0 +1,48 @@
+"""What the release gate remembers of the last published hour. It is part of each checkpoint, of every format version."""
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.formats.codec import decode_value
+
+
+class GateBaseline(msgspec.Struct, frozen=True, kw_only=True):
+    """Click rates and the entropy are those of the rows before their non-clicks were sampled."""
+
+    click_rate: float
+    site_click_rates: dict[str, float]
+    normalized_entropy: float | None
+    effective_click_count: float | None = None
+    """The volume of the training rows; None in format version 1."""
+    before_override: "GateBaseline | None" = None
+    """Set if the gate had rejected this hour. The next hour may resemble either."""
+
+
+class _Settings(msgspec.Struct):
+    negative_sampling_rate: float = 1.0
+
+
+class _Checkpoint(msgspec.Struct):
+    gate_baseline: GateBaseline | None
+    settings: _Settings = msgspec.field(default_factory=_Settings)
+    """Only in format version 1, whose baseline describes the sampled rows."""
+
+
+def remove_sampling(click_rate: float, negative_sampling_rate: float) -> float:
+    """Return the click rate before only the share `negative_sampling_rate` of the non-clicks was kept."""
+    return click_rate / (click_rate + (1 - click_rate) / negative_sampling_rate)
+
+
+def decode_baseline(checkpoint_blob: bytes) -> GateBaseline | None:
+    """Raise `msgspec.DecodeError` if the checkpoint is malformed."""
+    checkpoint = decode_value(checkpoint_blob, _Checkpoint)
+    baseline, rate = checkpoint.gate_baseline, checkpoint.settings.negative_sampling_rate
+    if baseline is None or rate == 1:
+        return baseline
+    return replace(
+        baseline,
+        click_rate=remove_sampling(baseline.click_rate, rate),
+        site_click_rates={site: remove_sampling(value, rate) for site, value in baseline.site_click_rates.items()},
+        normalized_entropy=None,
+        before_override=None,
+    )

@@ -1,0 +1,293 @@
+"""Keeps every included split with a worker that can read it, and moves splits by the workers' progress.
+
+A worker with a shard's credential has all of that shard's splits, as does each standby. The rest have at most one owner
+in the pool. See journal/rebalancing.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from detnewton.formats.reports import MoveCause
+from detnewton.formats.splits import Split
+from detnewton.retrain.assignment import Pool, plan_assignment
+from detnewton.retrain.balancing import Balancer
+from detnewton.retrain.projection import Projection
+from detnewton.retrain.readers import MAX_ATTEMPT_COUNT, Readers
+from detnewton.retrain.workers import Worker
+
+_MIN_GAIN_SECONDS = 0.3
+_MIN_GAIN_SHARE = 0.15
+"""A worker is relieved if that ends its round earlier by `_MIN_GAIN_SECONDS` and by this share of the round."""
+_RECONNECT_SECONDS = 2.0
+"""When most readers of a file disconnect, the cause is probably a relay, and their splits stay for this long."""
+
+
+@dataclass(frozen=True)
+class Move:
+    worker: Worker
+    cause: MoveCause
+    recipients: dict[int, Worker]
+    """By split."""
+
+
+class Allocator:
+    def __init__(self, readers: Readers) -> None:
+        self._readers = readers
+        self._table = readers.table
+        self._workers = readers.workers
+        self._owners: dict[int, Worker] = {}
+        """The pool's splits."""
+        self._holders: dict[int, set[int]] = defaultdict(set)
+        self._included: set[int] = set()
+        self._unowned: set[int] = set()
+        self._changed_splits: dict[Worker, list[int]] = {}
+        self._stale_workers: set[Worker] = set()
+        self._split_indices: dict[Split | None, int] = {}
+        self._indexed_count = 0
+
+    def refresh_worker(self, worker: Worker) -> None:
+        """Take a change of the worker's connection, inventory or error into account at the next `update_owners`."""
+        self._stale_workers.add(worker)
+
+    def record_loads(self, worker: Worker, indices: Iterable[int]) -> None:
+        for index in worker.resident_splits.intersection(indices):
+            self._holders[index].add(worker.index)
+
+    def get_split_count(self) -> int:
+        """Return the number of included splits, placeholders aside."""
+        return len(self._included)
+
+    def get_owner(self, index: int) -> Worker | None:
+        shard_workers = self._readers.shard_workers.get(self._table.records[index].shard_index, ())
+        return self._owners.get(index) or next(iter(shard_workers), None)
+
+    def assign_files(self, may_divide: bool) -> None:
+        """Make the first assignment of the pool. `may_divide` is False if a checkpoint has fixed the splits."""
+        table, filter_readers = self._table, _ReaderFilter(self._readers)
+        readers = {
+            index: group
+            for index in np.flatnonzero(table.columns.is_active).tolist()
+            if not self._has_shard_worker(index) and len(group := filter_readers.get_readers(index))
+        }
+        if not readers:
+            return
+        file_readers = {table.get_split(index).file: group for index, group in readers.items()}
+        fixed_splits = None if may_divide else [table.get_split(index) for index in readers]
+        owners = plan_assignment(file_readers, self._describe_pool(), fixed_splits)
+        part_counts = {split.file: split.part_count for split in owners}
+        for index in list(readers) if may_divide else ():
+            readers |= dict.fromkeys(table.divide_file(index, part_counts[table.get_split(index).file]), readers[index])
+        self._refresh_caches(self._workers)
+        worker_splits = defaultdict(list)
+        for index in readers:
+            self._owners[index] = self._workers[owners[table.get_split(index)]]
+            worker_splits[self._owners[index]].append(index)
+        for worker, indices in worker_splits.items():
+            # Reading starts at once, and the splits that are cheapest to move come last among those to load.
+            indices.sort(key=lambda index: (index in worker.resident_splits, -table.get_split(index).byte_count))
+            self._changed_splits[worker] = indices
+        self._included = set(readers)
+
+    def set_included(self, is_included: np.ndarray) -> None:
+        included = set(np.flatnonzero(is_included & ~self._table.columns.is_placeholder).tolist())
+        added, removed = included - self._included, self._included - included
+        self._included, self._unowned = included, (self._unowned | added) - removed
+        for index in removed:
+            self._take_split(index)
+        for shard_index in {self._table.records[index].shard_index for index in added | removed}:
+            self._stale_workers.update(self._readers.shard_workers.get(shard_index, ()))
+
+    def update_owners(self, projection: Projection, now: float) -> list[Move]:
+        """Find an owner for each split that has none, or whose owner is lost, is silent or has failed to read it."""
+        self._refresh_stale_workers()
+        filter_readers = _ReaderFilter(self._readers)
+        causes = self._find_stranded_splits(now)
+        orphans = [index for index in self._unowned | causes.keys() if len(filter_readers.get_readers(index))]
+        if not orphans:
+            return []
+        balancer = self._create_balancer(projection, filter_readers)
+        for index in sorted(orphans, key=lambda index: (-self._table.columns.byte_counts[index], index)):
+            balancer.assign_split(index)
+        recipients = set(balancer.owners.values())
+        balancer.relieve_workers(recipients, self._compute_even_time(balancer.finish_times, projection))
+        return self._apply_moves(balancer.owners, causes)
+
+    def rebalance_workers(self, projection: Projection, elapsed_seconds: float) -> list[Move]:
+        """Spread the unfinished splits of the workers that would finish well after their peers."""
+        finish_times = projection.finish_times
+        even_time = self._compute_even_time(finish_times, projection)
+        min_gain = max(_MIN_GAIN_SECONDS, _MIN_GAIN_SHARE * (elapsed_seconds + even_time))
+        earliest_times = projection.least_slowness * projection.remaining_work
+        filter_readers, stragglers = _ReaderFilter(self._readers), []
+        for worker in (self._workers[index] for index in np.flatnonzero(earliest_times > even_time + min_gain)):
+            groups = map(filter_readers.get_readers, self._list_movable_splits(worker.index))
+            distinct_groups = {id(group): group for group in groups if len(group)}.values()
+            if any(np.quantile(finish_times[g], 0.25, method="lower") < earliest_times[worker.index] - min_gain for g in distinct_groups):
+                stragglers.append(worker.index)
+        if not stragglers:
+            return []
+        balancer = self._create_balancer(projection, filter_readers)
+        balancer.relieve_workers(stragglers, even_time)
+        if not (balancer.finish_times[stragglers] < finish_times[stragglers] - min_gain).any():
+            return []
+        return self._apply_moves(balancer.owners, {})
+
+    def commit_changes(self, now: float) -> list[Worker]:
+        """Give each worker whose splits have changed its next allocation, and return those workers."""
+        changes, self._changed_splits = self._changed_splits, {}
+        changed = [worker for worker, splits in changes.items() if splits != worker.splits]
+        for worker in changed:
+            worker.set_splits(changes[worker], self._table.columns.byte_counts[changes[worker]].tolist(), now)
+        return changed
+
+    def _describe_pool(self) -> Pool:
+        holders = defaultdict(list)
+        inventories = [worker.inventory if worker.is_usable else None for worker in self._workers]
+        for index, inventory in enumerate(inventories):
+            for split in inventory.cached_splits if inventory else ():
+                holders[split].append(index)
+        return Pool(
+            names=[worker.name for worker in self._workers],
+            thread_counts=np.array([max(item.thread_count, 1) if item else 1 for item in inventories], float),
+            memory_limits=np.array([max(item.memory_limit, 0) if item else 0 for item in inventories], float),
+            holders=dict(holders),
+        )
+
+    def _has_shard_worker(self, index: int) -> bool:
+        shard_index = self._table.records[index].shard_index
+        return any(self._readers.can_read_shard(w, shard_index) for w in self._readers.shard_workers.get(shard_index, ()))
+
+    def _refresh_caches(self, workers: Iterable[Worker]) -> None:
+        if self._indexed_count != len(self._table):
+            self._split_indices = {record.split: index for index, record in enumerate(self._table.records)}
+            self._indexed_count = len(self._table)
+        for worker in workers:
+            if worker.inventory is None:
+                continue
+            for index in worker.resident_splits:
+                self._holders[index].discard(worker.index)
+            cached = (self._split_indices.get(split) for split in worker.inventory.cached_splits)
+            worker.resident_splits = worker.announced_splits | {index for index in cached if index is not None}
+            self.record_loads(worker, worker.resident_splits)
+
+    def _refresh_stale_workers(self) -> None:
+        workers, self._stale_workers = sorted(self._stale_workers, key=lambda worker: worker.index), set()
+        if not workers:
+            return
+        self._refresh_caches(workers)
+        shard_splits, readers = self._table.shard_splits, self._readers
+        peers = {peer: None for w in workers for i in readers.worker_shards.get(w, ()) for peer in readers.shard_workers[i]}
+        for worker in peers:
+            indices = [
+                index
+                for shard_index in readers.worker_shards[worker]
+                if readers.can_read_shard(worker, shard_index) and self._owners.keys().isdisjoint(shard_splits[shard_index])
+                for index in shard_splits[shard_index]
+                if index in self._included
+            ]
+            if worker.inventory is not None:
+                self._changed_splits[worker] = indices
+        for shard_index in {index for worker in peers for index in readers.worker_shards[worker]}:
+            unowned = [index for index in shard_splits[shard_index] if index in self._included and index not in self._owners]
+            if unowned and self._has_shard_worker(unowned[0]) and self._owners.keys().isdisjoint(shard_splits[shard_index]):
+                self._unowned.difference_update(unowned)
+            else:
+                self._unowned.update(unowned)
+        for worker in (worker for worker in workers if worker.is_pool_member and worker.inventory):
+            for index in [index for index in worker.splits if worker.index not in readers.get_pool_readers(index)]:
+                if self._owners.get(index) is worker:
+                    self._take_split(index)
+                    self._unowned.add(index)
+
+    def _find_stranded_splits(self, now: float) -> dict[int, MoveCause]:
+        causes: dict[int, MoveCause] = {}
+        is_outage_by_group: dict[int, bool] = {}
+        for worker in self._workers:
+            if worker.is_usable and not (worker.is_silent or worker.failures):
+                continue
+            for index in worker.splits if worker.is_pool_member else ():
+                if self._owners.get(index) is not worker:
+                    continue
+                if worker.error or index in worker.failures:
+                    causes[index] = MoveCause.FAILED
+                elif worker.is_silent:
+                    causes[index] = MoveCause.SILENT
+                elif not worker.is_connected:
+                    group = self._readers.get_pool_readers(index)
+                    if id(group) not in is_outage_by_group:
+                        is_outage_by_group[id(group)] = self._is_outage([self._workers[i] for i in group], now)
+                    if not is_outage_by_group[id(group)]:
+                        causes[index] = MoveCause.DISCONNECTED
+        return causes
+
+    @staticmethod
+    def _is_outage(readers: list[Worker], now: float) -> bool:
+        lost_count = sum(not w.is_connected and now < w.connection_changed_at + _RECONNECT_SECONDS for w in readers)
+        return lost_count > sum(worker.is_connected for worker in readers)
+
+    def _compute_even_time(self, finish_times: np.ndarray, projection: Projection) -> float:
+        """Return the finish time if the pool's remaining work could be spread in proportion to the speeds."""
+        speeds = np.array([w.is_pool_member and w.is_usable and not w.is_silent for w in self._workers]) / projection.slowness
+        return float(finish_times @ speeds / speeds.sum()) if speeds.any() else 0.0
+
+    def _list_movable_splits(self, worker_index: int) -> list[int]:
+        worker = self._workers[worker_index]
+        unfinished = [] if worker.has_answered else worker.splits[worker.workload.done_count :]
+        return [index for index in unfinished if self._owners.get(index) is worker and index not in worker.failures]
+
+    def _create_balancer(self, projection: Projection, filter_readers: "_ReaderFilter") -> Balancer:
+        return Balancer(
+            finish_times=projection.finish_times,
+            slowness=projection.slowness,
+            get_readers=filter_readers.get_readers,
+            get_holders=self._holders.__getitem__,
+            list_movable_splits=self._list_movable_splits,
+            byte_counts=np.maximum(self._table.columns.byte_counts, 1.0),
+            compute_cost=projection.compute_cost,
+            load_cost=projection.load_cost,
+        )
+
+    def _apply_moves(self, owners: dict[int, int], causes: dict[int, MoveCause]) -> list[Move]:
+        recipients: dict[tuple[Worker, MoveCause], dict[int, Worker]] = defaultdict(dict)
+        for index, recipient in ((index, self._workers[owner]) for index, owner in owners.items()):
+            if (old_owner := self._owners.get(index)) is recipient:
+                continue
+            if old_owner is not None:
+                recipients[old_owner, causes.get(index, MoveCause.SLOW)][index] = recipient
+            self._take_split(index)
+            self._unowned.discard(index)
+            self._owners[index] = recipient
+            self._edit_splits(recipient).append(index)
+        return [Move(worker, cause, moved) for (worker, cause), moved in recipients.items()]
+
+    def _take_split(self, index: int) -> None:
+        """Take the split from its owner in the pool, or else from the workers with its shard's credential."""
+        shard_workers = self._readers.shard_workers.get(self._table.records[index].shard_index, [])
+        for worker in [self._owners.pop(index)] if index in self._owners else shard_workers:
+            if index in (splits := self._edit_splits(worker)):
+                splits.remove(index)
+
+    def _edit_splits(self, worker: Worker) -> list[int]:
+        if worker not in self._changed_splits:
+            self._changed_splits[worker] = list(worker.splits)
+        return self._changed_splits[worker]
+
+
+class _ReaderFilter:
+    """The pool's readers of each split that could take it at one moment."""
+
+    def __init__(self, readers: Readers) -> None:
+        self._readers = readers
+        self._is_eligible = np.array([w.is_usable and not w.is_silent for w in readers.workers], bool)
+        self._groups: dict[tuple[int, ...], np.ndarray] = {}
+
+    def get_readers(self, index: int) -> np.ndarray:
+        group = self._readers.get_pool_readers(index)
+        failed = [worker.index for worker in self._readers.failures.get(index, ())]
+        if (key := (id(group), *failed)) not in self._groups:
+            is_eligible = self._is_eligible[group] & (len(failed) < MAX_ATTEMPT_COUNT)
+            self._groups[key] = group[is_eligible & ~np.isin(group, failed) if failed else is_eligible]
+        return self._groups[key]

@@ -1,0 +1,77 @@
+"""Projects each worker's finish time from its progress, relative to its peers'. See journal/rebalancing.md."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from detnewton.retrain.workers import Worker
+
+_COMPUTE_TO_LOAD_RATIO = 0.1
+"""Assumed in the round that measures the load cost, in which the two cannot be told apart."""
+_DEFAULT_LOAD_COST = 1e-9
+
+
+@dataclass(frozen=True)
+class Projection:
+    """Arrays are indexed by worker. A cost is the median worker's seconds for one byte."""
+
+    compute_cost: float
+    load_cost: float
+    slowness: np.ndarray
+    least_slowness: np.ndarray
+    """If the split in progress were about to finish. Only this is evidence against a worker."""
+    remaining_work: np.ndarray
+    """In seconds at a slowness of 1."""
+
+    @property
+    def finish_times(self) -> np.ndarray:
+        return np.asarray(self.slowness * self.remaining_work)
+
+
+class CostModel:
+    """The first request measures the cost of loading, and each later one its own cost of computing."""
+
+    def __init__(self) -> None:
+        self._load_cost = _DEFAULT_LOAD_COST
+        self._compute_cost = _COMPUTE_TO_LOAD_RATIO * _DEFAULT_LOAD_COST
+        self._is_load_cost_final = False
+        self._has_measured = False
+
+    def start_request(self) -> None:
+        self._is_load_cost_final = self._has_measured
+
+    def project_workers(self, workers: list[Worker]) -> Projection:
+        """Also store each measured slowness in its worker, for the rounds in which it has not reported yet."""
+        rows = [
+            (*w.workload.measure_progress(), *w.workload.total, w.workload.busy_seconds * w.workload.has_report, w.slowness)
+            for w in workers
+        ]
+        values = np.array(rows, float).reshape(-1, 8).T
+        done, current, total, (busy_seconds, slowness) = values[:2], values[2:4], values[4:6], values[6:]
+        is_measured = (busy_seconds > 0) & (total[0] > 0)
+        # A worker that reports no completed bytes is assumed to be halfway through its first split.
+        estimate = np.where(done[0] > 0, done, current / 2)
+        if is_measured.any():
+            self._update_costs(busy_seconds[is_measured], *estimate[:, is_measured])
+        costs = np.array([self._compute_cost, self._load_cost])
+        slowness = np.divide(busy_seconds, costs @ estimate, out=np.maximum(slowness, 1.0), where=is_measured)
+        least_slowness = np.divide(busy_seconds, costs @ (done + current), out=np.zeros(len(rows)), where=is_measured)
+        for index in np.flatnonzero(is_measured).tolist():
+            workers[index].slowness = float(least_slowness[index])
+        remaining_work = np.maximum(costs @ (total - done), 0.0)
+        return Projection(self._compute_cost, self._load_cost, slowness, least_slowness, remaining_work)
+
+    def _update_costs(self, busy_seconds: np.ndarray, done_bytes: np.ndarray, loaded_bytes: np.ndarray) -> None:
+        self._has_measured = True
+        if self._is_load_cost_final:
+            compute_cost = compute_lower_median((busy_seconds - self._load_cost * loaded_bytes) / done_bytes)
+            self._compute_cost = max(compute_cost, 1e-3 * self._load_cost)
+        else:
+            self._load_cost = compute_lower_median(busy_seconds / (loaded_bytes + _COMPUTE_TO_LOAD_RATIO * done_bytes))
+            self._compute_cost = _COMPUTE_TO_LOAD_RATIO * self._load_cost
+
+
+def compute_lower_median(values: np.ndarray) -> float:
+    """Of two workers, the faster one is the standard."""
+    return float(np.sort(values)[math.ceil(len(values) / 2) - 1])

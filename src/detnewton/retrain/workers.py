@@ -1,0 +1,142 @@
+"""What the leader knows of each worker: its allocation, its reports, and how far it has come in the open round."""
+
+import bisect
+import math
+from itertools import accumulate
+
+from detnewton.retrain.messages import (
+    PROGRESS_INTERVAL_SECONDS,
+    Inventory,
+    SplitFailure,
+    WorkerIdentity,
+    WorkerProgress,
+)
+
+
+class Workload:
+    """One worker's work on one request, in bytes along its allocation. A pair is (evaluated, loaded) bytes."""
+
+    def __init__(self) -> None:
+        self.splits_to_load: set[int] = set()
+        self.done_bytes = 0.0
+        self.busy_seconds = 0.0
+        self.has_report = False
+        self._bounds = [0.0]
+        self._load_bounds = [0.0]
+
+    @property
+    def total(self) -> tuple[float, float]:
+        return self._bounds[-1], self._load_bounds[-1]
+
+    @property
+    def done_count(self) -> int:
+        """The number of splits that are finished."""
+        return bisect.bisect_right(self._bounds, self.done_bytes * (1 + 1e-9)) - 1
+
+    @property
+    def completed_share(self) -> float:
+        return self.done_bytes / self._bounds[-1]  if self._bounds[-1] else 0.0
+
+    def set_splits(self, splits: list[int], byte_counts: list[float]) -> None:
+        # An empty file takes time too, and its completion must be visible.
+        sizes = [max(byte_count, 1.0) for byte_count in byte_counts]
+        self._bounds = [0.0, *accumulate(sizes)]
+        load_sizes = (size * (index in self.splits_to_load) for index, size in zip(splits, sizes, strict=True))
+        self._load_bounds = [0.0, *accumulate(load_sizes)]
+        self.done_bytes = min(self.done_bytes, self._bounds[-1])
+
+    def measure_progress(self) -> tuple[float, float, float, float]:
+        """Return the pair that is done, then the pair of the whole split that is in progress."""
+        count, bounds, load_bounds = self.done_count, self._bounds, self._load_bounds
+        if count == len(bounds) - 1:
+            return bounds[-1], load_bounds[-1], 0.0, 0.0
+        size, load_size = bounds[count + 1] - bounds[count], load_bounds[count + 1] - load_bounds[count]
+        return self.done_bytes, load_bounds[count] + load_size * (self.done_bytes - bounds[count]) / size, size, load_size
+
+
+class Worker:
+    def __init__(self, identity: WorkerIdentity, index: int) -> None:
+        self.identity = identity
+        self.name = identity.name
+        self.index = index
+        self.is_connected = False
+        self.connection_changed_at = 0.0
+        self.inventory: Inventory | None = None
+        self.error = ""
+        """Why its contributions are not trusted until it reconnects."""
+        self.is_silent = False
+        self.silent_since = math.inf
+        """The later of its last message and the oldest request since then; infinite if it owes no answer."""
+        self.splits: list[int] = []
+        self.allocations: list[list[int]] = []
+        """The splits of each allocation, by its number less 1."""
+        self.resident_splits: set[int] = set()
+        self.announced_splits: set[int] = set()
+        """Reported as loaded, with the right content, over the present connection."""
+        self.failures: dict[int, SplitFailure] = {}
+        self.read_byte_count = 0
+        self.workload = Workload()
+        self.has_answered = False
+        self.slowness = 1.0
+        """Its time for a given amount of work as a multiple of the median worker's, when it was last measured."""
+        self._byte_counts: list[float] = []
+        self._reported_byte_count = 0
+
+    @property
+    def is_pool_member(self) -> bool:
+        return self.identity.shard is None
+
+    @property
+    def is_usable(self) -> bool:
+        return self.is_connected and self.inventory is not None and not self.error
+
+    @property
+    def is_blocked(self) -> bool:
+        """It cannot answer until a failed split loads or is taken from it."""
+        return bool(self.failures) and not self.failures.keys().isdisjoint(self.splits)
+
+    @property
+    def has_completed(self) -> bool:
+        return self.workload.has_report and self.workload.done_count == len(self.splits)
+
+    def set_connected(self, is_connected: bool, now: float) -> None:
+        self.is_connected, self.connection_changed_at = is_connected, now
+        if is_connected:
+            # It may be a new process, with other files and an empty cache.
+            self.inventory, self.error, self.is_silent, self.silent_since = None, "", False, now
+            self.announced_splits, self.failures, self.has_answered = set(), {}, False
+
+    def set_splits(self, splits: list[int], byte_counts: list[float], now: float) -> None:
+        self.splits, self._byte_counts = splits, byte_counts
+        self.allocations.append(splits)
+        self.workload.splits_to_load.update(index for index in splits if index not in self.resident_splits)
+        self.workload.set_splits(splits, byte_counts)
+        self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
+
+    def start_request(self, now: float) -> None:
+        self.has_answered, self.workload = False, Workload()
+        self.workload.splits_to_load = set(self.splits) - self.resident_splits
+        self.workload.set_splits(self.splits, self._byte_counts)
+        if self.splits:
+            self.silent_since = min(self.silent_since, now)
+
+    def record_message(self, now: float) -> None:
+        self.is_silent, self.silent_since = False, now if self.splits and not self.has_answered else math.inf
+
+    def record_progress(self, report: WorkerProgress, round_number: int) -> None:
+        # The count starts again in a new process.
+        previous_count = self._reported_byte_count if report.read_byte_count >= self._reported_byte_count else 0
+        self.read_byte_count += report.read_byte_count - previous_count
+        self._reported_byte_count = report.read_byte_count
+        is_current = report.round_number == round_number and report.allocation_number in (None, len(self.allocations))
+        if is_current and not self.has_answered and 0 <= report.completed_share <= 1 + 1e-9 and report.busy_seconds >= 0:
+            self.workload.done_bytes = min(report.completed_share, 1.0) * self.workload.total[0]
+            self.workload.busy_seconds, self.workload.has_report = report.busy_seconds, True
+
+    def record_answer(self, response_seconds: float) -> None:
+        if not self.has_completed:
+            # It finished within one interval of its last report; the rest of the response time is the network's.
+            workload = self.workload
+            workload.busy_seconds = min(response_seconds, workload.busy_seconds + PROGRESS_INTERVAL_SECONDS)
+            workload.done_bytes, workload.has_report = workload.total[0], True
+        self.has_answered, self.silent_since = True, math.inf
