@@ -1,0 +1,186 @@
+"""What release 0.1.0 stored is read, audited, restored and retrained on, through the commands and the HTTP API only.
+
+`write_fixtures.py` describes the archives.
+"""
+
+import contextlib
+import json
+import re
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+from scipy.special import expit
+
+from detnewton import Model
+from detnewton.cluster.ports import HOST, PortReservations
+from tests.support.commands import COMMAND, run_command
+from tests.support.http import send_request
+from tests.support.reference import compute_model_gap
+from tests.support.waiting import wait_until
+
+MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
+# The stored records and the unfinished retrain are older than the default retention and deadline.
+CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]
+RETRAIN_KEYS = ("id", "snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
+
+
+def run_checked(*arguments):
+    result = run_command(*arguments)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def audit_directory(directory):
+    return json.loads(run_checked("audit", "--state-directory", directory, "--json"))
+
+
+def read_responses(directory):
+    """Return what release 0.1.0 answered, by path, just before its cluster stopped."""
+    return json.loads((directory / "responses.json").read_text())
+
+
+def fetch_json(cluster, path):
+    def fetch_body():
+        status, _, body = send_request(cluster.urls[0] + path, cluster.reader_token)
+        assert status in (200, 503), (path, status, body)
+        return status == 200 and body
+
+    return json.loads(wait_until(fetch_body))
+
+
+def assert_contains(actual, expected, path):
+    """Compare JSON values. Objects in `actual` may have gained keys."""
+    if isinstance(expected, dict):
+        for key, value in expected.items():
+            assert key in actual, f"{path} lacks {key!r}"
+            assert_contains(actual[key], value, f"{path}.{key}")
+    elif isinstance(expected, list):
+        assert len(actual) == len(expected), path
+        for index, values in enumerate(zip(actual, expected, strict=True)):
+            assert_contains(*values, f"{path}[{index}]")
+    else:
+        assert actual == expected, path
+
+
+def assert_versions_are_served(cluster, responses):
+    for path in filter(re.compile(r"/v1/(models|rounds)/\d+").fullmatch, responses):
+        assert_contains(fetch_json(cluster, path), responses[path], path)
+    version_count = responses["/v1/models/latest"]["version"]
+    listing = fetch_json(cluster, f"/v1/models?limit=100&before={version_count + 1}")
+    assert_contains(listing, responses["/v1/models?limit=100"], "the version list")
+
+
+def assert_is_optimal(model, data_directory, snapshot):
+    assert (model.snapshot, model.converged, model.missing_shards) == (snapshot, True, [])
+    assert compute_model_gap(model, sorted((data_directory / snapshot).glob("*.parquet"))) <= 1e-8
+
+
+@pytest.mark.parametrize(("name", "replica_count"), [("replicas-1", 1), ("replicas-3", 3), ("backup", 1)])
+def test_audit_replays_every_round(extract_fixture, name, replica_count):
+    directory = extract_fixture(name)
+    responses = read_responses(directory)
+    rounds = [body for path, body in responses.items() if path.startswith("/v1/rounds/")]
+    assert {(body["kind"], body["uses_reference"]) for body in rounds} >= {("pooled", False), ("determinantal", True)}
+    assert any(body["absent_shards"] for body in rounds)
+    expected = {
+        "replica_count": replica_count,
+        "version_count": responses["/v1/models/latest"]["version"],
+        "replayed_count": len(rounds),
+    }
+    assert_contains(audit_directory(directory / ("backup" if name == "backup" else "state")), expected, "the report")
+
+
+def test_audit_replays_every_curvature(extract_fixture):
+    report = audit_directory(extract_fixture("baselines"))
+    assert report["replayed_count"] == report["version_count"] > 30
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_cluster_continues_from_a_state_directory(extract_fixture, start_cluster, replica_count):
+    data_directory, directory = extract_fixture("data"), extract_fixture(f"replicas-{replica_count}")
+    responses, state_directory = read_responses(directory), directory / "state"
+    unfinished, *finished = responses["/v1/retrains"]["retrains"]
+    assert (unfinished["state"], {status["state"] for status in finished}) == ("delayed", {"published", "rejected"})
+    cluster = start_cluster(
+        data_directory, *CLUSTER_OPTIONS, replica_count=replica_count, state_directory=state_directory
+    )
+    assert_versions_are_served(cluster, responses)
+    for status in finished:
+        path = f"/v1/retrains/{status['id']}"
+        assert_contains(fetch_json(cluster, path), {key: status[key] for key in (*RETRAIN_KEYS, "settings")}, path)
+    assert_contains(fetch_json(cluster, "/v1/schedule")["settings"], responses["/v1/schedule"]["settings"], "schedule")
+
+    status = cluster.client.wait_for_retrain(unfinished["id"], timeout_seconds=120)
+    assert status.state == "published", status.reason
+    assert status.version > responses["/v1/models/latest"]["version"]
+    assert_is_optimal(cluster.client.get_model(), data_directory, "hour-5")
+
+    (data_directory / "hour-6" / responses["/v1/schedule"]["settings"]["marker"]).touch()
+    assert_is_optimal(cluster.client.wait_for_model(status.version, timeout_seconds=120), data_directory, "hour-6")
+
+    first_model = responses[f"/v1/models/{finished[-1]['version']}"]
+    reverted = cluster.client.revert_model(first_model["version"])
+    assert reverted.coefficients == first_model["coefficients"]
+    cluster.stop()
+    report = audit_directory(state_directory)
+    assert (report["version_count"], report["expired_count"]) == (reverted.version, 0)
+
+
+def test_restored_backup_is_served_and_retrained_on(extract_fixture, start_cluster, tmp_path):
+    data_directory, directory = extract_fixture("data"), extract_fixture("backup")
+    responses = read_responses(directory)
+    target = ["--data-directory", tmp_path / "state/replicas/replica-0"]
+    run_checked("restore", directory / "backup", *target, "--minimum-version", 100)
+    cluster = start_cluster(data_directory, *CLUSTER_OPTIONS, replica_count=1)
+    assert_versions_are_served(cluster, responses)
+    expected = responses["/v1/models/published"] | {"version": 101}
+    assert_contains(fetch_json(cluster, "/v1/models/published"), expected, "the published model")
+
+    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-6"), timeout_seconds=120)
+    assert status.state == "published", status.reason
+    assert_is_optimal(cluster.client.get_model(), data_directory, "hour-6")
+    cluster.stop()
+    assert audit_directory(tmp_path / "state")["version_count"] >= status.version > 101
+
+
+@contextlib.contextmanager
+def run_node(*arguments):
+    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
+        try:
+            yield
+        finally:
+            process.terminate()
+
+
+def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):
+    data_directory, directory = extract_fixture("data"), extract_fixture("deployment")
+    assert (data_directory / "hour-6/_manifest.json").exists()
+    config_path, credential_directory = directory / "deployment.toml", directory / "credentials"
+    with contextlib.ExitStack() as stack:
+        ports = stack.enter_context(PortReservations())
+        replica_port, relay_port = ports.reserve_free_port(), ports.reserve_free_port()
+        text = config_path.read_text().replace(':7400"', f':{replica_port}"').replace("= 7410", f"= {relay_port}")
+        config_path.write_text(re.sub(r'(?m)^root = ".*"', f'root = "{data_directory}"', text))
+        stack.enter_context(run_node("coordinator", "--config", config_path, "--name", "replica-0"))
+        stack.enter_context(run_node("relay", "--config", config_path, "--name", "relay-0"))
+        for path in (data_directory / "hour-6").glob("*.parquet"):
+            site = ["--site", "eu"] if path.stem == "small" else []
+            stack.enter_context(run_node("worker", "--config", config_path, "--name", path.stem, *site))
+        connection = ["--url", f"https://{HOST}:{replica_port}", "--connect-timeout", 120]
+        connection += ["--token-file", credential_directory / "operator.token"]
+        connection += ["--ca-file", credential_directory / "ca.crt"]
+        run_checked("retrain", "hour-6", "--wait", "--minimum-coverage", 1, "--warm-start", MODEL_PATH, *connection)
+        model = Model.decode_json(run_checked("model", "get", *connection))
+    assert model.l2 == 1e-4
+    assert_is_optimal(model, data_directory, "hour-6")
+
+
+def test_model_file_gives_the_documented_probabilities(extract_fixture):
+    table = pq.read_table(extract_fixture("data") / "hour-6/small.parquet")
+    stored = json.loads(MODEL_PATH.read_text())
+    features = np.column_stack([table[name].to_numpy() for name in stored["feature_names"]]).astype(float)
+    expected = expit(features @ stored["coefficients"] + stored["intercept"])
+    np.testing.assert_allclose(Model.load(MODEL_PATH).predict_proba(table), expected, rtol=1e-12)
