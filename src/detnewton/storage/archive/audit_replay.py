@@ -3,7 +3,7 @@
 import multiprocessing
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -12,6 +12,8 @@ import msgspec
 from threadpoolctl import threadpool_limits
 
 from detnewton.errors import AuditError
+from detnewton.formats.codec import decode_value
+from detnewton.formats.v1 import replay as v1_replay
 from detnewton.retrain.replay import VerifiedRound, verify_record
 from detnewton.storage.archive.audit_chain import check_equal
 from detnewton.storage.archive.entry import Entry
@@ -21,6 +23,17 @@ from detnewton.storage.archive.offline import read_blob
 _MAX_SERIAL_SECONDS = 1.5
 """About the time that a pool of processes takes to start."""
 _MAX_PROCESS_COUNT = 16
+
+_ReadBlob = Callable[[str], bytes]
+_Verified = VerifiedRound | v1_replay.VerifiedRound
+_VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] = {
+    1: v1_replay.verify_record,
+    2: verify_record,
+}
+
+
+class _RecordHeader(msgspec.Struct):
+    format_version: int
 
 
 def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
@@ -53,18 +66,33 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
 
     try:
         with threadpool_limits(1):
-            verified = verify_record(entry.record_digest, get_dependency)
+            verified = _verify_record(entry.record_digest, get_dependency)
     except AuditError as error:
         raise AuditError(f"version {version}: {error}") from error
     _compare_with_entry(verified, entry, indexes[0].read_entry(version - 1).entry if version > 1 else None)
     return True
 
 
-def _compare_with_entry(verified: VerifiedRound, entry: Entry, parent: Entry | None) -> None:
+def _verify_record(digest: str, get_dependency: _ReadBlob) -> _Verified:
+    try:
+        format_version = decode_value(get_dependency(digest), _RecordHeader).format_version
+    except msgspec.DecodeError as error:
+        raise AuditError(f"record {digest} is malformed: {error}") from error
+    if format_version not in _VERIFIERS_BY_FORMAT_VERSION:
+        raise AuditError(f"record {digest} has format_version {format_version}, which this release cannot read")
+    return _VERIFIERS_BY_FORMAT_VERSION[format_version](digest, get_dependency)
+
+
+def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:
+    """Compare as JSON values: decoding into today's structs would add fields that an older record lacks."""
+    return bool(msgspec.json.decode(msgspec.json.encode(recorded)) == msgspec.json.decode(served_json))
+
+
+def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None) -> None:
     version = entry.version
-    if verified.model != entry.decode_model():
+    if not _is_served(verified.model, entry.model):
         raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
-    if msgspec.to_builtins(verified.summary) != msgspec.to_builtins(entry.decode_summary()):
+    if not _is_served(verified.summary, entry.summary):
         raise AuditError(f"version {version}: the served summary differs from the recorded one")
     checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
     check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
