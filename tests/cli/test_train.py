@@ -112,12 +112,12 @@ def test_a_later_run_may_use_an_older_snapshot(tmp_path, output_path):
     assert compute_model_gap(model, paths) <= 1e-8
 
 
-def test_files_that_are_in_no_shard_are_reported(tmp_path, output_path):
+def test_file_in_an_unknown_format_is_an_error(tmp_path, output_path):
     write_shards(tmp_path / "data", shard_count=2)
-    for name in ("rows.orc", "_rows.parquet", "_SUCCESS", ".rows.parquet.crc"):
-        (tmp_path / "data" / name).touch()
-    _, result = train_model(tmp_path / "data", output_path)
-    assert f"warning: ignoring {tmp_path}/data/rows.orc and 1 more: " in result.stderr
+    (tmp_path / "data/rows.orc").write_bytes(b"ORC")
+    result = run_command("train", tmp_path / "data", "--output", output_path)
+    assert result.returncode == 2
+    assert "rows.orc: it may hold rows" in result.stderr
 
 
 def test_a_dangling_symbolic_link_is_a_bad_shard(tmp_path, output_path):

@@ -33,6 +33,10 @@ def test_relative_paths_start_at_the_file(tmp_path):
     assert config.snapshots.root == str(tmp_path / "data")
 
 
+def test_byte_order_mark_is_accepted(tmp_path):
+    assert load_text(tmp_path, "\ufeff" + MINIMAL) == load_text(tmp_path, MINIMAL)
+
+
 def test_documented_example_survives_writing(tmp_path):
     config = load_text(tmp_path, re.search(r"```toml\n(.*?)```", REFERENCE, re.DOTALL)[1])
     assert config.snapshots.root.startswith("s3://")

@@ -11,6 +11,8 @@ import pytest
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import load_shard
 from detnewton.data.splitting import split_file
+from detnewton.data.synthetic_files import write_shard
+from detnewton.data.synthetic_spec import SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 
@@ -56,6 +58,7 @@ def test_invalid_column_is_located(tmp_path, columns, expected):
         ({"weight": "label"}, "must be different columns"),
         ({"features": ("x", "z*")}, "features ['z*'] match none of the columns"),
         ({"features": ("label",)}, "features ['label'] match none of the columns"),
+        ({"exclude": ("x", "Y")}, "exclude ['Y'] match none of the columns"),
         ({"exclude": ("*",)}, "no feature is selected"),
     ],
 )
@@ -68,10 +71,10 @@ def test_settings_that_do_not_fit_the_file_are_refused(tmp_path, settings, expec
     ("content", "expected"),
     [
         (b"x,label\n1,0\n2,1\nn/a,0\n4,1\n", "column 'x', row 3: expected a number such as -1234.5, got 'n/a'"),
-        (b"x;label\n1,5;0\n", "column 'x', row 1: expected a number such as -1234.5, got '1,5'"),
+        (b"x;label\n1,5;0\n0.5;1\n", "column 'x', row 1: expected a number such as -1234.5, got '1,5'"),
         (b"x,label\n1,0\n,1\n", "column 'x', row 2: the cell is empty"),
         (b"x,label\n1,0\nnan,1\n", "column 'x', row 2: a value must be finite"),
-        (b"x,y,label\n1,2,0\n3,4", "Expected 3 columns, got 2"),
+        (b"x,y,label\n1,2,0\n3,4", "line 3 does not have the header's 3 fields"),
         (b"x,x,label\n1,2,0\n", "column 'x' occurs 2 times"),
         (b"1,0\n2,1\n", "column 'label' is missing; the columns are ['1', '0']"),
         (b"", "expected a header"),
@@ -155,3 +158,11 @@ def test_corrupt_buffer_length_names_the_shard(tmp_path):
     )
     with pytest.raises(DataUnavailableError, match=r"shard 's'.*a length is corrupt"):
         load_shard(str(tmp_path), "s", DataSettings(), 1)
+
+
+def test_flipped_bit_in_a_generated_file_is_detected(tmp_path):
+    path = write_shard(SyntheticSpec(shard_count=1, rows_per_shard=2000, feature_count=4), 0, tmp_path)
+    content = bytearray(path.read_bytes())
+    content[2000] ^= 1
+    path.write_bytes(content)
+    assert "checksum" in get_error_message(tmp_path, path.stem)

@@ -126,7 +126,7 @@ def test_directory_is_one_shard_whose_columns_are_matched_by_name(tmp_path):
     [
         ({"exclude": ("id", "tags")}, ["ad_1", "price[usd]", "ad_2", "ad.kind"]),
         ({"features": ("price[usd]", "ad_*")}, ["ad_1", "price[usd]", "ad_2"]),
-        ({"features": ("ad*", "ad_1"), "exclude": ("*2", "absent")}, ["ad_1", "ad.kind"]),
+        ({"features": ("ad*", "ad_1"), "exclude": ("*2", "id")}, ["ad_1", "ad.kind"]),
     ],
 )
 def test_features_are_selected_in_file_order(tmp_path, settings, expected):
@@ -143,6 +143,19 @@ def test_named_pandas_index_is_a_feature_only_if_selected_by_name(tmp_path, feat
     split_file(str(tmp_path / "shard.parquet"), tmp_path / "shards", 1)
     assert load_rows(tmp_path, features=features)[0].feature_names == expected
     assert load_rows(tmp_path / "shards", "part-00000", features=features)[0].feature_names == expected
+
+
+@pytest.mark.parametrize(("features", "expected"), [((), ["x"]), (("x", "Unnamed: 0"), ["Unnamed: 0", "x"])])
+def test_saved_unnamed_index_is_a_feature_only_if_selected_by_name(tmp_path, features, expected):
+    (tmp_path / "shard.csv").write_text("Unnamed: 0.1,Unnamed: 0,x,Label\n0,0,5,1\n")
+    assert load_rows(tmp_path, features=features)[0].feature_names == expected
+
+
+@pytest.mark.parametrize("scale", [1, 5, 18, 23, 37])
+def test_decimal_label_is_exact(tmp_path, scale):
+    labels = pa.array([Decimal(1), Decimal(0)], pa.decimal128(38, scale))
+    pq.write_table(pa.table({"x": [1, 2], "label": labels}), tmp_path / "shard.parquet")
+    assert load_rows(tmp_path)[3].tolist() == [1, 0]
 
 
 def test_summary_has_the_weighted_moments_of_the_training_rows(tmp_path):

@@ -1,5 +1,6 @@
 """Listing of snapshots and shards, and their fingerprints."""
 
+import gzip
 import os
 import shutil
 
@@ -8,7 +9,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_fingerprint
-from detnewton.data.snapshots import find_shard_files, get_snapshot_uri, list_shards, list_snapshots
+from detnewton.data.snapshots import find_files, find_shard_files, get_snapshot_uri, list_shards, list_snapshots
+from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
 
 
@@ -30,6 +32,55 @@ def test_shards_are_the_data_files_and_the_directories_that_hold_some(tmp_path):
     assert [file.path for file in find_shard_files(str(tmp_path), "spark")] == [
         f"{tmp_path}/spark.parquet/part-0.parquet"
     ]
+
+
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        ("part-1_$folder$", b""),
+        ("README.txt", b"Clicks"),
+        ("model.json", b'{"version": 1}'),
+        ("_temporary/0/part-1.parquet", b"PAR1"),
+        ("part-1.csv", b""),
+        ("part-1.csv.gz", gzip.compress(b"")),
+    ],
+    ids=lambda value: value if isinstance(value, str) else len(value),
+)
+def test_file_that_cannot_hold_rows_is_skipped(tmp_path, name, content):
+    create_files(tmp_path, "a.parquet", name)
+    (tmp_path / name).write_bytes(content)
+    assert list_shards(str(tmp_path)) == ["a"]
+
+
+@pytest.mark.parametrize("name", ["b.orc", "b.json", "b.parquet.tmp", "b/rows", "_b.parquet", "_key=1/b.parquet"])
+def test_file_that_may_hold_rows_is_an_error(tmp_path, name):
+    create_files(tmp_path, name)
+    (tmp_path / name).write_text('{"x": 1}\n{"x": 2}\n')
+    with pytest.raises(InputError, match="may hold rows"):
+        for shard in list_shards(str(tmp_path)):
+            count_rows(find_shard_files(str(tmp_path), shard)[0])
+
+
+def test_spark_file_without_a_format_suffix_is_read(tmp_path):
+    pq.write_table(pa.table({"x": [1, 2]}), tmp_path / "part-00000-5f0c2a9e-77b1.c000")
+    assert list(map(count_rows, find_files(str(tmp_path)))) == [2]
+
+
+@pytest.mark.parametrize("directory", ["", "data", "data/dt=1/hour=2"])
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (["data/_delta_log/00000000000000000000.json"], "Delta Lake"),
+        (["data/_spark_metadata/0"], "Spark streaming"),
+        (["metadata/00001-a.metadata.json"], "Iceberg"),
+        (["data/.hoodie/hoodie.properties", "data/dt=1/hour=2/.hoodie_partition_metadata"], "Hudi"),
+    ],
+)
+@pytest.mark.parametrize("list_files", [list_shards, find_files])
+def test_table_with_a_log_is_refused_by_name(tmp_path, directory, names, expected, list_files):
+    create_files(tmp_path, "data/dt=1/hour=2/part-0.parquet", *names)
+    with pytest.raises(InputError, match=expected):
+        list_files(str(tmp_path / directory))
 
 
 def test_two_entries_cannot_have_one_shard_name(tmp_path):

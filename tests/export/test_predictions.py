@@ -2,6 +2,7 @@ import io
 
 import numpy as np
 import pandas as pd
+import pyarrow as pa
 import pytest
 from scipy.special import expit
 
@@ -76,3 +77,32 @@ def test_invalid_arguments_are_refused(tmp_path, input_name, output_name, keep_c
     build_frame(2).drop(columns="position").to_parquet(tmp_path / "no-offset.parquet")
     with pytest.raises(InputError, match=message):
         score_file(MODEL, str(tmp_path / input_name), tmp_path / output_name, keep_columns)
+
+
+SINGLE_FEATURE_MODEL = build_model(feature_names=["x"], coefficients=[1.0])
+
+
+@pytest.mark.parametrize("suffix", READERS)
+def test_string_views_are_kept(tmp_path, suffix):
+    views = pa.array(["a", "b"], pa.string_view())
+    table = pa.table({"x": [1, 2], "id": views, "kind": pa.DictionaryArray.from_arrays([1, 0], views)})
+    with pa.ipc.new_file(tmp_path / "rows.arrow", table.schema) as writer:
+        writer.write_table(table)
+    score_file(SINGLE_FEATURE_MODEL, str(tmp_path / "rows.arrow"), tmp_path / f"scores{suffix}", ["id", "kind"])
+    assert READERS[suffix](tmp_path / f"scores{suffix}")[["id", "kind"]].to_numpy().tolist() == [["a", "b"], ["b", "a"]]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("b.orc", b"ORC", r"b\.orc: it may hold rows"),
+        ("b.csv", b"x,id\n1,a\n,\n2,b\n", "column 'x', row 2: the cell is empty"),
+        ("b.csv", b"x,id\n1,caf\xe9\n", "column 'id' cannot be kept.*UTF8"),
+    ],
+)
+def test_no_file_or_row_is_skipped(tmp_path, name, content, message):
+    (tmp_path / "a.txt").write_text("x,id\n1,a\n,\n")
+    assert score_file(SINGLE_FEATURE_MODEL, str(tmp_path), None, ["id"]) == 1
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(InputError, match=message):
+        score_file(SINGLE_FEATURE_MODEL, str(tmp_path), None, ["id"])

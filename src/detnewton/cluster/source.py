@@ -7,9 +7,9 @@ from urllib.parse import unquote
 
 from pyarrow import fs
 
-from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import validate_name
-from detnewton.data.snapshots import get_snapshot_uri, resolve_uri
+from detnewton.data.snapshots import get_entry, get_snapshot_uri, resolve_uri
 from detnewton.errors import InputError
 
 FALLBACK_SNAPSHOT_NAME = "data"
@@ -30,8 +30,7 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
     """
     filesystem, path = resolve_uri(location)
     try:
-        with translate_read_errors(path):
-            file_type = filesystem.get_file_info(path).type
+        file_type = get_entry(filesystem, path).type
     except DataUnavailableError as error:
         raise InputError(str(error)) from error
     if file_type == fs.FileType.NotFound:

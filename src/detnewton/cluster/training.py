@@ -1,7 +1,6 @@
 """One retrain on a local cluster that exists only for it."""
 
 import time
-import warnings
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -41,7 +40,6 @@ def train_model(
     state_directory: Path | None = None,
     initial_model: Model | None = None,
     on_status: Callable[[RetrainStatus], None] = lambda status: None,
-    on_warning: Callable[[str], None] = warnings.warn,
 ) -> TrainingResult:
     """Train on every row of `location`, the local path or object store URI of a directory or of one file.
 
@@ -54,7 +52,7 @@ def train_model(
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
     topology = Topology(replica_count=replica_count, training=settings)
     with open_local_cluster(topology, state_directory) as cluster:
-        retrain_id = _start_retrain(cluster, str(location), worker_count, initial_model, on_warning)
+        retrain_id = _start_retrain(cluster, str(location), worker_count, initial_model)
         status = _follow_retrain(cluster, retrain_id, on_status)
         if status.is_input_error:
             raise InputError(status.reason)
@@ -69,7 +67,6 @@ def _start_retrain(
     location: str,
     worker_count: int | None,
     initial_model: Model | None,
-    on_warning: Callable[[str], None],
 ) -> str:
     # The modules that load pyarrow are imported late, so that the launchers and then the nodes start meanwhile.
     from detnewton.cluster.shards import measure_shards
@@ -85,14 +82,7 @@ def _start_retrain(
     cluster.start_nodes(source.root, shard_sizes, preload_snapshot=source.snapshot)
 
     from detnewton.data.manifest import build_manifest
-    from detnewton.data.snapshots import list_ignored_files
 
-    if ignored_paths := list_ignored_files(source.get_uri()):
-        others = f" and {len(ignored_paths) - 1} more" if ignored_paths[1:] else ""
-        on_warning(
-            f"ignoring {ignored_paths[0]}{others}: "
-            "a data file has a Parquet, Arrow or CSV suffix, and its name does not start with '_'"
-        )
     manifest = build_manifest(source.get_uri(), cluster.config.training.get_data_settings())
 
     def submit_retrain() -> str:

@@ -83,7 +83,7 @@ def _require_distinct(description: str, values: list[str]) -> None:
 def load_config(path: Path) -> DeploymentConfig:
     """Read and validate `path`. Relative paths in it are resolved against its directory."""
     try:
-        config = msgspec.convert(tomllib.loads(path.read_text("utf-8")), DeploymentConfig, dec_hook=_decode_path)
+        config = msgspec.convert(tomllib.loads(path.read_text("utf-8-sig")), DeploymentConfig, dec_hook=_decode_path)
     except OSError as error:
         raise InputError(f"cannot read the configuration {path}: {error.strerror}") from error
     except (ValueError, msgspec.ValidationError) as error:

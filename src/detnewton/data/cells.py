@@ -6,12 +6,14 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from detnewton.data.csv_header import GROUPED_INTEGER
 from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
+_BOOLEAN_PATTERNS = {"1": "(?i)^(true|t|yes)$", "0": "(?i)^(false|f|no)$"}
 
 
 def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
@@ -66,12 +68,22 @@ def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputErr
 
 
 def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
-    if not pa.types.is_string(column.type):
-        return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
-    if (parsed := _parse_numbers(column)) is not None:
+    if pa.types.is_string(column.type):
+        return _parse_text(column, name, span)
+    if pa.types.is_dictionary(column.type):
+        column = column.cast(column.type.value_type)
+    if pa.types.is_decimal(column.type):
+        # Arrow's direct conversion is not correctly rounded, so a label of 1.00000 might not equal 1.
+        column = column.cast(pa.string())
+    return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
+
+
+def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
+    text = _replace_decimal_commas(column, name, span) if span.has_decimal_comma else column
+    if (parsed := _parse_numbers(text)) is not None:
         return parsed
-    text = pc.utf8_trim_whitespace(column)
-    for pattern, replacement in (("(?i)^true$", "1"), ("(?i)^false$", "0")):
+    text = pc.replace_substring_regex(text, r"^[\s\pZ]+|[\s\pZ]+$", "")
+    for replacement, pattern in _BOOLEAN_PATTERNS.items():
         text = pc.replace_substring_regex(text, pattern, replacement)
     if (parsed := _parse_numbers(text)) is not None:
         return parsed
@@ -80,9 +92,25 @@ def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.Chun
     while stop - start > 1:
         middle = (start + stop) // 2
         start, stop = (start, middle) if _parse_numbers(text[start:middle]) is None else (middle, stop)
-    value = text[start].as_py()
-    cause = f"expected a number such as -1234.5, got {value[:80]!r}" if value else "the cell is empty"
-    raise _describe_cell(name, span, start, f"{cause}; correct it or exclude the column")
+    raise _describe_text(column, name, span, start)
+
+
+def _replace_decimal_commas(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
+    """In a file with decimal commas, 1.234 may be an integer, unless its column has a value such as 0.5."""
+    is_grouped = pc.match_substring_regex(column, GROUPED_INTEGER.pattern)
+    has_point = pc.match_substring(column, ".")
+    if pc.any(has_point).as_py() and pc.all(is_grouped.filter(has_point)).as_py():
+        raise _describe_text(column, name, span, has_point.to_pylist().index(True))
+    return pc.replace_substring(column, ",", ".")
+
+
+def _describe_text(column: pa.ChunkedArray, name: str, span: RowSpan, index: int) -> InputError:
+    value = column[index].as_buffer().to_pybytes().decode(errors="replace").strip()
+    example = "-1234,5" if span.has_decimal_comma else "-1234.5"
+    cause = f"expected a number such as {example}, got {value[:80]!r}" if value else "the cell is empty"
+    if GROUPED_INTEGER.match(value):
+        cause += ", whose separator may be a decimal or a thousands separator"
+    return _describe_cell(name, span, index, f"{cause}; correct it or exclude the column")
 
 
 def _parse_numbers(text: pa.ChunkedArray) -> pa.ChunkedArray | None:

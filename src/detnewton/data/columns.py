@@ -2,16 +2,20 @@
 
 import re
 from collections import Counter
+from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
 import pyarrow as pa
 
+from detnewton.data.csv_header import NUMBER
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 
 # pandas writes an unnamed row index under these names, to CSV and to Parquet.
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
+_UNNAMED_COLUMN = re.compile(r"Unnamed: \d+(\.\d+)*")
+"""The name that pandas gives such an index when it reads the CSV file, and keeps when it writes the frame again."""
 _LISTED_NAME_COUNT = 8
 
 
@@ -27,15 +31,12 @@ def select_features(table: TableFile, settings: DataSettings) -> list[str]:
     """Return the feature names in file order, after checking that every column in use can be read as numbers."""
     roles = get_role_columns(settings)
     check_columns(table, roles)
-    skipped = {*roles, *(_list_index_columns(table) - set(settings.features))}
+    skipped = {*map(table.resolve_name, roles), *(_list_index_columns(table) - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
-        matches = {pattern: _match_names(names, pattern) for pattern in settings.features}
-        if unmatched := [pattern for pattern, matched in matches.items() if not matched]:
-            raise InputError(f"features {format_names(unmatched)} match none of the columns {format_names(names)}")
-        selected = set().union(*matches.values())
+        selected = _match_patterns(names, settings.features, "features")
         names = [name for name in names if name in selected]
-    excluded = set().union(*(_match_names(names, pattern) for pattern in settings.exclude))
+    excluded = _match_patterns(table.schema.names, settings.exclude, "exclude")
     names = [name for name in names if name not in excluded]
     if not names:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
@@ -49,9 +50,15 @@ def check_columns(table: TableFile, names: list[str]) -> None:
     """Raise `InputError` unless each of `names` occurs exactly once and has a numeric or boolean type."""
     all_names = table.schema.names
     counts, types = Counter(all_names), dict(zip(all_names, table.schema.types, strict=True))
-    for name in names:
+    requested_names: dict[str, str] = {}
+    for requested_name in names:
+        name = table.resolve_name(requested_name)
         if counts[name] == 0:
-            raise InputError(f"column {name!r} is missing; the columns are {format_names(all_names)}")
+            raise InputError(f"column {name!r} is missing; {_describe_columns(table)}")
+        if (other_name := requested_names.setdefault(name, requested_name)) != requested_name:
+            raise InputError(f"columns {other_name!r} and {requested_name!r} are needed, but there is only {name!r}")
+        if table.is_text and "\N{REPLACEMENT CHARACTER}" in name:
+            raise InputError(f"the name of column {name!r} is not UTF-8: save the file as UTF-8, or exclude the column")
         if counts[name] > 1:
             raise InputError(f"column {name!r} occurs {counts[name]} times")
         if not table.is_text and not _is_numeric(types[name]):
@@ -65,10 +72,33 @@ def format_names(names: list[str]) -> str:
     return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
 
 
+def _describe_columns(table: TableFile) -> str:
+    names = table.schema.names
+    description = f"the columns are {format_names(names)}"
+    if table.is_text and any(map(NUMBER.fullmatch, names)):
+        return f"{description}, so the file seems to have no header: add a first line with the column names"
+    if table.is_text and len(names) == 1:
+        return f"{description}: the header has no comma, semicolon, tab or '|' that also divides the rows"
+    return description
+
+
 def _list_index_columns(table: TableFile) -> set[str]:
     """Return the columns in which pandas stored a frame's index. A range index is a dictionary, and has no column."""
     entries = (table.schema.pandas_metadata or {}).get("index_columns", [])
-    return {entry for entry in entries if isinstance(entry, str)}
+    return {
+        *(entry for entry in entries if isinstance(entry, str)),
+        *filter(_UNNAMED_COLUMN.fullmatch, table.schema.names),
+    }
+
+
+def _match_patterns(names: list[str], patterns: tuple[str, ...], setting: str) -> set[str]:
+    matches = {pattern: _match_names(names, pattern) for pattern in patterns}
+    if unmatched := [pattern for pattern, matched in matches.items() if not matched]:
+        names_by_folded_name = {name.casefold(): name for name in names}
+        similar = get_close_matches(unmatched[0].casefold(), names_by_folded_name, 1)
+        hint = f"; the most similar is {names_by_folded_name[similar[0]]!r}" if similar else ""
+        raise InputError(f"{setting} {format_names(unmatched)} match none of the columns {format_names(names)}{hint}")
+    return set().union(*matches.values())
 
 
 def _match_names(names: list[str], pattern: str) -> set[str]:

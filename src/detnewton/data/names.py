@@ -13,19 +13,27 @@ class FileFormat(enum.Enum):
     PARQUET = enum.auto()
     ARROW = enum.auto()
     CSV = enum.auto()
+    UNKNOWN = enum.auto()
+    """The file may hold rows, so it belongs to a shard, but opening it is an error."""
 
 
 _FORMATS = {
     **dict.fromkeys(("parquet", "parq", "pq"), FileFormat.PARQUET),
     **dict.fromkeys(("arrow", "arrows", "feather", "ipc"), FileFormat.ARROW),
-    **dict.fromkeys(("csv", "tsv"), FileFormat.CSV),
+    **dict.fromkeys(("csv", "tsv", "txt"), FileFormat.CSV),
 }
-# Unsupported compression is listed too: such a file must cause an error, not be left out of the snapshot unnoticed.
+_CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "zstd": "zstd", "lz4": "lz4"}
 _DATA_FILE_NAME = re.compile(
-    rf"(.+?)\.({'|'.join(_FORMATS)})(?:\.(?:gz|gzip|bz2|zst|zstd|lz4|snappy|br|xz|zip))?", re.IGNORECASE
+    rf"(.+?)\.({'|'.join(_FORMATS)})(?:\.(?:{'|'.join(_CODECS)}|snappy|br|xz|zip))?", re.IGNORECASE
 )
-# Hive and Trino write Parquet files with no suffix, such as 000000_0.
-_SUFFIXLESS_PARQUET_NAME = re.compile(r"(\d+_\d+|part-)[^.]*")
+# Hive, Trino and Spark write Parquet files with no format suffix, such as 000000_0 and part-00000-UUID.c000.
+_SUFFIXLESS_PARQUET_NAME = re.compile(r"(\d+_\d+|part-)[^.]*(\.c\d+)?")
+_AUXILIARY_FILE_NAME = re.compile(
+    r"(readme|license|licence|notice|notes|changelog|requirements|(md5|sha\d+)sums)(\.txt)?|makefile|thumbs\.db"
+    r"|desktop\.ini|.*_\$folder\$"
+    r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|log|crc|md5|sha\d+|onnx|skops)",
+    re.IGNORECASE,
+)
 _MAX_NAME_BYTES = 240
 
 
@@ -45,6 +53,16 @@ def parse_file_name(name: str) -> tuple[str, FileFormat | None]:
     if match := _DATA_FILE_NAME.fullmatch(name):
         return match[1], _FORMATS[match[2].casefold()]
     return name, FileFormat.PARQUET if _SUFFIXLESS_PARQUET_NAME.fullmatch(name) else None
+
+
+def get_codec(name: str) -> str | None:
+    """Return Arrow's name for the compression that the suffix of `name` states."""
+    return _CODECS.get(name.rpartition(".")[2].casefold())
+
+
+def is_auxiliary(name: str) -> bool:
+    """Return whether `name` is that of documentation, code, a checksum or a directory marker, which hold no rows."""
+    return bool(_AUXILIARY_FILE_NAME.fullmatch(name))
 
 
 def is_hidden(name: str) -> bool:

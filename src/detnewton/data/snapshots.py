@@ -2,22 +2,31 @@
 
 import os
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from urllib.parse import quote
 
+import msgspec
 import pyarrow as pa
 from pyarrow import fs
 
+from detnewton.data import table_formats
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.names import FileFormat, is_hidden, parse_file_name, validate_name
+from detnewton.data.names import FileFormat, get_codec, is_auxiliary, is_hidden, parse_file_name, validate_name
 from detnewton.errors import InputError
 
 _URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_S3_TIMEOUT_SECONDS = 5
+"""For a connection, and for a response that makes no progress."""
+_S3_ATTEMPT_COUNT = 4
+_MAX_EMPTY_STREAM_BYTES = 32
+_MAX_DOCUMENT_BYTES = 2**20
+_MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
 
 
 @dataclass(frozen=True)
 class DataFile:
-    filesystem: fs.FileSystem
+    filesystem: fs.FileSystem = field(compare=False)
+    """Not compared, because two clients of one object store differ if their temporary credentials do."""
     path: str
     size: int
     modification_time_ns: int | None
@@ -29,6 +38,10 @@ class DataFile:
 
     def open_input(self) -> pa.NativeFile:
         return self.filesystem.open_input_file(self.path)
+
+    def open_stream(self) -> pa.NativeFile:
+        """Return the content, decompressed if the name ends in a codec's suffix."""
+        return self.filesystem.open_input_stream(self.path, compression=get_codec(self.path))
 
 
 def resolve_uri(uri: str) -> tuple[fs.FileSystem, str]:
@@ -44,6 +57,14 @@ def resolve_uri(uri: str) -> tuple[fs.FileSystem, str]:
         raise InputError(f"invalid or unsupported {scheme} URI: {cause}") from None
     except OSError as error:
         raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
+    if isinstance(filesystem, fs.S3FileSystem):
+        # A URI cannot state timeouts or retries, and only the pickle protocol exposes the options that it did state.
+        options = filesystem.__reduce__()[1][0] | {
+            "connect_timeout": _S3_TIMEOUT_SECONDS,
+            "request_timeout": _S3_TIMEOUT_SECONDS,
+            "retry_strategy": fs.AwsStandardS3RetryStrategy(max_attempts=_S3_ATTEMPT_COUNT),
+        }
+        filesystem = fs.S3FileSystem(**options)
     return filesystem, path.rstrip("/")
 
 
@@ -57,8 +78,8 @@ def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
 
 def list_snapshots(root_uri: str) -> list[str]:
     """Return the sorted names of the visible directories in the data root."""
-    entries = _list_directory(*resolve_uri(root_uri))
-    return [entry.base_name for entry in entries if entry.type == fs.FileType.Directory]
+    entries = _list_entries(*resolve_uri(root_uri))
+    return [entry.base_name for entry in entries if _is_directory(entry) and not is_hidden(entry.base_name)]
 
 
 def list_shards(snapshot_uri: str) -> list[str]:
@@ -69,10 +90,13 @@ def list_shards(snapshot_uri: str) -> list[str]:
 def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
     """Return each shard's files, sorted by shard name. A directory without data files is not a shard."""
     filesystem, path = resolve_uri(snapshot_uri)
+    _check_parents(filesystem, path)
     shards: dict[str, list[DataFile]] = {}
     for entry in _list_directory(filesystem, path):
         if files := _collect_files(filesystem, entry):
             shard = _get_shard_name(entry)
+            if is_hidden(shard):
+                raise _describe_hidden_data(entry)
             if shard in shards:
                 raise InputError(f"{shards[shard][0].path} and {entry.path} both belong to a shard named {shard!r}")
             shards[shard] = files
@@ -84,7 +108,7 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
     validate_name("shard", shard)
     filesystem, path = resolve_uri(snapshot_uri)
     # The usual name is tried first, because N workers that each list N files would do quadratic work.
-    entry = _get_entry(filesystem, f"{path}/{shard}.parquet")
+    entry = get_entry(filesystem, f"{path}/{shard}.parquet")
     entries = [entry] if entry.is_file else _list_directory(filesystem, path)
     for entry in entries:
         if _get_shard_name(entry) == shard and (files := _collect_files(filesystem, entry)):
@@ -93,61 +117,117 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
 
 
 def find_files(uri: str) -> list[DataFile]:
-    """Return the file at `uri`, or the data files below it if it is a directory."""
+    """Return the file at `uri`, whatever its name, or the data files below it if it is a directory."""
     filesystem, path = resolve_uri(uri)
-    entry = _get_entry(filesystem, path)
+    entry = get_entry(filesystem, path)
     if entry.type == fs.FileType.NotFound:
         raise DataUnavailableError(f"{path} does not exist")
+    if not _is_directory(entry):
+        file = _create_file(filesystem, entry)
+        if file.format is FileFormat.UNKNOWN:
+            with translate_read_errors(f"file {path}"), file.open_stream() as source:
+                file = replace(file, format=_MAGIC_BYTES.get(source.read(4), FileFormat.CSV))
+        return [file]
+    _check_parents(filesystem, path)
     if not (files := _collect_files(filesystem, entry)):
-        raise InputError(f"{path} is not a .parquet, .arrow, .feather, .csv or .tsv file, or a directory of them")
+        raise InputError(f"{path} has no .parquet, .arrow, .feather, .csv or .tsv file")
     return files
 
 
-def list_ignored_files(snapshot_uri: str) -> list[str]:
-    """Return the paths of files that may hold rows but are in no shard: by their suffix, or by a leading `_`."""
-    filesystem, path = resolve_uri(snapshot_uri)
-    visible = _walk_files(filesystem, fs.FileInfo(path, fs.FileType.Directory))
-    hidden = [entry for entry in _list_all_entries(filesystem, path) if entry.base_name.startswith("_")]
-    unknown_paths = [entry.path for entry in visible if not parse_file_name(entry.base_name)[1]]
-    return unknown_paths + [entry.path for entry in hidden if parse_file_name(entry.base_name)[1]]
+def get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
+    """Return what is at `path`. In an object store, an empty object may be the marker of a directory of its name."""
+    with translate_read_errors(path):
+        entry = filesystem.get_file_info(path)
+        may_be_marker = entry.size == 0 and not isinstance(filesystem, fs.LocalFileSystem)
+        if may_be_marker and filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True)):
+            return fs.FileInfo(path, fs.FileType.Directory)
+        return entry
+
+
+def _check_parents(filesystem: fs.FileSystem, path: str) -> None:
+    with translate_read_errors(f"directory {path}"):
+        table_formats.check_parents(filesystem, path)
 
 
 def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
-    return [
-        DataFile(filesystem, file.path, file.size or 0, file.mtime_ns, file_format)
-        for file in _walk_files(filesystem, entry)
-        if (file_format := parse_file_name(file.base_name)[1])
-    ]
+    """Return every file at or below `entry` that may hold rows."""
+    if _is_directory(entry):
+        children = _list_directory(filesystem, entry.path)
+        return [file for child in children for file in _collect_files(filesystem, child)]
+    file = _create_file(filesystem, entry)
+    with translate_read_errors(f"file {file.path}"):
+        return [file] if _may_hold_rows(file, entry) else []
 
 
-def _walk_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[fs.FileInfo]:
-    if entry.type != fs.FileType.Directory:
-        return [entry]
-    return [file for child in _list_directory(filesystem, entry.path) for file in _walk_files(filesystem, child)]
+def _create_file(filesystem: fs.FileSystem, entry: fs.FileInfo) -> DataFile:
+    file_format = parse_file_name(entry.base_name)[1] or FileFormat.UNKNOWN
+    return DataFile(filesystem, entry.path, entry.size or 0, entry.mtime_ns, file_format)
+
+
+def _may_hold_rows(file: DataFile, entry: fs.FileInfo) -> bool:
+    name = entry.base_name
+    if is_auxiliary(name):
+        return False
+    if not entry.is_file:
+        return True  # A dangling symbolic link.
+    if file.format is FileFormat.CSV and name.startswith("part-") and file.size <= _MAX_EMPTY_STREAM_BYTES:
+        # Spark and Hadoop write an empty partition without a header. Any other empty data file is incomplete.
+        with file.open_stream() as source:
+            return bool(file.size and source.read(1))
+    if file.format is not FileFormat.UNKNOWN:
+        return True
+    return file.size > 0 and not (name.endswith(".json") and not name.startswith("part-") and _is_document(file))
+
+
+def _is_document(file: DataFile) -> bool:
+    """Return whether `file` is one small JSON object, such as a model or a schema, and not a sequence of records."""
+    with file.open_stream() as source:
+        try:
+            return isinstance(msgspec.json.decode(source.read(_MAX_DOCUMENT_BYTES)), dict)
+        except ValueError:
+            return False
 
 
 def _get_shard_name(entry: fs.FileInfo) -> str:
     return parse_file_name(entry.base_name)[0]
 
 
-def _get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
-    with translate_read_errors(path):
-        return filesystem.get_file_info(path)
+def _is_directory(entry: fs.FileInfo) -> bool:
+    return bool(entry.type == fs.FileType.Directory)
+
+
+def _describe_hidden_data(entry: fs.FileInfo) -> InputError:
+    return InputError(
+        f"{entry.path} may hold rows, but a leading '_' marks metadata: rename it, with a leading '.' if it is not data"
+    )
 
 
 def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
-    return [entry for entry in _list_all_entries(filesystem, path) if not is_hidden(entry.base_name)]
+    """Return the entries of a directory of data, without markers and temporary entries."""
+    entries = _list_entries(filesystem, path)
+    table_formats.check_entry_names(path, [entry.base_name for entry in entries])
+    visible = []
+    for entry in entries:
+        name = entry.base_name
+        is_partition = name.startswith("_") and "=" in name and _is_directory(entry)
+        if is_partition or not is_hidden(name):
+            visible.append(entry)
+        elif name.startswith("_") and entry.size != 0 and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
+            raise _describe_hidden_data(entry)
+    return visible
 
 
-def _list_all_entries(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
+def _list_entries(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
     try:
-        entries = {entry.base_name: entry for entry in filesystem.get_file_info(fs.FileSelector(path))}
+        entries = filesystem.get_file_info(fs.FileSelector(path))
         if isinstance(filesystem, fs.LocalFileSystem):
             # Arrow omits dangling symbolic links, whose rows would then be left out of the snapshot unnoticed.
-            omitted_names = set(os.listdir(path)) - entries.keys()
-            entries |= {name: filesystem.get_file_info(f"{path}/{name}") for name in omitted_names}
+            omitted_names = set(os.listdir(path)) - {entry.base_name for entry in entries}
+            entries += [filesystem.get_file_info(f"{path}/{name}") for name in omitted_names]
     except OSError as error:
         raise DataUnavailableError(f"cannot list {path}: {error}") from error
     except (UnicodeDecodeError, UnicodeEncodeError) as error:
         raise InputError(f"cannot list {path!r}: the name {error.object!r} is not UTF-8") from error
-    return [entries[name] for name in sorted(entries)]
+    directories = {entry.path for entry in entries if _is_directory(entry)}
+    without_markers = (entry for entry in entries if entry.size != 0 or entry.path not in directories)
+    return sorted(without_markers, key=lambda entry: entry.base_name)

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import find_files
-from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, RowSpan, TableFile, open_table
+from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, RowSpan, TableFile, open_stored_table
 from detnewton.errors import InputError
 from detnewton.numerics.parallel import map_in_threads
 
@@ -26,7 +26,7 @@ def split_file(file_uri: str, output_directory: Path, shard_count: int) -> None:
         raise InputError(f"expected one file and a positive shard count, got {len(files)} files and {shard_count}")
     thread_count = os.cpu_count() or 1
     with translate_read_errors(f"file {files[0].path}"):
-        table = _read_table(open_table(files[0]), thread_count)
+        table = _read_table(open_stored_table(files[0]), thread_count)
 
     def write_shard(index: int) -> None:
         start, stop = (table.num_rows * bound // shard_count for bound in (index, index + 1))

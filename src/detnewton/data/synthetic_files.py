@@ -16,7 +16,12 @@ from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 
 # Dictionaries for continuous columns would make writing over 10 times slower (journal/synthetic-data.md).
-_PARQUET_OPTIONS = {"use_dictionary": False, "write_statistics": False, "write_batch_size": 65_536}
+_PARQUET_OPTIONS = {
+    "use_dictionary": False,
+    "write_statistics": False,
+    "write_batch_size": 65_536,
+    "write_page_checksum": True,
+}
 _WRITE_BUFFER_BYTES = 2**20
 _WRAPPING_LOCK = threading.Lock()
 """Arrow releases the GIL for each column, and threads that compete for it there make small shards 2 to 3x slower."""

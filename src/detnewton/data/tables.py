@@ -1,16 +1,16 @@
 """One interface to Parquet, Arrow IPC and CSV files: a schema, and spans of rows that are read column by column."""
 
-import csv
 import itertools
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from functools import partial
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 
 import pyarrow as pa
-import pyarrow.csv
 import pyarrow.parquet as pq
 
-from detnewton.data.names import FileFormat, parse_file_name
+from detnewton.data.csv_header import open_text, read_header
+from detnewton.data.csv_rows import read_batches
+from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
 
@@ -23,9 +23,8 @@ _SPAN_ROW_COUNT = 32_768
 _LOCAL_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
 _REMOTE_READ_CELL_COUNT = 2**23
-_CSV_BLOCK_BYTES = 8 * 2**20
-_CSV_HEADER_BYTES = 2**20
-_CSV_DELIMITERS = ",;\t|"
+_DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
+"""Schema metadata of a table whose cells are text."""
 
 
 @dataclass(frozen=True)
@@ -35,6 +34,7 @@ class RowSpan:
     first_row: int
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
+    has_decimal_comma: bool = False
 
 
 @dataclass(frozen=True)
@@ -47,11 +47,47 @@ class TableFile:
     is_text: bool = False
     """String columns hold numbers that are still to be parsed."""
 
+    def resolve_name(self, name: str) -> str:
+        """Return `name`, or if no column has it, the name of the only column that differs from it in case alone."""
+        matches = self._names_by_folded_name.get(name.casefold(), [])
+        return matches[0] if len(matches) == 1 else name
 
-def open_table(file: DataFile) -> TableFile:
-    """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`."""
-    openers = {FileFormat.PARQUET: _open_parquet, FileFormat.ARROW: _open_arrow, FileFormat.CSV: _open_csv}
-    return openers[file.format](file)
+    @cached_property
+    def _names_by_folded_name(self) -> dict[str, list[str]]:
+        names: dict[str, list[str]] = {}
+        for name in self.schema.names:
+            names.setdefault(name.casefold(), []).append(name)
+        return names
+
+
+def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
+    """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
+
+    Columns are requested by any name that `resolve_name` accepts. A CSV row whose cells are all empty is omitted,
+    unless `keep_empty_rows` is set and another row follows it.
+    """
+    table = open_stored_table(file, keep_empty_rows)
+
+    def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        return span.read_columns(list(map(table.resolve_name, names)))
+
+    def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        for span in table.read_spans(list(dict.fromkeys(map(table.resolve_name, names)))):
+            yield replace(span, read_columns=partial(read_columns, span))
+
+    return replace(table, read_spans=read_spans)
+
+
+def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFile:
+    """Return the columns exactly as the file names and stores them."""
+    if file.format is FileFormat.UNKNOWN:
+        raise InputError(
+            "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
+            "convert or rename it, with a leading '.' if it is not data"
+        )
+    if file.format is FileFormat.CSV:
+        return _open_csv(file, keep_empty_rows)
+    return _open_parquet(file) if file.format is FileFormat.PARQUET else _open_arrow(file)
 
 
 def count_rows(file: DataFile) -> int:
@@ -60,8 +96,7 @@ def count_rows(file: DataFile) -> int:
         with file.open_input() as source:
             row_count: int = _open_parquet_reader(source).metadata.num_rows
         return row_count
-    table = open_table(file)
-    return sum(span.row_count for span in table.read_spans([name for name in table.schema.names if name][:1]))
+    return sum(span.row_count for span in open_stored_table(file).read_spans([]))
 
 
 def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
@@ -119,55 +154,31 @@ def _open_arrow(file: DataFile) -> TableFile:
     with open_source() as source:
         schema, _ = open_batches(source)
     metadata = schema.metadata or {}
+    separator = metadata.get(_DECIMAL_SEPARATOR_KEY)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with open_source() as source:
             batches = (batch.select(names) for batch in open_batches(source)[1])
-            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
+            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)), separator == b",")
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
-    return TableFile(path, schema, read_spans, is_text=parse_file_name(path)[1] is FileFormat.CSV)
+    return TableFile(path, schema, read_spans, is_text=separator is not None)
 
 
-def _open_csv(file: DataFile) -> TableFile:
+def _open_csv(file: DataFile, keep_empty_rows: bool) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
-    with file.filesystem.open_input_stream(file.path) as source:
-        header, *later_lines = source.read(_CSV_HEADER_BYTES).splitlines() or [b""]
-    delimiter, all_names = _parse_header(header)
-    schema = pa.schema([(name, pa.string()) for name in all_names])
+    header = read_header(file)
+    metadata = {_DECIMAL_SEPARATOR_KEY: "," if header.has_decimal_comma else "."}
+    schema = pa.schema([(name, pa.string()) for name in header.names], metadata)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
-        if not later_lines:
-            return
-        with file.filesystem.open_input_stream(file.path) as source:
-            batches = pyarrow.csv.open_csv(
-                source,
-                pyarrow.csv.ReadOptions(
-                    use_threads=False, block_size=_CSV_BLOCK_BYTES, column_names=all_names, skip_rows=1
-                ),
-                pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True),
-                pyarrow.csv.ConvertOptions(column_types=schema, include_columns=names),
-            )
-            yield from _merge_batches(batches, 0)
+        with open_text(file) as source:
+            yield from _merge_batches(read_batches(source, header, names, keep_empty_rows), 0, header.has_decimal_comma)
 
     return TableFile(file.path, schema, read_spans, is_text=True)
 
 
-def _parse_header(line: bytes) -> tuple[str, list[str]]:
-    """Return the delimiter and the column names."""
-    if not line:
-        raise InputError("the first line is empty, expected a header with the column names")
-    try:
-        header = line.decode("utf-8-sig")
-        delimiter = max(_CSV_DELIMITERS, key=header.count)
-        return delimiter, [name.strip() for name in next(csv.reader([header], delimiter=delimiter))]
-    except (UnicodeDecodeError, csv.Error) as error:
-        raise InputError(
-            f"the header is not UTF-8 CSV text, uncompressed or in a .gz, .bz2, .zst or .lz4 file: {error}"
-        ) from error
-
-
-def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int, has_decimal_comma: bool) -> Iterator[RowSpan]:
     pending: list[pa.RecordBatch] = []
     row_count = 0
     for batch in itertools.chain(batches, [None]):
@@ -176,5 +187,5 @@ def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterato
             pending.append(batch)
             row_count += batch.num_rows
         if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and batch is None):
-            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
+            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column), has_decimal_comma)
             first_row, row_count, pending = first_row + row_count, 0, []

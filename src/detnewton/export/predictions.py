@@ -30,6 +30,7 @@ _WRITERS = {
     ".parquet": partial(pq.ParquetWriter, use_dictionary=False),
     ".arrow": pa.ipc.new_file,
 }
+_WRITABLE_TYPES = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 # Fixed, so that the order of the additions does not depend on the number of threads.
 _COLUMNS_PER_TASK = 16
 _MAX_THREAD_COUNT = 4
@@ -55,11 +56,26 @@ def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
 def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema:
     fields = []
     for name in keep_columns:
-        if table.schema.names.count(name) != 1:
-            raise InputError(f"column {name!r} to keep occurs {table.schema.names.count(name)} times, expected once")
-        data_type = table.schema.field(name).type
-        fields.append((name, data_type.value_type if pa.types.is_dictionary(data_type) else data_type))
+        stored_name = table.resolve_name(name)
+        if (count := table.schema.names.count(stored_name)) != 1:
+            raise InputError(f"column {name!r} to keep occurs {count} times, expected once")
+        data_type = table.schema.field(stored_name).type
+        data_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+        fields.append((name, _WRITABLE_TYPES.get(data_type, data_type)))
     return pa.schema([*fields, (PROBABILITY_COLUMN, pa.float64())])
+
+
+def _read_kept_column(span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
+    (column,) = span.read_columns([field.name])
+    try:
+        if pa.types.is_dictionary(column.type):
+            # Arrow cannot decode a dictionary of views directly.
+            chunks = [chunk.dictionary.cast(field.type).take(chunk.indices) for chunk in column.chunks]
+            column = pa.chunked_array(chunks, field.type)
+        column.validate(full=True)
+        return column.cast(field.type)
+    except (pa.ArrowInvalid, pa.ArrowNotImplementedError) as error:
+        raise InputError(f"column {field.name!r} cannot be kept with type {field.type}: {error}") from error
 
 
 def _score_files(
@@ -70,14 +86,14 @@ def _score_files(
     schema = None
     for file in files:
         with translate_read_errors(f"file {file.path}"):
-            table = open_table(file)
+            table = open_table(file, keep_empty_rows=True)
             check_columns(table, input_columns)
             file_schema = _build_output_schema(table, keep_columns)
             if schema is None:
                 schema = file_schema
                 yield pa.Table.from_batches([], schema)
             for span in table.read_spans(list(dict.fromkeys(input_columns + keep_columns))):
-                kept = list(span.read_columns(keep_columns)) if keep_columns else []
+                kept = [_read_kept_column(span, schema.field(name)) for name in keep_columns]
                 yield pa.Table.from_arrays([*kept, _score_span(model, span, executor)], schema=schema)
 
 

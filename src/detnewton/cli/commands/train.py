@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 from detnewton.cli.options import add_json_option, add_optimizer_options, build_settings, parse_positive_integer
-from detnewton.cli.output import print_progress, print_result
+from detnewton.cli.output import print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
 from detnewton.cluster.training import train_model
@@ -45,7 +45,6 @@ def run_training(arguments: argparse.Namespace) -> None:
         state_directory=arguments.state_directory,
         initial_model=arguments.initial_model and Model.load(arguments.initial_model),
         on_status=ProgressPrinter().print_changes,
-        on_warning=lambda message: print_progress(f"warning: {message}"),
     )
     model = result.model
     model.save(arguments.output)

@@ -1,0 +1,183 @@
+"""The rows of a CSV file, as batches of text.
+
+Arrow's parser is fast, but it accepts any quoting: an unclosed quote silently takes all later rows into one cell. So it
+gets only regular lines, whose quotes enclose whole fields and close on that line. Python's strict parser reads the
+other lines, and they are passed on with standard quoting.
+"""
+
+import csv
+import re
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+
+from detnewton.data.csv_header import BLANK_CHARACTERS, NUMBER, CsvHeader
+from detnewton.errors import InputError
+
+_BLOCK_BYTES = 8 * 2**20
+_LOOKAHEAD_BYTES = 2**20
+"""Buffered beyond a block's last line, for a quoted value that continues on later lines."""
+
+_Dialect = dict[str, Any]
+_STANDARD_DIALECT: _Dialect = {"strict": True}
+_BACKSLASH_DIALECT: _Dialect = {"strict": True, "escapechar": "\\"}
+"""Spark's default."""
+_ALL_DIALECTS: list[_Dialect] = [
+    _STANDARD_DIALECT,
+    _BACKSLASH_DIALECT,
+    {"strict": True, "skipinitialspace": True},
+    {"strict": False, "quoting": csv.QUOTE_NONE},
+    {"strict": False},
+]
+_MISSING_VALUES = {"", "na", "n/a", "nan", "null", "none", "\\n"}
+
+
+def read_batches(
+    source: pa.NativeFile, header: CsvHeader, names: list[str], keep_empty_rows: bool
+) -> Iterator[pa.RecordBatch]:
+    """Yield the columns `names` as strings that are not validated as UTF-8. `source` is the result of `open_text`.
+
+    A row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
+    """
+    source.read(header.byte_count)
+    content, line_count, is_last = b"", header.line_count, False
+    while not is_last:
+        chunk = source.read(_BLOCK_BYTES)
+        content, is_last = content + chunk, not chunk
+        if content and (is_last or len(content) > _LOOKAHEAD_BYTES):
+            block = _Block(content, is_last, line_count + 1, header, keep_empty_rows)
+            table, stop_line = _parse_block(block, header, names)
+            yield from table.to_batches()
+            content, line_count = content[block.offsets[stop_line] :], line_count + stop_line
+
+
+def _parse_block(block: "_Block", header: CsvHeader, names: list[str]) -> tuple[pa.Table, int]:
+    """Return the block's rows and the next block's line. One dialect for all rows is preferred to one for each row."""
+
+    def parse_with_dialects(indexes: list[int], dialects: list[_Dialect]) -> tuple[pa.Table, int]:
+        text, stop_line = block.rewrite_lines(indexes, dialects)
+        return _parse_rows(text, header, names), stop_line
+
+    irregular_lines = block.find_irregular_lines()
+    with suppress(pa.ArrowInvalid, InputError):
+        return parse_with_dialects(irregular_lines, [_STANDARD_DIALECT])
+    with suppress(pa.ArrowInvalid, InputError):
+        return parse_with_dialects(sorted({*irregular_lines, *block.find_backslash_lines()}), [_BACKSLASH_DIALECT])
+    with suppress(pa.ArrowInvalid):
+        return parse_with_dialects(irregular_lines, _ALL_DIALECTS)
+    # A regular line has the wrong number of fields, and Arrow's error does not locate it.
+    return parse_with_dialects(list(range(block.line_count)), _ALL_DIALECTS)
+
+
+def _parse_rows(text: bytes, header: CsvHeader, names: list[str]) -> pa.Table:
+    keys = [str(index) for index in range(len(header.names))]
+    keys_by_name = dict(zip(header.names, keys, strict=True))
+    selected = [keys_by_name[name] for name in names]
+    table = pyarrow.csv.read_csv(
+        pa.BufferReader(text or b"\n"),
+        pyarrow.csv.ReadOptions(use_threads=False, block_size=len(text) + 1, column_names=keys),
+        pyarrow.csv.ParseOptions(delimiter=header.delimiter, newlines_in_values=True),
+        pyarrow.csv.ConvertOptions(
+            column_types=dict.fromkeys(keys, pa.string()), include_columns=selected or keys[:1], check_utf8=False
+        ),
+    )
+    return table.rename_columns(names) if names else table.select([])
+
+
+class _Block:
+    """Buffered text that starts with a row. Rows that start on its first `line_count` lines belong to the block."""
+
+    def __init__(self, content: bytes, is_last: bool, first_line: int, header: CsvHeader, keep_empty_rows: bool):
+        self._content = content
+        self._first_line = first_line
+        self._delimiter = header.delimiter
+        self._field_count = len(header.names)
+        self._blank_characters = BLANK_CHARACTERS + header.delimiter
+        self._empty_row_limit = len(content.rstrip(self._blank_characters.encode())) if is_last else len(content)
+        self._keep_empty_rows = keep_empty_rows
+        codes = np.frombuffer(content, np.uint8)
+        is_line_end = codes == ord("\n")
+        if b"\r" in content:
+            is_line_end[:-1] |= (codes[:-1] == ord("\r")) & ~is_line_end[1:]
+        is_line_end[-1] |= is_last
+        self.offsets = np.concatenate([[0], np.flatnonzero(is_line_end) + 1])
+        limit = len(content) - (0 if is_last else _LOOKAHEAD_BYTES)
+        self.line_count = int(np.searchsorted(self.offsets[1:], limit, "right"))
+        buffers = [None, pa.py_buffer(self.offsets), pa.py_buffer(content)]
+        self._lines = pa.Array.from_buffers(pa.large_binary(), self.line_count, buffers)
+
+    def find_backslash_lines(self) -> list[int]:
+        indexes: list[int] = pc.indices_nonzero(pc.match_substring(self._lines, "\\")).to_pylist()
+        return indexes
+
+    def find_irregular_lines(self) -> list[int]:
+        is_irregular = pc.match_substring_regex(self._lines, f"^[{self._blank_characters}]*$")
+        if b'"' in self._content:
+            field = f'(?:"(?:[^"]|"")*"|[^"{self._delimiter}]*)'
+            pattern = rf"^{field}(?:{re.escape(self._delimiter)}{field})*[\r\n]*$"
+            is_irregular = pc.or_(is_irregular, pc.invert(pc.match_substring_regex(self._lines, pattern)))
+        indexes: list[int] = pc.indices_nonzero(is_irregular).to_pylist()
+        return indexes
+
+    def rewrite_lines(self, indexes: list[int], dialects: list[_Dialect]) -> tuple[bytes, int]:
+        """Return the block with standard quoting in the rows that start at `indexes`, and the next block's line."""
+        parts: list[bytes | memoryview] = []
+        content, next_line = memoryview(self._content), 0
+        for index in indexes:
+            if index >= next_line:
+                parts.append(content[self.offsets[next_line] : self.offsets[index]])
+                fields, line_count = self._parse_row(index, dialects)
+                if fields:
+                    row = self._delimiter.join('"' + field.replace('"', '""') + '"' for field in fields)
+                    parts.append(f"{row}\n".encode("latin-1"))
+                next_line = index + line_count
+        stop_line = max(next_line, self.line_count)
+        return b"".join([*parts, content[self.offsets[next_line] : self.offsets[stop_line]]]), stop_line
+
+    def _get_line(self, index: int) -> str:
+        return self._content[self.offsets[index] : self.offsets[index + 1]].decode("latin-1")
+
+    def _parse_row(self, index: int, dialects: list[_Dialect]) -> tuple[list[str], int]:
+        """Return the fields of the row that starts on line `index`, or none to omit it, and its number of lines."""
+        line = self._get_line(index)
+        if not line.strip(self._blank_characters) and line.count('"') % 2 == 0:
+            is_row = line.count(self._delimiter) + 1 == self._field_count
+            is_kept = is_row and self._keep_empty_rows and self.offsets[index] < self._empty_row_limit
+            return [""] * self._field_count if is_kept else [], 1
+        for dialect in dialects:
+            # Only a strict dialect can tell whether a quote that is open at the end of the line is closed later.
+            stop = len(self.offsets) - 1 if dialect["strict"] else index + 1
+            reader = csv.reader(map(self._get_line, range(index, stop)), delimiter=self._delimiter, **dialect)
+            with suppress(csv.Error):
+                if len(fields := next(reader)) == self._field_count:
+                    self._check_unambiguous(index, fields, reader.line_num)
+                    return fields, reader.line_num
+        text = line.encode("latin-1").decode(errors="replace").rstrip("\r\n")
+        cause = "a quote is unbalanced" if line.count('"') % 2 else "a field is missing, or has an unquoted delimiter"
+        raise InputError(
+            f"line {self._first_line + index} does not have the header's {self._field_count} fields, "
+            f"separated by {self._delimiter!r}: {cause}: {text[:120]!r}"
+        )
+
+    def _check_unambiguous(self, index: int, fields: list[str], line_count: int) -> None:
+        """Two stray quotes look like one value with line breaks. It is refused if two of its lines could be rows."""
+        if line_count == 1:
+            return
+        number_count = sum(bool(NUMBER.fullmatch(field)) for field in fields)
+
+        def could_be_row(line: str) -> bool:
+            cells = [cell.strip(BLANK_CHARACTERS) for cell in line.split(self._delimiter)]
+            count = sum(cell.lower() in _MISSING_VALUES or bool(NUMBER.fullmatch(cell)) for cell in cells)
+            return len(cells) >= self._field_count and count >= number_count
+
+        if sum(could_be_row(self._get_line(index + offset)) for offset in range(line_count)) > 1:
+            first_line = self._first_line + index
+            raise InputError(
+                f"a quote opens on line {first_line} and closes on line {first_line + line_count - 1}, so these lines "
+                "are either one row or several: remove or escape the quotes, or write the table as Parquet"
+            )

@@ -1,0 +1,125 @@
+"""CSV files as other programs write them give the clean file's rows, or an error that names the cause."""
+
+import csv
+import gzip
+import io
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from detnewton.data import cells, csv_rows
+from detnewton.data.columns import check_columns
+from detnewton.data.snapshots import find_files
+from detnewton.data.tables import count_rows, open_table
+from detnewton.errors import InputError
+
+CLEAN = "x,note,label\n0.5,first,1\n-1.265,second,0\n3,third,1\n4.25,fourth,0\n"
+CLEAN_ROWS = [(0.5, 1), (-1.265, 0), (3, 1), (4.25, 0)]
+
+
+def write_file(directory, content, name="rows.csv"):
+    (directory / name).write_bytes(content if isinstance(content, bytes) else content.encode())
+    return find_files(str(directory / name))[0]
+
+
+def read_rows(file, names=("x", "label")):
+    table = open_table(file)
+    check_columns(table, list(names))
+    spans = table.read_spans(list(names))
+    return [row for span in spans for row in zip(*cells.read_values(span, list(names)), strict=True)]
+
+
+VARIANTS = {
+    "stray quote": CLEAN.replace("second", '"running shoes'),
+    "two opening quotes": CLEAN.replace("first", '"running').replace("third", '"tv'),
+    "quote inside a field": CLEAN.replace("second", 'tv 55"'),
+    "text after a quote": CLEAN.replace("second", '"red, big" shoes'),
+    "backslash escape": CLEAN.replace("first", r'"tv 55\", black"').replace("third", r'"tv 55\""'),
+    "backslash before a closing quote": CLEAN.replace("first", '"C:\\"').replace("third", '"a,b"'),
+    "line break in a value": CLEAN.replace("second", '"two, or\n\nthree lines"'),
+    "line break and backslash escape": CLEAN.replace("second", '"a \\"b\nc"'),
+    "space before a quote": CLEAN.replace("second", ' "a, b"'),
+    "cp1252": CLEAN.replace("second", "café").replace("note", "né").encode("cp1252"),
+    "utf-16": CLEAN.encode("utf-16"),
+    "carriage returns": CLEAN.replace("\n", "\r"),
+    "decimal comma": CLEAN.replace(",", ";").replace(".", ","),
+    "empty rows": CLEAN.replace("3,third", ',,\n"","",""\n3,third') + ",,\n  \n",
+    "leading empty line": "\n" + CLEAN,
+    "title": "Clicks in March\n" + CLEAN,
+    "title with delimiters": "Clicks; views, March 2027\n\n" + CLEAN,
+    "padded title": "Clicks,,\nYear,2027,\n,,\n" + CLEAN,
+    "header case": CLEAN.replace("label", "Label"),
+    "postgres booleans": CLEAN.replace(",1\n", ",t\n").replace(",0\n", ",f\n"),
+    "decimal labels": CLEAN.replace(",1\n", ",1.00\n").replace(",0\n", ",0.00\n"),
+    "no final line break": CLEAN.rstrip(),
+    "unused duplicate names": CLEAN.replace("\n", ",note\n"),
+}
+
+
+@pytest.mark.parametrize("variant", VARIANTS)
+def test_variant_gives_the_clean_rows(tmp_path, variant):
+    file = write_file(tmp_path, VARIANTS[variant])
+    assert read_rows(file) == CLEAN_ROWS
+    assert count_rows(file) == len(CLEAN_ROWS)
+
+
+@pytest.mark.parametrize("name", ["ROWS.CSV.GZ", "rows.txt.gzip", "export.gz"])
+def test_codec_is_found_from_the_suffix(tmp_path, name):
+    assert read_rows(write_file(tmp_path, gzip.compress(CLEAN.encode()), name)) == CLEAN_ROWS
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (CLEAN.replace("first", '"a').replace("third", '55"'), "a quote opens on line 2 and closes on line 4"),
+        (CLEAN.replace("second", '"a,b'), "line 3 does not have the header's 3 fields.*a quote is unbalanced"),
+        ("Title\n" + CLEAN.replace("third", "a,b"), "line 5 does not have the header's 3 fields"),
+        (CLEAN.partition("\n")[2], "seems to have no header"),
+        ("7,,1\n" + CLEAN, "line 1 is a row, but the header is below it"),
+        ("x\tlabel\n1,234\t0\n", "'1,234', whose separator may be a decimal or a thousands separator"),
+        ("x;y;label\n1.234;0,5;0\n", "'1.234', whose separator may be a decimal or a thousands separator"),
+        (CLEAN.encode("utf-16-le"), "UTF-16 with a byte order mark"),
+        (b"x,label\ncaf\xe9,1\n", "column 'x', row 1: expected a number"),
+        ("x,Label,LABEL\n1,0,1\n", "column 'label' is missing"),
+    ],
+)
+def test_ambiguous_file_is_refused_with_its_cause(tmp_path, content, expected):
+    with pytest.raises(InputError, match=expected):
+        read_rows(write_file(tmp_path, content))
+
+
+def test_one_column_cannot_stand_for_two_names(tmp_path):
+    with pytest.raises(InputError, match="columns 'x' and 'X' are needed, but there is only 'x'"):
+        read_rows(write_file(tmp_path, CLEAN), ["x", "X"])
+
+
+def assert_every_row_or_ambiguity(directory, content, row_count):
+    """Read `content`, whose row `index` has x = index and y = -index, in blocks of a few rows."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(csv_rows, "_BLOCK_BYTES", 37)
+        patch.setattr(csv_rows, "_LOOKAHEAD_BYTES", 30)
+        try:
+            rows = read_rows(write_file(directory, content), ["x", "y"])
+        except InputError as error:
+            assert "either one row or several" in str(error)
+        else:
+            assert rows == [(index, -index) for index in range(row_count)]
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(
+    st.lists(st.text('ab,"\\\n é', max_size=6), min_size=1, max_size=30),
+    st.sampled_from([{}, {"escapechar": "\\", "doublequote": False, "quoting": csv.QUOTE_NONNUMERIC}]),
+)
+def test_quoted_text_never_changes_the_rows(tmp_path_factory, notes, dialect):
+    content = io.StringIO()
+    csv.writer(content, **dialect).writerows([("x", "note", "y"), *((i, note, -i) for i, note in enumerate(notes))])
+    assert_every_row_or_ambiguity(tmp_path_factory.getbasetemp(), content.getvalue(), len(notes))
+
+
+@settings(derandomize=True, deadline=None, max_examples=150)
+@given(st.lists(st.text('a"\\ ', max_size=4), min_size=1, max_size=30))
+def test_unescaped_text_never_changes_the_rows(tmp_path_factory, notes):
+    content = "x\ty\tnote\n" + "".join(f"{index}\t{-index}\t{note}\n" for index, note in enumerate(notes))
+    assert_every_row_or_ambiguity(tmp_path_factory.getbasetemp(), content, len(notes))
