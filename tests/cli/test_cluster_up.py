@@ -159,6 +159,7 @@ def test_client_commands(tmp_path, start_cluster):
     run_client("retrain", "hour-0", "--token-file", tmp_path / "token", expected_status=2)
 
     run_client("backup", "--state-directory", cluster.state_directory, "--output", tmp_path / "backup")
-    run_client("restore", tmp_path / "backup", "--data-directory", tmp_path / "restored/replicas/replica-0")
+    target = ["--data-directory", tmp_path / "restored/replicas/replica-0"]
+    run_client("restore", tmp_path / "backup", *target, "--minimum-version", reverted.version)
     restored = start_cluster(tmp_path / "data", replica_count=1, state_directory=tmp_path / "restored")
     assert restored.client.get_model() == reverted

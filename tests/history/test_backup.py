@@ -27,7 +27,7 @@ async def test_restored_deployment_continues_the_versions(
     _, commits = deployment
     assert create_backup(tmp_path / "cluster", tmp_path / "backup").version == 3
     for index in range(restored_count):
-        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}")
+        restore_backup(tmp_path / "backup", tmp_path / "restored" / f"replica-{index}", minimum_version=3)
     replicas = await start_replicas(replica_count, name="restored")
     await replicas[0].log.confirm_head()
     assert (await replicas[-1].log.read_channel(Channel.PUBLISHED)).decode_model() == commits[1].model
@@ -79,6 +79,6 @@ async def test_existing_data_is_never_overwritten(deployment, tmp_path):
     with pytest.raises(InputError, match="not an empty directory"):
         create_backup(tmp_path / "cluster", tmp_path / "backup")
     with pytest.raises(InputError, match="not an empty directory"):
-        restore_backup(tmp_path / "backup", replicas[0].data_directory)
+        restore_backup(tmp_path / "backup", replicas[0].data_directory, minimum_version=3)
     with pytest.raises(InputError, match="no saved version"):
         create_backup(tmp_path / "absent", tmp_path / "second")

@@ -4,8 +4,10 @@ import json
 import shutil
 from pathlib import Path
 
+from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive.entry import build_round_entry
 from detnewton.storage.archive.index import VersionIndex
-from tests.history.replicas import flip_byte
+from tests.history.replicas import build_commit, flip_byte
 from tests.support.commands import run_command
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
@@ -71,3 +73,13 @@ def test_backup_of_a_running_replica_restores_into_three(start_cluster, tmp_path
     model = publish_snapshot(restored, "hour-1")
     assert model.version == 21 + model.round_count
     assert run_audit(restored.state_directory)["replayed_count"] == saved_model.round_count + model.round_count
+
+
+def test_restore_requires_the_version_that_readers_have_seen(tmp_path):
+    backup = VersionIndex(tmp_path / "backup")
+    backup.open_for_writing()
+    backup.append_entries([build_round_entry(build_commit(1, state=RetrainState.PUBLISHED), None, committed_at=0.0)])
+    result = run_command("restore", tmp_path / "backup", "--data-directory", tmp_path / "restored")
+    assert result.returncode == 2
+    assert "--minimum-version" in result.stderr
+    assert not (tmp_path / "restored").exists()

@@ -2,12 +2,15 @@
 
 import asyncio
 import concurrent.futures
+import logging
 import threading
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 from detnewton.errors import DetnewtonError
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -16,7 +19,10 @@ _running_tasks: set[asyncio.Task[Any]] = set()
 
 @asynccontextmanager
 async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[asyncio.Task[T]]:
-    """Run `coroutine` during the block, and cancel it at the end. Its exception, if any, is raised then."""
+    """Run `coroutine` during the block, and cancel it at the end. Its exception, if any, is raised then.
+
+    The block is not interrupted, so a loop that must last as long as the block belongs in `run_periodically`.
+    """
     task = asyncio.create_task(coroutine)
     try:
         yield task
@@ -25,6 +31,28 @@ async def run_in_background(coroutine: Coroutine[Any, Any, T]) -> AsyncIterator[
         await asyncio.wait([task])
         if not task.cancelled():
             task.result()
+
+
+async def run_periodically(
+    description: str, action: Callable[[], Awaitable[None]], interval_seconds: float, first_delay_seconds: float = 0.0
+) -> None:
+    """Run `action` until cancelled: again `interval_seconds` after it returns or raises any exception.
+
+    A failure is logged when it differs from the previous run's; an unexpected one as an error, with its traceback.
+    """
+    await asyncio.sleep(first_delay_seconds)
+    previous_failure = None
+    while True:
+        try:
+            await action()
+            previous_failure = None
+        except Exception as error:
+            if repr(error) != previous_failure:
+                is_expected = isinstance(error, DetnewtonError | OSError)
+                level = logging.WARNING if is_expected else logging.ERROR
+                logger.log(level, "%s will be retried: %s", description, error, exc_info=not is_expected)
+            previous_failure = repr(error)
+        await asyncio.sleep(interval_seconds)
 
 
 async def wait_for_first(*coroutines: Coroutine[Any, Any, T]) -> T:

@@ -3,7 +3,7 @@
 import argparse
 from pathlib import Path
 
-from detnewton.cli.options import add_json_option, parse_positive_integer
+from detnewton.cli.options import add_json_option, parse_count
 from detnewton.cli.output import print_result
 
 
@@ -14,10 +14,10 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     )
     parser.add_argument(
         "--minimum-version",
-        type=parse_positive_integer,
-        default=0,
+        type=parse_count,
+        required=True,
         metavar="N",
-        help="the highest version that any reader has seen; the published model is republished above it",
+        help="at least the highest version that any reader has seen; no number up to it is issued for a new model",
     )
     add_json_option(parser)
     parser.set_defaults(run=restore_replica)

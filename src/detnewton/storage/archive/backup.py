@@ -35,11 +35,12 @@ def create_backup(directory: Path, output_directory: Path) -> BackupReport:
         return _build_report(target)
 
 
-def restore_backup(backup_directory: Path, data_directory: Path, minimum_version: int = 0) -> BackupReport:
+def restore_backup(backup_directory: Path, data_directory: Path, minimum_version: int) -> BackupReport:
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
     Readers refuse to go back, so if they have seen `minimum_version` and the backup ends before it, the published
     model is republished up to `minimum_version + 1`. The result is the same on every replica.
+    `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
     sources = _open_sources(backup_directory)
     newest_version = max(source.state.version for source in sources)

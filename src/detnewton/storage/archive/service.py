@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -11,9 +11,8 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from detnewton.concurrency.tasks import start_task
+from detnewton.concurrency.tasks import run_periodically, start_task
 from detnewton.config.history import HistoryConfig
-from detnewton.errors import DetnewtonError
 from detnewton.storage.archive.appender import Appender
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.collector import GarbageCollector
@@ -115,14 +114,14 @@ class History:
         repairer = Repairer(self._archive)
         maintenance_seconds = self._config.maintenance_interval_seconds
         coroutines = [
-            follower.follow_store(),
-            follower.confirm_periodically(),
-            _run_periodically(self._local.recheck_disk, _POLL_INTERVAL_SECONDS),
-            _run_periodically(partial(self._repair_recent_versions, repairer), _POLL_INTERVAL_SECONDS),
-            _run_periodically(repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
-            _run_periodically(collector.collect_garbage, maintenance_seconds, maintenance_seconds),
-            _run_periodically(repairer.scrub_files, self._config.scrub_interval_hours * 3600),
-            *(_run_periodically(peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
+            run_periodically("watching the head", follower.follow_store, _POLL_INTERVAL_SECONDS),
+            run_periodically("confirming the head", follower.confirm_periodically, _POLL_INTERVAL_SECONDS),
+            run_periodically("the disk check", self._local.recheck_disk, _POLL_INTERVAL_SECONDS),
+            run_periodically("archive repair", partial(self._repair_recent_versions, repairer), _POLL_INTERVAL_SECONDS),
+            run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
+            run_periodically("garbage collection", collector.collect_garbage, maintenance_seconds, maintenance_seconds),
+            run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
+            *(run_periodically("polling a peer", peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
         ]
         tasks = [start_task(coroutine) for coroutine in coroutines]
         try:
@@ -139,20 +138,3 @@ class History:
         """An upload in progress probably carries the missing blobs, so they are not also downloaded."""
         if self._index.state.complete_version < self._index.state.version and self._routes.upload_count == 0:
             await repairer.repair_recent_versions()
-
-
-async def _run_periodically(
-    action: Callable[[], Awaitable[None]], interval_seconds: float, first_delay_seconds: float = 0.0
-) -> None:
-    """Run `action` until cancelled. A failure is logged when it differs from the previous run's."""
-    await asyncio.sleep(first_delay_seconds)
-    previous_failure = None
-    while True:
-        try:
-            await action()
-            previous_failure = None
-        except (DetnewtonError, OSError) as error:
-            if str(error) != previous_failure:
-                logger.warning("archive maintenance will be retried: %s", error)
-            previous_failure = str(error)
-        await asyncio.sleep(interval_seconds)

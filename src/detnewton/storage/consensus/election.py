@@ -185,7 +185,10 @@ class Election:
     async def _hold_leadership(self, leadership: Leadership) -> None:
         async with run_in_background(self._wait_for_successor(leadership)):
             if self._detection:
-                await LeaseRenewer(self._detection.open_store, leadership.fence, self._timeouts).renew_until_lost()
+                try:
+                    await LeaseRenewer(self._detection.open_store, leadership.fence, self._timeouts).renew_until_lost()
+                except Exception:
+                    logger.exception("replica %s cannot renew its lease", self._name)
                 leadership.lost.set()
             await leadership.lost.wait()
         logger.warning("replica %s has lost the leadership of epoch %d", self._name, leadership.epoch)

@@ -10,7 +10,7 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
-from detnewton.concurrency.tasks import run_in_background
+from detnewton.concurrency.tasks import run_in_background, run_periodically
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import InputError
 from detnewton.security.tls import TlsFiles
@@ -81,7 +81,10 @@ async def open_consensus(
         raise InputError("more than one replica needs certificates, because etcd's peer links always use TLS")
     else:
         context = _open_replicated(config, name, directory, session, certificates, before_voting)
-    async with context as consensus, run_in_background(consensus.election.follow_leader()):
+    async with (
+        context as consensus,
+        run_in_background(run_periodically("watching the leader", consensus.election.follow_leader, 1.0)),
+    ):
         yield consensus
 
 

@@ -3,12 +3,13 @@
 import asyncio
 from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.notification import ChangeNotifier
-from detnewton.concurrency.tasks import run_in_background
+from detnewton.concurrency.tasks import run_in_background, run_periodically
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.encoding import (
     CorruptValueError,
@@ -100,7 +101,8 @@ class EtcdStore(Store):
 
     async def watch_prefix(self, prefix: str) -> AsyncGenerator[None, None]:
         changed = asyncio.Event()
-        async with run_in_background(self._follow_changes(prefix, changed)):
+        follow_changes = partial(self._follow_changes, prefix, changed)
+        async with run_in_background(run_periodically(f"watching {prefix!r}", follow_changes, _RECONNECT_INTERVAL)):
             while True:
                 await changed.wait()
                 while self._problem is not None:
@@ -110,11 +112,9 @@ class EtcdStore(Store):
 
     async def _follow_changes(self, prefix: str, changed: asyncio.Event) -> None:
         """Every watch starts at the current revision and notifies on creation, so compaction cannot affect it."""
-        while True:
-            with suppress(GatewayError):
-                async for _ in self.gateway.stream_changes(*get_key_bounds(prefix)):
-                    changed.set()
-            await asyncio.sleep(_RECONNECT_INTERVAL)
+        with suppress(GatewayError):
+            async for _ in self.gateway.stream_changes(*get_key_bounds(prefix)):
+                changed.set()
 
     async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
         self._check_ready()
