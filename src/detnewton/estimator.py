@@ -49,8 +49,9 @@ def _write_shards(columns: dict[str, np.ndarray], shard_count: int, output_direc
 
 
 class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
-    """Binary logistic regression that minimizes the weighted mean log-loss + `l2` / 2 * squared coefficient norm.
+    """Binary logistic regression that minimizes the weighted mean log-loss + `l2` / 2 * |w|^2 + `l1` * |w|_1.
 
+    With `standardize`, the penalties apply to the coefficients of standardized columns.
     scikit-learn's `C` corresponds to `l2 = 1 / (C * sum(sample_weight))`. `worker_count` defaults to one worker for
     each 50,000 rows, up to the CPU count. With `warm_start`, `fit` starts from the previous `fit`'s result.
     After `fit`, `model_` is the `detnewton.Model` and `rounds_` holds each round's summary.
@@ -60,14 +61,20 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         self,
         l2: float = 1e-6,
         *,
+        l1: float = 0.0,
+        standardize: bool = False,
         worker_count: int | None = None,
+        memory_limit: int | str | None = None,
         curvature: str = "auto",
         max_rounds: int = 50,
         warm_start: bool = False,
         standard_errors: bool = False,
     ) -> None:
         self.l2 = l2
+        self.l1 = l1
+        self.standardize = standardize
         self.worker_count = worker_count
+        self.memory_limit = memory_limit
         self.curvature = curvature
         self.max_rounds = max_rounds
         self.warm_start = warm_start
@@ -92,9 +99,10 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         if sample_weight is not None:
             columns["weight"] = _validate_weights(sample_weight, labels)
         with tempfile.TemporaryDirectory(prefix="detnewton-") as directory:
-            _write_shards(columns, self._choose_worker_count(len(labels)), Path(directory))
+            worker_count = self._choose_worker_count(len(labels))
+            _write_shards(columns, worker_count, Path(directory))
             try:
-                result = train_model(Path(directory), settings, initial_model=self._get_initial_model(feature_names))
+                result = train_model(Path(directory), settings, worker_count=worker_count, memory_limit=self.memory_limit, initial_model=self._get_initial_model(feature_names))
             except InputError as error:
                 raise ValueError(str(error)) from error
         self.classes_ = classes
@@ -108,7 +116,8 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         return self
 
     def _build_settings(self, *, has_weights: bool) -> TrainingSettings:
-        fields = {name: getattr(self, name) for name in ("l2", "curvature", "max_rounds", "standard_errors")}
+        names = ("l2", "l1", "standardize", "curvature", "max_rounds", "standard_errors")
+        fields = {name: getattr(self, name) for name in names}
         # A parameter grid holds NumPy scalars.
         fields = {name: value.item() if isinstance(value, np.generic) else value for name, value in fields.items()}
         try:

@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from detnewton.config.worker import parse_byte_count
 from detnewton.errors import InputError
 from detnewton.formats.settings import Curvature, TrainingSettings
 
@@ -58,6 +59,22 @@ def parse_seconds(text: str) -> float:
     return float(text)
 
 
+def _parse_memory_limit(text: str) -> int:
+    try:
+        return parse_byte_count(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
+
+
+def add_memory_limit_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--memory-limit",
+        type=_parse_memory_limit,
+        metavar="SIZE",
+        help="for each worker's rows, such as 400MB; what does not fit is read again in every round",
+    )
+
+
 def _split_list(text: str) -> list[str]:
     return text.split(",")
 
@@ -86,6 +103,18 @@ def add_optimizer_options(parser: argparse.ArgumentParser) -> None:
     defaults = TrainingSettings()
     group = parser.add_argument_group("optimizer")
     group.add_argument("--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})")
+    group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
+    group.add_argument(
+        "--standardize",
+        action=argparse.BooleanOptionalAction,
+        help="penalize the coefficients of standardized columns, as Spark MLlib does",
+    )
+    group.add_argument(
+        "--window", type=int, metavar="N", help="train on the snapshot and the N - 1 complete ones before it"
+    )
+    group.add_argument(
+        "--half-life", type=float, metavar="N", help="halve a snapshot's weight for every N snapshots of age"
+    )
     group.add_argument(
         "--curvature",
         choices=[curvature.value for curvature in Curvature],

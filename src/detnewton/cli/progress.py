@@ -8,8 +8,8 @@ from detnewton.formats.reports import RetrainState
 from detnewton.model import Model
 
 QUIET_SECONDS = 2.0
-ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>16}  {:>8}  {:>7}"
-HEADER = ROW_FORMAT.format("round", "kind", "loss", "gap", "coverage", "effective shards", "exponent", "seconds")
+ROW_FORMAT = "{:>5}  {:<13}  {:>14}  {:>7}  {:>8}  {:>17}  {:>8}  {:>7}"
+HEADER = ROW_FORMAT.format("round", "kind", "loss", "gap", "coverage", "effective workers", "exponent", "seconds")
 
 
 class ProgressPrinter:
@@ -38,7 +38,7 @@ def _format_round(overview: RoundOverview, submitted_at: float) -> str:
     return ROW_FORMAT.format(
         overview.round_number,
         overview.kind,
-        f"{overview.loss:.12f}",
+        "-" if overview.loss is None else f"{overview.loss:.12f}",
         "-" if overview.gap_estimate is None else f"{overview.gap_estimate:.1e}",
         f"{overview.coverage:.1%}",
         f"{weights.effective_sample_size:.1f} of {overview.shard_count}" if weights else "-",

@@ -18,10 +18,14 @@ class CoordinatorDescription(msgspec.Struct, frozen=True, kw_only=True):
     command: list[str]
 
 
-class WorkerDescription(msgspec.Struct, frozen=True, kw_only=True):
-    shard: str
+class WorkerDescription(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    name: str
+    site: str
+    shard: str | None = None
+    """Omitted for a pool's worker."""
     pid: int
     command: list[str]
+    """In a pool, each process that runs it is one more worker."""
 
 
 class RelayDescription(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import contextlib
 import sys
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 from detnewton.client import Client, UnavailableError
@@ -24,11 +24,11 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.binary import find_etcd
 
 START_TIMEOUT_SECONDS = 180.0
-POLL_INTERVAL_SECONDS = 0.05
+POLL_INTERVAL_SECONDS = 0.01
 
 
 class LocalCluster:
-    """Create it with `open_local_cluster`, then call `start_nodes`."""
+    """Create it with `open_local_cluster`, then call `start_servers` and `start_workers`."""
 
     config: DeploymentConfig
     client: Client
@@ -43,18 +43,17 @@ class LocalCluster:
     ) -> None:
         self.state = state
         self.worker_group, self.server_group = groups
-        self.shard_sizes: dict[str, int] = {}
-        self._topology = topology
+        self.topology = topology
         self._ports = ports
         self._workers: list[WorkerNode] = []
 
-    def start_nodes(self, data_root: str, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None) -> None:
-        """Start the replicas, the relays and a worker for each shard (name -> bytes), without waiting for them."""
+    def start_servers(self, data_root: str) -> None:
+        """Start the replicas and the relays, without waiting for them."""
         # Imported here and not above, so that the launchers have already started.
         from detnewton.security import authority, credentials
         from detnewton.security.tokens import Role
 
-        self.config = build_config(self._topology, self.state, self._ports, data_root)
+        self.config = build_config(self.topology, self.state, self._ports, data_root)
         directory = self.state.credential_directory
         (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
             directory,
@@ -64,21 +63,22 @@ class LocalCluster:
         write_config(self.config, self.state.config_path)
         replicas: list[Node] = [CoordinatorNode(coordinator.name) for coordinator in self.config.coordinators]
         self.server_group.start_nodes(replicas + [RelayNode(relay.name) for relay in self.config.relays])
-        self.start_workers(shard_sizes, preload_snapshot)
         self._operator_token = credentials.read_token(directory, Role.OPERATOR)
         self._reader_token = credentials.read_token(directory, Role.READER)
-        self._ca_file = str(credentials.CredentialLayout(directory).ca_certificate_path) if self._topology.tls else None
+        self._ca_file = str(credentials.CredentialLayout(directory).ca_certificate_path) if self.topology.tls else None
         urls = self.config.get_replica_urls()
         self.client = Client(urls, self._operator_token, ca_file=self._ca_file, timeout_seconds=1.0)
 
-    def start_workers(self, shard_sizes: Mapping[str, int], preload_snapshot: str | None = None) -> None:
+    def start_workers(self, workers: Sequence[WorkerNode]) -> None:
         from detnewton.security.authority import issue_credentials
 
-        workers = self._topology.plan_workers(self.shard_sizes, shard_sizes, preload_snapshot)
-        issue_credentials(self.state.credential_directory, workers={w.name: [str(w.shard)] for w in workers})
+        issue_credentials(
+            self.state.credential_directory,
+            workers={worker.name: [worker.shard] for worker in workers if worker.shard is not None},
+            pools={worker.name: worker.site for worker in workers if worker.shard is None and worker.site},
+        )
         self.worker_group.start_nodes(workers)
         self._workers += workers
-        self.shard_sizes |= shard_sizes
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited."""
@@ -116,7 +116,7 @@ class LocalCluster:
             self.describe_exits()
             time.sleep(POLL_INTERVAL_SECONDS)
         path = self.state.config_path
-        etcd_path = find_etcd() if self._topology.replica_count > 1 else None
+        etcd_path = find_etcd() if self.topology.replica_count > 1 else None
         description = ClusterDescription(
             operator_token=self._operator_token,
             reader_token=self._reader_token,
@@ -132,8 +132,10 @@ class LocalCluster:
             ],
             workers=[
                 WorkerDescription(
-                    shard=str(worker.shard),
-                    pid=self.worker_group.get_pid(worker.name),
+                    name=worker.process_name,
+                    site=worker.site,
+                    shard=worker.shard,
+                    pid=self.worker_group.get_pid(worker.process_name),
                     command=worker.build_command(path),
                 )
                 for worker in self._workers

@@ -2,18 +2,16 @@
 
 import contextlib
 import os
+import re
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.snapshots import list_shard_files, list_snapshots
 from detnewton.errors import DetnewtonError
 
 RECENT_SNAPSHOT_COUNT = 2
-
-
-def measure_shards(snapshot_uri: str) -> dict[str, int]:
-    """Return the bytes of each shard's files, sorted by shard."""
-    shard_files = list_shard_files(snapshot_uri)
-    return {shard: sum(file.size for file in files) for shard, files in shard_files.items()}
+_TIME_PARTITION_NAME = re.compile(r"\w+=[0-9].*")
 
 
 class ShardWatcher:
@@ -22,15 +20,17 @@ class ShardWatcher:
         self._modification_times: dict[str, int] = {}
         self._known_shards: set[str] = set()
 
-    def find_new_shards(self) -> dict[str, int]:
+    def find_new_shards(self, submitted_snapshots: Iterable[str] = ()) -> dict[str, int]:
         """Return the bytes of each shard that no earlier call returned, sorted by shard.
 
+        Only a retrain shows for certain which level of nested directories is a snapshot, hence `submitted_snapshots`.
         A directory that is being written or removed, or is invalid, is skipped: a retrain on it reports the cause.
         """
         sizes: dict[str, int] = {}
-        for snapshot in sorted(self._select_snapshots()):
+        for snapshot in sorted(self._select_snapshots().union(submitted_snapshots)):
             with contextlib.suppress(DetnewtonError):
-                sizes |= measure_shards(str(self._data_directory / snapshot))
+                shard_files = list_shard_files(str(self._data_directory / snapshot))
+                sizes |= {shard: sum(file.size for file in files) for shard, files in shard_files.items()}
         new_shards = sorted(sizes.keys() - self._known_shards)
         self._known_shards.update(new_shards)
         return {shard: sizes[shard] for shard in new_shards}
@@ -39,8 +39,19 @@ class ShardWatcher:
         """Return the modified snapshots, and the most recent ones: a file in a shard's directory modifies only that."""
         previous_times, times = self._modification_times, {}
         with contextlib.suppress(DetnewtonError, OSError):
-            for snapshot in list_snapshots(str(self._data_directory)):
+            for snapshot in self._iterate_snapshots(list_snapshots(str(self._data_directory))):
                 times[snapshot] = os.stat(self._data_directory / snapshot).st_mtime_ns
         self._modification_times = times
         modified = {snapshot for snapshot, time in times.items() if previous_times.get(snapshot) != time}
         return modified.union(sorted(times, key=times.__getitem__)[-RECENT_SNAPSHOT_COUNT:])
+
+    def _iterate_snapshots(self, names: list[str]) -> Iterator[str]:
+        """Descend through names such as `dt=2027-03-01/hour=05`, as far as a directory with a marker."""
+        for name in names:
+            path = self._data_directory / name
+            may_nest = _TIME_PARTITION_NAME.fullmatch(path.name) and not (path / SUCCESS_MARKER).exists()
+            children = list_snapshots(str(path)) if may_nest else []
+            if children and all(map(_TIME_PARTITION_NAME.fullmatch, children)):
+                yield from self._iterate_snapshots([f"{name}/{child}" for child in children])
+            else:
+                yield name

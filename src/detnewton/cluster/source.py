@@ -8,8 +8,8 @@ from urllib.parse import unquote
 from pyarrow import fs
 
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.names import validate_name
-from detnewton.data.snapshots import get_entry, get_snapshot_uri, resolve_uri
+from detnewton.data.names import FileFormat, validate_name
+from detnewton.data.snapshots import DataFile, find_files, get_entry, resolve_uri
 from detnewton.errors import InputError
 
 FALLBACK_SNAPSHOT_NAME = "data"
@@ -18,38 +18,36 @@ FALLBACK_SNAPSHOT_NAME = "data"
 class Source(NamedTuple):
     root: str
     snapshot: str
-
-    def get_uri(self) -> str:
-        return get_snapshot_uri(self.root, self.snapshot)
+    files: list[DataFile]
 
 
 def prepare_source(location: str, worker_count: int | None, scratch_directory: Path) -> Source:
-    """Use a directory in place, and divide a single file into `worker_count` shards in `scratch_directory`.
+    """Use a directory or a file in place. Only a single CSV file is rewritten, if several workers are to share it.
 
     Messages name the path and not `location`, which may be a URI with credentials.
     """
     filesystem, path = resolve_uri(location)
     try:
-        file_type = get_entry(filesystem, path).type
+        if (entry := get_entry(filesystem, path)).type == fs.FileType.NotFound:
+            raise InputError(f"{path} does not exist")
+        files = find_files(location)
     except DataUnavailableError as error:
         raise InputError(str(error)) from error
-    if file_type == fs.FileType.NotFound:
-        raise InputError(f"{path} does not exist")
     name = os.path.basename(path)
-    local_source = Source(str(scratch_directory), name if _is_valid_name(name) else FALLBACK_SNAPSHOT_NAME)
-    if file_type != fs.FileType.Directory:
+    # The suffix of a file states its format and compression.
+    scratch_name = name if _is_valid_name(name) else FALLBACK_SNAPSHOT_NAME + "".join(Path(name).suffixes[-2:])
+    scratch_path = scratch_directory / scratch_name
+    if entry.is_file and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
         from detnewton.data.splitting import split_file
 
-        split_file(location, Path(local_source.get_uri()), worker_count or 1)
-        return local_source
-    if worker_count is not None:
-        raise InputError(f"{path} is a directory, which has one worker for each shard: --workers divides a file")
+        split_file(files[0], scratch_path, worker_count or 1)
+        return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
     if not isinstance(filesystem, fs.LocalFileSystem):
-        return _split_uri(location, path)
-    if local_source.snapshot == name:
-        return Source(os.path.dirname(path), name)
-    os.symlink(path, local_source.get_uri())
-    return local_source
+        return Source(*_split_uri(location, path), files)
+    if scratch_name == name:
+        return Source(os.path.dirname(path), name, files)
+    scratch_path.symlink_to(path)
+    return Source(str(scratch_directory), scratch_name, files)
 
 
 def _is_valid_name(name: str) -> bool:
@@ -60,9 +58,9 @@ def _is_valid_name(name: str) -> bool:
     return True
 
 
-def _split_uri(uri: str, path: str) -> Source:
+def _split_uri(uri: str, path: str) -> tuple[str, str]:
     if "/" not in path:
         raise InputError(f"expected a directory inside the bucket {path}, not the bucket itself")
     address, separator, query = uri.partition("?")
     parent, _, name = address.rstrip("/").rpartition("/")
-    return Source(parent + separator + query, unquote(name))
+    return parent + separator + query, unquote(name)

@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
@@ -18,11 +18,12 @@ from detnewton.config.coordinator import CoordinatorConfig, SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
-from detnewton.config.worker import DEFAULT_SITE, WorkerConfig
+from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
+MAX_POOL_SIZE = 10_000
 ADJUSTABLE_SECTIONS = ("consensus", "history", "logging", "schedule", "snapshots", "timing", "training", "worker")
 
 
@@ -30,8 +31,12 @@ ADJUSTABLE_SECTIONS = ("consensus", "history", "logging", "schedule", "snapshots
 class Topology:
     replica_count: int = 1
     site_count: int = 1
+    site_names: Sequence[str] = ()
+    """The `site_count` names, if the data's layout fixes them."""
     relays_per_site: int = 0
     standbys_per_shard: int = 0
+    pool_size: int | None = None
+    """The number of workers that read any file. None runs one worker for each shard."""
     tls: bool = False
     training: TrainingSettings = field(default_factory=TrainingSettings)
     overrides: Mapping[str, Mapping[str, object]] = field(default_factory=dict)
@@ -40,28 +45,46 @@ class Topology:
     def __post_init__(self) -> None:
         if self.replica_count not in REPLICA_COUNTS:
             raise InputError(f"replica_count must be one of {REPLICA_COUNTS}, got {self.replica_count}")
+        if self.pool_size is not None and not 1 <= self.pool_size <= MAX_POOL_SIZE:
+            raise InputError(f"worker_count must be between 1 and {MAX_POOL_SIZE}, got {self.pool_size}")
+        if self.pool_size is not None and self.standbys_per_shard:
+            raise InputError("--standbys cannot be combined with --workers: in a pool, any worker replaces another")
 
     def get_site_name(self, index: int) -> str:
-        return f"site-{index % self.site_count}" if self.site_count > 1 else DEFAULT_SITE
+        names = self.site_names or [f"site-{number}" for number in range(self.site_count)]
+        return names[index % self.site_count] if self.site_names or self.site_count > 1 else DEFAULT_SITE
 
-    def plan_workers(
-        self, known_sizes: Mapping[str, int], new_sizes: Mapping[str, int], preload_snapshot: str | None
-    ) -> list[WorkerNode]:
+    def plan_pool(self, worker_count: int, busy_count: int) -> list[WorkerNode]:
+        """Return a pool's workers, each in the next site. The cores are divided among the `busy_count` with data."""
+        sites = [self.get_site_name(index) for index in range(worker_count)]
+        return [
+            WorkerNode(
+                derive_pool_name(site),
+                site=site,
+                thread_count=self._choose_thread_count(1 / busy_count),
+                worker_name=f"worker-{index}",
+            )
+            for index, site in enumerate(sites)
+        ]
+
+    def _choose_thread_count(self, core_share: float) -> int | None:
+        if "thread_count" in self.overrides.get("worker", {}):
+            return None
+        return max(1, round(len(os.sched_getaffinity(0)) * core_share))
+
+    def plan_shard_workers(self, known_sizes: Mapping[str, int], new_sizes: Mapping[str, int]) -> list[WorkerNode]:
         """Return each new shard's primary worker and its standbys, each in the next site. Sizes are in bytes.
 
         The cores are divided in proportion to size, because a round lasts as long as its slowest worker.
         """
         suffixes = ["", *(f"+standby{index + 1}" for index in range(self.standbys_per_shard))]
         total_size = max(1, sum(known_sizes.values()) + sum(new_sizes.values())) * len(suffixes)
-        core_count = len(os.sched_getaffinity(0))
-        is_thread_count_set = "thread_count" in self.overrides.get("worker", {})
         return [
             WorkerNode(
                 derive_worker_name(shard) + suffix,
                 shard,
                 self.get_site_name(shard_index + copy_index),
-                preload_snapshot=preload_snapshot,
-                thread_count=None if is_thread_count_set else max(1, round(core_count * size / total_size)),
+                thread_count=self._choose_thread_count(size / total_size),
             )
             for shard_index, (shard, size) in enumerate(new_sizes.items(), len(known_sizes))
             for copy_index, suffix in enumerate(suffixes)
@@ -69,10 +92,14 @@ class Topology:
 
 
 def derive_worker_name(shard: str) -> str:
-    """Return a valid credential name that is the same in every run, because a worker's state is kept under it."""
+    """Return a valid credential name that is the same in every run."""
     if re.fullmatch(r"\w[\w.=-]{0,99}", shard, re.ASCII):
         return shard
     return f"shard@{hashlib.sha256(os.fsencode(shard)).hexdigest()[:16]}"
+
+
+def derive_pool_name(site: str) -> str:
+    return f"pool-{derive_worker_name(site)}"
 
 
 def build_config(
@@ -85,8 +112,9 @@ def build_config(
             RelayConfig(name=f"relay-{index}", site=topology.get_site_name(index), port=ports.reserve_free_port())
             for index in range(topology.site_count * topology.relays_per_site)
         ),
-        worker=WorkerConfig(state_directory=None if state.is_temporary else str(state.path / "workers")),
-        snapshots=SnapshotSettings(root=data_root, require_marker=False),
+        snapshots=SnapshotSettings(
+            root=None if "site_roots" in topology.overrides.get("snapshots", {}) else data_root, require_marker=False
+        ),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,
     )

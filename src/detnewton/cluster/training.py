@@ -1,5 +1,6 @@
 """One retrain on a local cluster that exists only for it."""
 
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from typing import TypeVar
 
 from msgspec import structs
 
-from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, MAX_SHARD_COUNT, RetrainStatus, RoundOverview
+from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, RetrainStatus, RoundOverview
 from detnewton.client import UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
@@ -18,6 +19,8 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
 HEALTH_CHECK_SECONDS = 0.5
+THREADS_PER_WORKER = 2
+MINIMUM_BYTES_PER_WORKER = 32 * 2**20
 
 Result = TypeVar("Result")
 
@@ -36,6 +39,7 @@ def train_model(
     settings: TrainingSettings,
     *,
     worker_count: int | None = None,
+    memory_limit: int | str | None = None,
     replica_count: int = 1,
     state_directory: Path | None = None,
     initial_model: Model | None = None,
@@ -43,16 +47,17 @@ def train_model(
 ) -> TrainingResult:
     """Train on every row of `location`, the local path or object store URI of a directory or of one file.
 
-    A directory gets one worker for each shard; a file is divided among `worker_count` workers, by default one. Bad data
-    raises `InputError`. `on_status` is called after each round. The caller is not forked, so it may have threads.
+    A pool of `worker_count` workers shares the files; `memory_limit` applies to each. Bad data raises `InputError`.
+    `on_status` is called after each round. The caller is not forked, so it may have threads.
     """
-    if worker_count is not None and not 1 <= worker_count <= MAX_SHARD_COUNT:
-        raise InputError(f"worker_count must be between 1 and {MAX_SHARD_COUNT}, got {worker_count}")
     check_separation(Path(location), state_directory)
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
-    topology = Topology(replica_count=replica_count, training=settings)
+    overrides: dict[str, dict[str, object]] = {"snapshots": {"trust_listing": True}}
+    if memory_limit is not None:
+        overrides["worker"] = {"memory_limit": memory_limit}
+    topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
-        retrain_id = _start_retrain(cluster, str(location), worker_count, initial_model)
+        retrain_id = _start_retrain(cluster, str(location), initial_model)
         status = _follow_retrain(cluster, retrain_id, on_status)
         if status.is_input_error:
             raise InputError(status.reason)
@@ -62,32 +67,28 @@ def train_model(
     return TrainingResult(model, status.reason, status.rounds)
 
 
-def _start_retrain(
-    cluster: LocalCluster,
-    location: str,
-    worker_count: int | None,
-    initial_model: Model | None,
-) -> str:
-    # The modules that load pyarrow are imported late, so that the launchers and then the nodes start meanwhile.
-    from detnewton.cluster.shards import measure_shards
+def _choose_worker_count(byte_count: int) -> int:
+    """Threads compute as fast as processes, and start sooner, but contend for the GIL while they load."""
+    return max(1, min(len(os.sched_getaffinity(0)) // THREADS_PER_WORKER, byte_count // MINIMUM_BYTES_PER_WORKER))
+
+
+def _start_retrain(cluster: LocalCluster, location: str, initial_model: Model | None) -> str:
+    # This module loads pyarrow. It is imported late, so that the launchers start meanwhile.
     from detnewton.cluster.source import prepare_source
 
-    source = prepare_source(location, worker_count, cluster.state.scratch_directory)
-    shard_sizes = measure_shards(source.get_uri())
-    if not 1 <= len(shard_sizes) <= MAX_SHARD_COUNT:
-        raise InputError(
-            f"the directory {source.snapshot!r} has {len(shard_sizes)} shards: expected 1 to {MAX_SHARD_COUNT} "
-            ".parquet, .arrow or .csv files, or directories of them"
-        )
-    cluster.start_nodes(source.root, shard_sizes, preload_snapshot=source.snapshot)
-
-    from detnewton.data.manifest import build_manifest
-
-    manifest = build_manifest(source.get_uri(), cluster.config.training.get_data_settings())
+    pool_size = cluster.topology.pool_size
+    source = prepare_source(location, pool_size, cluster.state.scratch_directory)
+    worker_count = pool_size or _choose_worker_count(sum(file.size for file in source.files))
+    is_divisible = any(file.is_splittable for file in source.files)
+    busy_count = worker_count if is_divisible else min(worker_count, len(source.files))
+    cluster.start_servers(source.root)
+    cluster.start_workers(cluster.topology.plan_pool(pool_size or busy_count, busy_count))
+    # A retrain allocates its splits among the workers that are connected when it starts.
+    cluster.wait_until_ready()
 
     def submit_retrain() -> str:
         retrain_id = cluster.client.submit_retrain(
-            source.snapshot, manifest=manifest, initial_model=initial_model, allow_older=True
+            source.snapshot, initial_model=initial_model, allow_older=True
         )
         # An interrupted run may have left a retrain that these workers cannot serve.
         for other in cluster.client.list_retrains(limit=MAX_LIST_LENGTH):

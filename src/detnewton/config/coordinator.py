@@ -40,18 +40,33 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     root: str | None = None
     """Directory or object store URI that holds one directory per snapshot, if the coordinators can read it.
     It is also the workers' default data directory."""
+    site_roots: dict[str, str] = {}
+    """Replaces `root` by one root for each site. A site's shard names then start with `SITE/`."""
+    site_partition: str | None = None
+    """A partition key. A site reads only the files whose path has a directory `KEY=SITE`."""
     shards: tuple[str, ...] = ()
     """The shards that every snapshot must have. One whose files are late still counts in the denominator."""
     max_shard_rows: Annotated[int, Meta(ge=1)] | None = None
-    """Upper bound on a shard's row count, used until a shard that has no manifest entry announces itself."""
+    """Upper bound on a shard's row count, used while neither a manifest nor its files give the exact count."""
     max_shard_weight: Annotated[float, Meta(gt=0)] | None = None
     """The same bound for the sum of a shard's sample weights; `max_shard_rows` for unweighted data."""
     require_marker: bool = True
-    """Without `shards` or a manifest, take the files present for the whole snapshot only once it has a marker."""
+    """Without `shards` or a manifest, take the files present for the whole snapshot only once it has a marker.
+    If false, it suffices that they include every shard of the preceding snapshots."""
+    trust_listing: bool = False
+    """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
+
+    def __post_init__(self) -> None:
+        if self.site_roots and (self.root is not None or self.site_partition is not None):
+            raise ValueError("site_roots cannot be combined with root or site_partition")
+
+    @property
+    def has_root(self) -> bool:
+        return self.root is not None or bool(self.site_roots)
 
     def validate_schedule(self, schedule: "ScheduleSettings") -> None:
         """Raise `ValueError` if `schedule` could never find a snapshot."""
-        if schedule.enabled and schedule.marker and self.root is None:
+        if schedule.enabled and schedule.marker and not self.has_root:
             raise ValueError(
                 f"the schedule looks for the marker {schedule.marker!r}, which needs snapshots.root; "
                 'set that, or set schedule.snapshot_pattern and schedule.marker = ""'

@@ -98,12 +98,16 @@ def _decode_path(_expected_type: type, value: Any) -> Path:
 
 
 def _resolve_paths(config: DeploymentConfig, base_directory: Path) -> DeploymentConfig:
+    def resolve_root(root: str) -> str:
+        return root if "://" in root else str(base_directory / root)
+
     root, state_directory = config.snapshots.root, config.worker.state_directory
+    site_roots = {site: resolve_root(site_root) for site, site_root in config.snapshots.site_roots.items()}
     return replace(
         config,
         coordinators=tuple(replace(c, data_directory=base_directory / c.data_directory) for c in config.coordinators),
         security=replace(config.security, directory=str(base_directory / config.security.directory)),
-        snapshots=replace(config.snapshots, root=root if root is None or "://" in root else str(base_directory / root)),
+        snapshots=replace(config.snapshots, root=None if root is None else resolve_root(root), site_roots=site_roots),
         worker=replace(config.worker, state_directory=state_directory and str(base_directory / state_directory)),
     )
 

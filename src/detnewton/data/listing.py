@@ -13,7 +13,7 @@ import xxhash
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.names import SUCCESS_MARKER, FileFormat
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile, find_shard_files, get_snapshot_uri, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
@@ -93,7 +93,7 @@ def list_snapshot_files(
         for name, shard_files in shards.items():
             for file in shard_files:
                 path = prefix + file.path[directory_length:]
-                entry = FileEntry(age, prefix + name, path, file.size, file.format is FileFormat.PARQUET)
+                entry = FileEntry(age, prefix + name, path, file.size, file.is_splittable)
                 if site is None or location.find_site(entry) in (site, EVERY_SITE):
                     files[entry] = file
     return {entry: files[entry] for entry in sorted(files)}

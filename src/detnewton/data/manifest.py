@@ -2,7 +2,6 @@
 
 import math
 import uuid
-from dataclasses import dataclass
 
 import msgspec
 
@@ -13,7 +12,7 @@ from detnewton.data.fingerprint import compute_fingerprint, compute_revision
 from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
 
@@ -34,29 +33,14 @@ class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
     """The column that the weight sums were computed from."""
 
 
-@dataclass(frozen=True)
-class _Measurement:
-    """What could be read from a shard; a count is None if reading it failed."""
-
-    shard: str
-    byte_count: int
-    fingerprint: str
-    revision: str
-    row_count: int | None
-    weight_sum: float | None
-
-
 def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry]:
-    """Measure every shard. An unreadable one raises no error: it gets estimated upper bounds."""
+    """Measure every shard. An unreadable one raises an error, because nothing else bounds its size."""
     shards = list_shard_files(snapshot_uri)
     if not shards:
         _, path = resolve_uri(snapshot_uri)
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
     thread_count = _choose_thread_count([file for files in shards.values() for file in files])
-    measurements = list(
-        map_in_threads(lambda shard: _measure_shard(shard, shards[shard], settings.weight), shards, thread_count)
-    )
-    return [_create_entry(measurement, measurements) for measurement in measurements]
+    return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
 
 
 def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
@@ -109,42 +93,23 @@ def _choose_thread_count(files: list[DataFile]) -> int:
     return 1 if sum(file.size for file in files) < _SMALL_FILE_BYTES * len(files) else _LOCAL_THREAD_COUNT
 
 
-def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> _Measurement:
-    fingerprint, row_count, weight_sum = "", None, None
-    try:
-        fingerprint = compute_fingerprint(files)
-        with translate_read_errors(f"shard {shard!r}"):
-            row_count = sum(map(count_rows, files))
-            weight_sum = row_count if weight is None else math.fsum(_sum_weights(file, weight) for file in files)
-    except DetnewtonError:
-        pass  # The shard's worker meets the same error and reports it.
-    byte_count = sum(file.size for file in files)
-    return _Measurement(shard, byte_count, fingerprint, compute_revision(files), row_count, weight_sum)
+def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> ManifestEntry:
+    row_count, weight_sums = 0, []
+    for file in files:
+        with translate_read_errors(f"shard {shard!r}: file {file.path}"):
+            row_count += count_rows(file)
+            if weight is not None:
+                weight_sums.append(_sum_weights(file, weight))
+    return ManifestEntry(
+        shard=shard,
+        row_count=row_count,
+        weight_sum=float(row_count) if weight is None else math.fsum(weight_sums),
+        fingerprint=compute_fingerprint(files),
+        revision=compute_revision(files),
+    )
 
 
 def _sum_weights(file: DataFile, weight: str) -> float:
     table = open_table(file)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in table.read_spans([weight]))
-
-
-def _create_entry(measurement: _Measurement, measurements: list[_Measurement]) -> ManifestEntry:
-    """Replace an unknown count by the largest that the readable shards suggest, in total or in proportion."""
-    row_count, weight_sum = measurement.row_count, measurement.weight_sum
-    if row_count is None:
-        readable = [(other.row_count, other.byte_count) for other in measurements if other.row_count]
-        estimates = [rows * max(1.0, measurement.byte_count / max(size, 1)) for rows, size in readable]
-        row_count = math.ceil(max(estimates, default=max(measurement.byte_count, 1)))
-    if weight_sum is None:
-        means = [other.weight_sum / other.row_count for other in measurements if other.weight_sum and other.row_count]
-        weight_sum = row_count * max(means, default=1.0)
-    is_upper_bound = measurement.weight_sum is None
-    return ManifestEntry(
-        shard=measurement.shard,
-        row_count=row_count,
-        weight_sum=float(weight_sum),
-        # A file that is still being written must be accepted once it is complete.
-        fingerprint="" if is_upper_bound else measurement.fingerprint,
-        revision="" if is_upper_bound else measurement.revision,
-        is_upper_bound=is_upper_bound,
-    )

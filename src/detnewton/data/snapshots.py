@@ -36,6 +36,11 @@ class DataFile:
     def is_local(self) -> bool:
         return isinstance(self.filesystem, fs.LocalFileSystem)
 
+    @property
+    def is_splittable(self) -> bool:
+        """A range of its rows can be read without reading the rows before it."""
+        return self.format is FileFormat.PARQUET
+
     def open_input(self) -> pa.NativeFile:
         return self.filesystem.open_input_file(self.path)
 
@@ -88,8 +93,13 @@ def list_shards(snapshot_uri: str) -> list[str]:
 
 
 def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
-    """Return each shard's files, sorted by shard name. A directory without data files is not a shard."""
+    """Return each shard's files, sorted by shard name. A directory without data files is not a shard.
+
+    A snapshot that is one file, as the input of `train` may be, is also its only shard.
+    """
     filesystem, path = resolve_uri(snapshot_uri)
+    if (entry := get_entry(filesystem, path)).is_file:
+        return {_get_shard_name(entry): find_files(snapshot_uri)}
     _check_parents(filesystem, path)
     shards: dict[str, list[DataFile]] = {}
     for entry in _list_directory(filesystem, path):

@@ -1,61 +1,42 @@
-"""Division of one file into shards.
+"""Division of one CSV file into several Arrow files, because a reader cannot skip to a row of a CSV file."""
 
-Arrow cannot skip to a row inside a Parquet row group or a CSV file, so N workers that each read their own range would
-decode up to the whole file N times. The file is decoded once instead, into uncompressed Arrow files that the workers
-map into memory.
-"""
-
-import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow as pa
 
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.snapshots import find_files
-from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, RowSpan, TableFile, open_stored_table
+from detnewton.data.snapshots import DataFile
+from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, TableFile, open_stored_table
 from detnewton.errors import InputError
-from detnewton.numerics.parallel import map_in_threads
-
-_TASK_COLUMN_COUNT = 16
 
 
-def split_file(file_uri: str, output_directory: Path, shard_count: int) -> None:
-    """Write row range `k` of `shard_count` equal ranges to `output_directory/part-<k>.arrow`."""
-    files = find_files(file_uri)
-    if len(files) != 1 or shard_count < 1:
-        raise InputError(f"expected one file and a positive shard count, got {len(files)} files and {shard_count}")
-    thread_count = os.cpu_count() or 1
-    with translate_read_errors(f"file {files[0].path}"):
-        table = _read_table(open_stored_table(files[0]), thread_count)
-
-    def write_shard(index: int) -> None:
-        start, stop = (table.num_rows * bound // shard_count for bound in (index, index + 1))
-        metadata = (table.schema.metadata or {}) | {SOURCE_PATH_KEY: files[0].path, SOURCE_ROW_KEY: str(start)}
-        part = table.slice(start, stop - start).replace_schema_metadata(metadata)
-        with pa.ipc.new_stream(str(output_directory / f"part-{index:05d}.arrow"), part.schema) as writer:
-            writer.write_table(part)
-
+def split_file(file: DataFile, output_directory: Path, part_count: int) -> None:
+    """Write row range `k` of `part_count` equal ranges to `output_directory/part-<k>.arrow`, in bounded memory."""
+    with translate_read_errors(f"file {file.path}"):
+        source = open_stored_table(file)
+        schema = pa.schema([field for field in source.schema if field.name], source.schema.metadata)
+        if duplicates := [name for name in schema.names if len(schema.get_all_field_indices(name)) > 1]:
+            raise InputError(f"column {duplicates[0]!r} occurs more than once")
+    decoded_path = output_directory / ".decoded"
     try:
         output_directory.mkdir(parents=True, exist_ok=True)
-        list(map_in_threads(write_shard, range(shard_count), thread_count))
+        with pa.ipc.new_stream(str(decoded_path), schema) as writer:
+            for table in _read_tables(source, schema):
+                writer.write_table(table)
+        table = pa.ipc.open_stream(pa.memory_map(str(decoded_path))).read_all()
+        decoded_path.unlink()
+        for index in range(part_count):
+            start, stop = (table.num_rows * bound // part_count for bound in (index, index + 1))
+            metadata = (schema.metadata or {}) | {SOURCE_PATH_KEY: file.path, SOURCE_ROW_KEY: str(start)}
+            part = table.slice(start, stop - start).replace_schema_metadata(metadata)
+            with pa.ipc.new_stream(str(output_directory / f"part-{index:05d}.arrow"), part.schema) as writer:
+                writer.write_table(part)
     except OSError as error:
-        raise DataUnavailableError(f"cannot write shards to {output_directory}: {error}") from error
+        raise DataUnavailableError(f"cannot write the parts of {file.path} to {output_directory}: {error}") from error
 
 
-def _read_table(source: TableFile, thread_count: int) -> pa.Table:
-    schema = pa.schema([field for field in source.schema if field.name], source.schema.metadata)
-    names = schema.names
-    if duplicates := [name for name in names if len(schema.get_all_field_indices(name)) > 1]:
-        raise InputError(f"column {duplicates[0]!r} occurs more than once")
-
-    def read_columns(task: tuple[RowSpan, list[str]]) -> list[tuple[str, pa.ChunkedArray]]:
-        span, selected = task
-        return list(zip(selected, span.read_columns(selected), strict=True))
-
-    groups = [names[start : start + _TASK_COLUMN_COUNT] for start in range(0, len(names), _TASK_COLUMN_COUNT)]
-    tasks = ((span, group) for span in source.read_spans(names) for group in groups)
-    chunks: dict[str, list[pa.Array]] = {name: [] for name in names}
-    for columns in map_in_threads(read_columns, tasks, thread_count):
-        for name, column in columns:
-            chunks[name] += column.chunks
-    return pa.Table.from_arrays([pa.chunked_array(chunks[field.name], field.type) for field in schema], schema=schema)
+def _read_tables(source: TableFile, schema: pa.Schema) -> Iterator[pa.Table]:
+    with translate_read_errors(f"file {source.path}"):
+        for span in source.read_spans(schema.names):
+            yield pa.Table.from_arrays(list(span.read_columns(schema.names)), schema=schema)

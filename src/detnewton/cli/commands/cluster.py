@@ -7,8 +7,10 @@ import tomllib
 from pathlib import Path
 from typing import NoReturn
 
+from detnewton.api import FINISHED_STATES
 from detnewton.cli.options import (
     add_action,
+    add_memory_limit_option,
     add_training_options,
     build_settings,
     parse_count,
@@ -16,6 +18,7 @@ from detnewton.cli.options import (
     parse_positive_integer,
 )
 from detnewton.cli.output import print_progress
+from detnewton.client import UnavailableError
 from detnewton.cluster.local import LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import REPLICA_COUNTS, Topology
@@ -42,7 +45,16 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         metavar="DIR",
         help="receives cluster.json, the log and the versions; a later run continues (default: temporary)",
     )
-    up.add_argument("--sites", type=parse_positive_integer, default=1, metavar="N", help="assign workers to N sites")
+    up.add_argument(
+        "--workers",
+        type=parse_positive_integer,
+        metavar="N",
+        help="run a pool of N workers for any files (default: one worker for each shard)",
+    )
+    add_memory_limit_option(up)
+    up.add_argument(
+        "--sites", type=_parse_sites, default=(1, ()), metavar="N|NAMES", help="N sites, or comma-separated site names"
+    )
     up.add_argument("--relays", type=parse_count, default=0, metavar="N", help="relays for each site (default: 0)")
     up.add_argument("--standbys", type=parse_count, default=0, metavar="N", help="standby workers for each shard")
     up.add_argument("--tls", action="store_true", help="use TLS, as a deployment does; cluster.json names the CA")
@@ -56,6 +68,13 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         help="a line of the configuration, such as timing.deadline_seconds=60; repeatable",
     )
     add_training_options(up)
+
+
+def _parse_sites(text: str) -> tuple[int, list[str]]:
+    """Return the number of sites, and their names if they are given."""
+    if text.lstrip("-").isdecimal() or not all(names := text.split(",")):
+        return parse_positive_integer(text), []
+    return len(names), names
 
 
 def _parse_override(text: str) -> tuple[str, str, object]:
@@ -74,9 +93,14 @@ def run_cluster(arguments: argparse.Namespace) -> None:
     overrides: dict[str, dict[str, object]] = {}
     for section, key, value in arguments.overrides:
         overrides.setdefault(section, {})[key] = value
+    if arguments.memory_limit is not None:
+        overrides.setdefault("worker", {})["memory_limit"] = arguments.memory_limit
+    site_count, site_names = arguments.sites
     topology = Topology(
         replica_count=arguments.replicas,
-        site_count=arguments.sites,
+        site_count=site_count,
+        site_names=site_names,
+        pool_size=arguments.workers,
         relays_per_site=arguments.relays,
         standbys_per_shard=arguments.standbys,
         tls=arguments.tls,
@@ -90,22 +114,36 @@ def run_cluster(arguments: argparse.Namespace) -> None:
 def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
     from detnewton.cluster.shards import ShardWatcher
 
-    watcher = ShardWatcher(data_directory)
-    cluster.start_nodes(str(data_directory.absolute()), watcher.find_new_shards())
+    topology, watcher = cluster.topology, ShardWatcher(data_directory)
+    shard_sizes = {} if topology.pool_size else watcher.find_new_shards()
+    cluster.start_servers(str(data_directory.absolute()))
+    if topology.pool_size:
+        cluster.start_workers(topology.plan_pool(topology.pool_size, topology.pool_size))
+    else:
+        cluster.start_workers(topology.plan_shard_workers({}, shard_sizes))
     cluster.wait_until_ready()
     description = cluster.publish_description()
     print_progress(f"ready: {len(description.workers)} workers, replicas at {', '.join(description.get_urls())}")
     print_progress(f"tokens are in {cluster.state.description_path}, logs in {cluster.state.log_path}")
     print_progress(f"dashboard: {description.get_urls()[0]}/ (it asks for reader_token)")
-    if not cluster.shard_sizes:
+    if not description.workers:
         print_progress(f"no file matches {data_directory}/<snapshot>/<shard>.parquet yet; workers start when one does")
     reported_exits: set[str] = set()
     while True:
         time.sleep(POLL_INTERVAL_SECONDS)
-        if shards := watcher.find_new_shards():
-            cluster.start_workers(shards)
+        if not topology.pool_size and (new_sizes := watcher.find_new_shards(_list_submitted_snapshots(cluster))):
+            cluster.start_workers(topology.plan_shard_workers(shard_sizes, new_sizes))
+            shard_sizes |= new_sizes
             cluster.publish_description()
-            print_progress(f"started workers for {len(shards)} new shards")
+            print_progress(f"started workers for {len(new_sizes)} new shards")
         for message in sorted(set(cluster.describe_exits()) - reported_exits):
             print_progress(message)
             reported_exits.add(message)
+
+
+def _list_submitted_snapshots(cluster: LocalCluster) -> list[str]:
+    try:
+        retrains = cluster.client.list_retrains(limit=1)
+    except UnavailableError:
+        return []
+    return [retrain.snapshot for retrain in retrains if retrain.state not in FINISHED_STATES]

@@ -27,12 +27,8 @@ def describe_snapshot(arguments: argparse.Namespace) -> None:
         entries = build_manifest(arguments.snapshot_directory, settings)
     except DataUnavailableError as error:
         raise InputError(str(error)) from error
-    rows = [
-        (entry.shard, entry.row_count, f"{entry.weight_sum:g}", entry.fingerprint or "unreadable") for entry in entries
-    ]
+    rows = [(entry.shard, entry.row_count, f"{entry.weight_sum:g}", entry.fingerprint) for entry in entries]
     print_result(entries, format_table(("shard", "rows", "weight", "fingerprint"), rows), as_json=arguments.json)
-    if unreadable := [entry.shard for entry in entries if entry.is_upper_bound]:
-        raise InputError(f"{len(unreadable)} shards cannot be measured, among them {unreadable[0]!r}")
     if arguments.write:
         write_manifest(arguments.snapshot_directory, settings, entries)
         print_progress(f"wrote {MANIFEST_FILE_NAME}")

@@ -4,7 +4,7 @@ import argparse
 import os
 from pathlib import Path
 
-from detnewton.cli.options import add_json_option, add_optimizer_options, build_settings, parse_positive_integer
+from detnewton.cli.options import add_json_option, add_memory_limit_option, add_optimizer_options, build_settings, parse_positive_integer
 from detnewton.cli.output import print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
@@ -17,12 +17,13 @@ from detnewton.model import Model
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "location", metavar="SHARD_DIRECTORY", help="one worker runs for each file in it; may be a URI or a single file"
+        "location", metavar="DATA", help="a directory of data files or a single file; a local path or an object store URI"
     )
     parser.add_argument(
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
     )
-    parser.add_argument("--workers", type=parse_positive_integer, metavar="N", help="divide a single file in N shards")
+    parser.add_argument("--workers", type=parse_positive_integer, metavar="N", help="worker processes (default: by the data's size and the cores)")
+    add_memory_limit_option(parser)
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
     )
@@ -41,6 +42,7 @@ def run_training(arguments: argparse.Namespace) -> None:
         arguments.location,
         build_settings(arguments, TrainingSettings),
         worker_count=arguments.workers,
+        memory_limit=arguments.memory_limit,
         replica_count=arguments.replicas,
         state_directory=arguments.state_directory,
         initial_model=arguments.initial_model and Model.load(arguments.initial_model),

@@ -1,0 +1,106 @@
+"""The survey of a retrain's window: its snapshots, their shards, and digests of their files. Every function blocks."""
+
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from itertools import islice
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.data.listing import compute_listing_digest, group_by_site, measure_split
+from detnewton.data.snapshots import DataFile
+from detnewton.errors import InputError
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import DataSettings, RetrainSpec
+from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
+from detnewton.nodes.coordinator.snapshots import (
+    IncompleteSnapshotError,
+    Snapshot,
+    SnapshotInspector,
+    iterate_older_snapshots,
+)
+from detnewton.numerics.parallel import map_in_threads
+
+THREAD_COUNT = 8
+
+
+@dataclass(frozen=True, kw_only=True)
+class Survey:
+    spec: RetrainSpec
+    """With the digests of what was found."""
+    snapshots: list[str]
+    """Newest first."""
+    shards: list[ShardExpectation]
+    files: dict[FileEntry, DataFile]
+    site_files: dict[str, list[FileEntry]]
+
+    def compute_listing_digests(self) -> dict[str, str]:
+        return {site: compute_listing_digest(entries) for site, entries in self.site_files.items()}
+
+    def measure_splits(self, splits: Mapping[int, Split], settings: DataSettings) -> dict[int, SplitSize]:
+        """Read the sizes of splits that no worker has loaded. This is the only step that opens data files."""
+
+        def measure_size(split: Split) -> SplitSize:
+            file = self.files.get(split.file)
+            return SplitSize() if file is None else measure_split(file, split, settings)
+
+        return dict(zip(splits, map_in_threads(measure_size, splits.values(), THREAD_COUNT), strict=True))
+
+
+def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "") -> Survey:
+    """Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest."""
+    if spec.settings.window > 1 and not config.has_root:
+        raise InputError(f"window={spec.settings.window} needs snapshots.root, in which to find the older snapshots")
+    inspector = SnapshotInspector(config, spec.settings.get_data_settings(), marker)
+    newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    older = _find_older_snapshots(inspector, spec.snapshot, spec.settings.window - 1)
+    files: dict[FileEntry, DataFile] = dict(newest.files)
+    shards = list(newest.shards)
+    for age, snapshot in enumerate(older, start=1):
+        entries = {entry: replace(entry, age=age) for entry in snapshot.files}
+        files |= {entries[entry]: file for entry, file in snapshot.files.items()}
+        shards += [
+            replace(shard, age=age, files=shard.files and [entries[entry] for entry in shard.files])
+            for shard in snapshot.shards
+        ]
+    return Survey(
+        spec=replace(
+            spec,
+            listing_digest=_compute_snapshots_digest([newest]) if config.has_root or not spec.manifest else "",
+            window_digest=_compute_snapshots_digest(older) if older else "",
+        ),
+        snapshots=[snapshot.name for snapshot in (newest, *older)],
+        shards=shards,
+        files=files,
+        site_files=group_by_site(inspector.location, files),
+    )
+
+
+def _find_older_snapshots(inspector: SnapshotInspector, newest: str, count: int) -> list[Snapshot]:
+    """Return the `count` complete snapshots before `newest`, or as many as there are."""
+
+    def inspect_if_complete(name: str) -> Snapshot | None:
+        with suppress(IncompleteSnapshotError):
+            return inspector.inspect_snapshot(name)
+        return None
+
+    names = iterate_older_snapshots(inspector.location, newest)
+    snapshots: list[Snapshot] = []
+    while batch := list(islice(names, count - len(snapshots))):
+        snapshots += filter(None, map_in_threads(inspect_if_complete, batch, THREAD_COUNT))
+    return snapshots
+
+
+def _compute_snapshots_digest(snapshots: list[Snapshot]) -> str:
+    """The digest changes with any file's name, size or modification time, and with a stored manifest."""
+    content = [
+        (
+            snapshot.name,
+            [shard.shard for shard in snapshot.shards],
+            [(entry.path, entry.byte_count, file.modification_time_ns) for entry, file in snapshot.files.items()],
+            snapshot.stored_manifest,
+        )
+        for snapshot in snapshots
+    ]
+    return compute_digest(encode_value(content))[:32]
