@@ -22,7 +22,7 @@ from typing import NoReturn
 import msgspec
 
 from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
-from detnewton.cluster.nodes import Node, preload_libraries
+from detnewton.cluster.nodes import Node, get_node_name, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.transport.runtime import raise_descriptor_limit
@@ -81,8 +81,8 @@ class Launcher:
             if (pid := os.fork()) == 0:
                 _run_forked_node(node, config, launcher_pid)
             os.setpgid(pid, pid)
-            self._node_names[pid] = node.name
-            _send_event(NodeEvent(node.name, pid))
+            self._node_names[pid] = get_node_name(node)
+            _send_event(NodeEvent(get_node_name(node), pid))
 
     def _wait_for_event(self, descriptors: list[int], timeout_seconds: float | None) -> list[int]:
         """Wait for input or for a child's exit, reap exited children, and return the readable descriptors."""
@@ -120,7 +120,7 @@ def _run_forked_node(node: Node, config: DeploymentConfig, launcher_pid: int) ->
             os.dup2(null_descriptor, STDIN)
             os.dup2(null_descriptor, STDOUT)
             gc.enable()
-            configure_logging(node.name)
+            configure_logging(get_node_name(node))
             node.run(config)
             exit_code = 0
     except Exception as error:

@@ -14,7 +14,7 @@ from detnewton.cluster.description import (
     WorkerDescription,
     write_description,
 )
-from detnewton.cluster.nodes import CoordinatorNode, Node, RelayNode, WorkerNode
+from detnewton.cluster.nodes import CoordinatorNode, Node, RelayNode, WorkerNode, get_node_name
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.processes import NodeGroup, open_node_groups
 from detnewton.cluster.state import StateDirectory, open_state_directory
@@ -132,10 +132,10 @@ class LocalCluster:
             ],
             workers=[
                 WorkerDescription(
-                    name=worker.process_name,
-                    site=worker.site,
+                    name=get_node_name(worker),
+                    site=str(worker.site),
                     shard=worker.shard,
-                    pid=self.worker_group.get_pid(worker.process_name),
+                    pid=self.worker_group.get_pid(get_node_name(worker)),
                     command=worker.build_command(path),
                 )
                 for worker in self._workers

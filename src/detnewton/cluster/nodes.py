@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.config.worker import DEFAULT_SITE
+from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
 
 
@@ -43,37 +43,69 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
     name: str
     """The name of its credential."""
     shard: str | None = None
-    site: str = DEFAULT_SITE
+    site: str | None = None
+    """By default, the site of a pool's credential."""
     data_directory: str | None = None
     preload_snapshot: str | None = None
     thread_count: int | None = None
-    """Replaces `worker.thread_count` of the configuration."""
+    memory_limit: int | None = None
+    """`thread_count` and `memory_limit` replace the values in the configuration's `[worker]`."""
+    worker_name: str | None = None
+    """Distinguishes the workers of a pool."""
 
     def build_command(self, config_path: Path) -> list[str]:
-        return _build_command("worker", config=config_path, name=self.name, site=self.site, threads=self.thread_count)
+        """The command omits `worker_name`, so that each process that runs it joins a pool under a name of its own."""
+        return _build_command(
+            "worker",
+            config=config_path,
+            name=self.name,
+            site=self.site,
+            threads=self.thread_count,
+            memory_limit=self.memory_limit,
+        )
 
     def run(self, config: DeploymentConfig) -> None:
+        from detnewton.data.listing import DataLocation
         from detnewton.nodes.transport.frames import Preload
         from detnewton.nodes.worker.process import run_worker
+        from detnewton.security.credentials import load_worker_credentials
 
-        if not (data_directory := self.data_directory or config.snapshots.root):
+        snapshots = config.snapshots
+        if not (self.data_directory or snapshots.has_root):
             raise InputError("the worker has no data: pass --data-directory, or set snapshots.root")
-        _configure_node_logging(self.name, config)
+        identity = load_worker_credentials(
+            config.security, self.name, self.shard, worker_name=self.worker_name, site=self.site
+        ).identity
+        site_roots = snapshots.site_roots
+        if site_roots and self.data_directory:
+            site_roots = {identity.site: self.data_directory}
+        _configure_node_logging(get_node_name(self), config)
         data_settings = config.training.get_data_settings()
         run_worker(
-            msgspec.structs.replace(config.worker, thread_count=self.thread_count or config.worker.thread_count),
+            msgspec.structs.replace(
+                config.worker,
+                thread_count=self.thread_count or config.worker.thread_count,
+                memory_limit=self.memory_limit or config.worker.memory_limit,
+            ),
             config.security,
             name=self.name,
             shard=self.shard,
-            site=self.site,
-            data_directory=data_directory,
+            site=identity.site,
+            worker_name=self.worker_name,
+            location=DataLocation(self.data_directory or snapshots.root, site_roots, snapshots.site_partition),
+            marker=config.schedule.marker or SUCCESS_MARKER,
             replica_urls=config.get_replica_urls(),
-            relay_urls=config.get_relay_urls(self.site),
-            preload=Preload(self.preload_snapshot, data_settings) if self.preload_snapshot else None,
+            relay_urls=config.get_relay_urls(identity.site),
+            preload=Preload([self.preload_snapshot], data_settings) if self.preload_snapshot else None,
         )
 
 
 Node = CoordinatorNode | RelayNode | WorkerNode
+
+
+def get_node_name(node: Node) -> str:
+    """Return the name under which the node logs. It is unique in a local cluster."""
+    return node.worker_name if isinstance(node, WorkerNode) and node.worker_name else node.name
 
 
 def _configure_node_logging(name: str, config: DeploymentConfig) -> None:
@@ -83,7 +115,7 @@ def _configure_node_logging(name: str, config: DeploymentConfig) -> None:
 
 
 def _build_command(role: str, **options: object) -> list[str]:
-    arguments = [f"--{name}={value}" for name, value in options.items() if value is not None]
+    arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items() if value is not None]
     return [sys.executable, "-P", "-m", "detnewton", role, *arguments]
 
 
