@@ -1,24 +1,14 @@
 """A deployment made by `init`, whose nodes are started by their own commands."""
 
 import contextlib
-import subprocess
 
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from tests.support.commands import COMMAND, run_command
+from tests.support.commands import run_command
+from tests.support.deployment import run_node
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_shards
-
-
-@contextlib.contextmanager
-def run_node(*arguments):
-    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
-        try:
-            yield
-        finally:
-            process.terminate()
-    assert process.returncode == 0
 
 
 def test_nodes_from_init_train_over_tls(tmp_path):

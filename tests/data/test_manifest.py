@@ -35,23 +35,14 @@ def test_manifest_agrees_with_the_loaded_shards(tmp_path, settings, weight_sums)
         )
 
 
-def test_unreadable_shard_counts_as_the_largest_and_heaviest(tmp_path):
-    write_shard(tmp_path / "large.parquet", [1] * 1000)
-    write_shard(tmp_path / "heavy.parquet", [5] * 10)
-    write_shard(tmp_path / "negative.parquet", [-1] * 20)
-    (tmp_path / "truncated.parquet").write_bytes(b"PAR1")
-    entries = {entry.shard: entry for entry in build_manifest(str(tmp_path), WEIGHTED)}
-
-    assert entries["negative"] == ManifestEntry(shard="negative", row_count=20, weight_sum=100, is_upper_bound=True)
-    assert entries["truncated"] == ManifestEntry(
-        shard="truncated", row_count=1000, weight_sum=5000, is_upper_bound=True
-    )
-
-
-def test_bound_of_an_unreadable_shard_grows_with_its_size(tmp_path):
+def test_unreadable_shard_is_refused_instead_of_estimated(tmp_path):
     write_shard(tmp_path / "a.parquet", [1] * 100)
-    (tmp_path / "b.parquet").write_bytes(bytes(3 * (tmp_path / "a.parquet").stat().st_size))
-    assert [entry.row_count for entry in build_manifest(str(tmp_path), DataSettings())] == [100, 300]
+    write_shard(tmp_path / "b.parquet", [-1] * 20)
+    with pytest.raises(InputError, match=r"b\.parquet: column 'w', row 1: a weight must not be negative"):
+        build_manifest(str(tmp_path), WEIGHTED)
+    (tmp_path / "b.parquet").write_bytes(b"PAR1")
+    with pytest.raises(InputError, match=r"b\.parquet: the content is truncated"):
+        build_manifest(str(tmp_path), DataSettings())
 
 
 def test_snapshot_without_shards_is_refused(tmp_path):
