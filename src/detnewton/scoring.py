@@ -1,5 +1,6 @@
-"""Linear scores of arrays and of tables with named columns. It needs NumPy alone."""
+"""Linear scores of arrays and of tables with named columns. Only vector columns need more than NumPy."""
 
+import re
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
@@ -11,6 +12,12 @@ from detnewton.errors import InputError
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
 _BLOCK_VALUE_COUNT = 2**17
+_ELEMENT_NAME = re.compile(r"(.+)\[(0|[1-9][0-9]*)\]", re.DOTALL)
+
+
+def parse_element_name(name: str) -> tuple[str, int] | None:
+    """Return the vector column and the index that a feature name `NAME[i]` refers to."""
+    return (match[1], int(match[2])) if (match := _ELEMENT_NAME.fullmatch(name)) else None
 
 
 def compute_probabilities(margins: np.ndarray) -> np.ndarray:
@@ -55,8 +62,7 @@ def compute_products(terms: Sequence[tuple[str, float]], rows: Any) -> np.ndarra
     column_names = _get_column_names(rows)
     if column_names is None:
         return _multiply_matrix(terms, _convert_to_numbers(rows, "rows"))
-    _check_columns([name for name, _ in terms], column_names)
-    columns = {name: np.atleast_1d(_convert_to_numbers(rows[name], f"column {name!r}")) for name, _ in terms}
+    columns = _read_columns([name for name, _ in terms], rows, column_names)
     row_count = len(next(iter(columns.values()), rows))
     for name, column in columns.items():
         if column.shape != (row_count,):
@@ -64,6 +70,38 @@ def compute_products(terms: Sequence[tuple[str, float]], rows: Any) -> np.ndarra
     products = sum_scaled_columns(((columns[name], coefficient) for name, coefficient in terms), row_count)
     _check_finite(products, columns.items())
     return products
+
+
+def _read_columns(names: list[str], rows: Any, column_names: list[Any]) -> dict[str, np.ndarray]:
+    """A name `NAME[i]` that is not a column is an element of the vector column `NAME`."""
+    present = set(column_names)
+    parsed = {name: parse_element_name(name) for name in names if name not in present}
+    elements = {name: element for name, element in parsed.items() if element and element[0] in present}
+    _check_columns([elements[name][0] if name in elements else name for name in names], column_names)
+    vectors = {name: _convert_to_elements(rows[name], name) for name in {name for name, _ in elements.values()}}
+    columns = {}
+    for name in names:
+        if name in elements:
+            vector_name, index = elements[name]
+            try:
+                values = vectors[vector_name][index]
+            except IndexError:
+                raise InputError(f"the model needs {name!r}, but the vectors in {vector_name!r} are shorter") from None
+        else:
+            values = rows[name]
+        columns[name] = np.atleast_1d(_convert_to_numbers(values, f"column {name!r}"))
+    return columns
+
+
+def _convert_to_elements(values: Any, name: str) -> Any:
+    """Return an object whose item `i` holds element `i` of each vector. `values` may also be a single vector."""
+    from detnewton.vectors import convert_to_elements
+
+    try:
+        return convert_to_elements(values)
+    except (TypeError, ValueError, InputError) as error:
+        row = f" at row index {error.row_index}" if hasattr(error, "row_index") else ""
+        raise InputError(f"column {name!r} must hold numeric vectors of one length{row}: {error}") from error
 
 
 @np.errstate(invalid="ignore", over="ignore")

@@ -1,5 +1,6 @@
 """Selection of a file's columns, checked from its schema alone."""
 
+import glob
 import re
 from collections import Counter
 from difflib import get_close_matches
@@ -11,6 +12,8 @@ from detnewton.data.csv_header import NUMBER
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.scoring import parse_element_name
+from detnewton.vectors import is_vector
 
 # pandas writes an unnamed row index under these names, to CSV and to Parquet.
 _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
@@ -53,6 +56,8 @@ def check_columns(table: TableFile, names: list[str]) -> None:
     requested_names: dict[str, str] = {}
     for requested_name in names:
         name = table.resolve_name(requested_name)
+        if name in table.vector_types:
+            raise InputError(f"column {name!r} holds vectors, expected one number in each row")
         if counts[name] == 0:
             raise InputError(f"column {name!r} is missing; {_describe_columns(table)}")
         if (other_name := requested_names.setdefault(name, requested_name)) != requested_name:
@@ -61,6 +66,11 @@ def check_columns(table: TableFile, names: list[str]) -> None:
             raise InputError(f"the name of column {name!r} is not UTF-8: save the file as UTF-8, or exclude the column")
         if counts[name] > 1:
             raise InputError(f"column {name!r} occurs {counts[name]} times")
+        if is_vector(types[name]):
+            raise InputError(
+                f"column {name!r} must hold vectors of 1 to {MAX_FEATURE_COUNT} elements, but its first vector has "
+                "another length or it has no vector; convert or exclude it"
+            )
         if not table.is_text and not _is_numeric(types[name]):
             raise InputError(
                 f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"
@@ -102,8 +112,19 @@ def _match_patterns(names: list[str], patterns: tuple[str, ...], setting: str) -
 
 
 def _match_names(names: list[str], pattern: str) -> set[str]:
-    """An exact name takes precedence, so that a column such as `price[usd]` can be selected."""
-    return {pattern} if pattern in names else {name for name in names if fnmatchcase(name, pattern)}
+    """An exact name takes precedence, so that a column such as `price[usd]` can be selected.
+
+    An element `NAME[i]` is also matched through `NAME`, and by a pattern such as `NAME[1?]` with literal brackets.
+    """
+    if pattern in names:
+        return {pattern}
+    vector_names = {name: element[0] for name in names if (element := parse_element_name(name))}
+    if elements := {name for name, vector_name in vector_names.items() if vector_name == pattern}:
+        return elements
+    vector_name, _, index_pattern = pattern.rpartition("[")
+    if vector_name in vector_names.values():
+        return {name for name in vector_names if fnmatchcase(name, f"{glob.escape(vector_name)}[[]{index_pattern}")}
+    return {name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)}
 
 
 def _is_numeric(data_type: pa.DataType) -> bool:

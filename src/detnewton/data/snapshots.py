@@ -134,6 +134,12 @@ def find_files(uri: str) -> list[DataFile]:
     return files
 
 
+def list_directory_files(filesystem: fs.FileSystem, path: str) -> list[DataFile]:
+    """Return the visible files directly in the directory `path`."""
+    entries = _list_entries(filesystem, path)
+    return [_create_file(filesystem, entry) for entry in entries if entry.is_file and not is_hidden(entry.base_name)]
+
+
 def get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
     """Return what is at `path`. In an object store, an empty object may be the marker of a directory of its name."""
     with translate_read_errors(path):

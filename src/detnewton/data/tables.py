@@ -1,9 +1,11 @@
-"""One interface to Parquet, Arrow IPC and CSV files: a schema, and spans of rows that are read column by column."""
+"""Readers of Parquet, Arrow IPC and CSV files."""
 
 import itertools
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
-from functools import cached_property, partial
+import posixpath
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,8 +13,14 @@ import pyarrow.parquet as pq
 from detnewton.data.csv_header import open_text, read_header
 from detnewton.data.csv_rows import read_batches
 from detnewton.data.names import FileFormat
-from detnewton.data.snapshots import DataFile
+from detnewton.data.snapshots import DataFile, list_directory_files
+from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
+from detnewton.formats.settings import MAX_FEATURE_COUNT
+from detnewton.vectors import find_length, is_vector
+
+__all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
 
 SOURCE_PATH_KEY = b"detnewton.source_path"
 SOURCE_ROW_KEY = b"detnewton.source_row"
@@ -23,50 +31,21 @@ _SPAN_ROW_COUNT = 32_768
 _LOCAL_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
 _REMOTE_READ_CELL_COUNT = 2**23
+_PROBE_BUFFER_BYTES = 2**20
+_PROBE_ROW_COUNT = 64
 _DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
 """Schema metadata of a table whose cells are text."""
-
-
-@dataclass(frozen=True)
-class RowSpan:
-    """Consecutive rows of a file. `read_columns(names)` may be called from several threads at once."""
-
-    first_row: int
-    row_count: int
-    read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
-    has_decimal_comma: bool = False
-
-
-@dataclass(frozen=True)
-class TableFile:
-    """`read_spans(names)` yields the non-empty spans in order. They can read only the columns in `names`."""
-
-    path: str
-    schema: pa.Schema
-    read_spans: Callable[[list[str]], Iterator[RowSpan]]
-    is_text: bool = False
-    """String columns hold numbers that are still to be parsed."""
-
-    def resolve_name(self, name: str) -> str:
-        """Return `name`, or if no column has it, the name of the only column that differs from it in case alone."""
-        matches = self._names_by_folded_name.get(name.casefold(), [])
-        return matches[0] if len(matches) == 1 else name
-
-    @cached_property
-    def _names_by_folded_name(self) -> dict[str, list[str]]:
-        names: dict[str, list[str]] = {}
-        for name in self.schema.names:
-            names.setdefault(name.casefold(), []).append(name)
-        return names
 
 
 def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
-    Columns are requested by any name that `resolve_name` accepts. A CSV row whose cells are all empty is omitted,
-    unless `keep_empty_rows` is set and another row follows it.
+    A vector column `NAME` becomes the columns `NAME[i]`. Columns are requested by any name that `resolve_name`
+    accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
     table = open_stored_table(file, keep_empty_rows)
+    if lengths := _find_vector_lengths(file, table.schema):
+        table = expand_vectors(table, lengths)
 
     def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
         return span.read_columns(list(map(table.resolve_name, names)))
@@ -97,6 +76,46 @@ def count_rows(file: DataFile) -> int:
             row_count: int = _open_parquet_reader(source).metadata.num_rows
         return row_count
     return sum(span.row_count for span in open_stored_table(file).read_spans([]))
+
+
+def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
+    """Return the length of each vector column that can be expanded.
+
+    Spark writes an empty partition as a file with no rows, which takes its lengths from the files beside it.
+    """
+    lengths = {}
+    for field in schema:
+        if is_vector(field.type) and len(schema.get_all_field_indices(field.name)) == 1:
+            length = getattr(field.type, "list_size", None) or _read_vector_length(file, field)
+            if length is None:
+                siblings = list_directory_files(file.filesystem, posixpath.dirname(file.path))
+                found = (_read_vector_length(sibling, field) for sibling in siblings if sibling.format is file.format)
+                length = next(filter(None, found), None)
+            if length and 0 < length <= MAX_FEATURE_COUNT:
+                lengths[field.name] = length
+    return lengths
+
+
+def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
+    """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
+    with suppress(pa.ArrowInvalid, KeyError):
+        for column in _read_in_batches(file, field.name):
+            if is_vector(column.type) and (length := find_length(column)) is not None:
+                return length
+    return None
+
+
+def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
+    """Yield a column so that its first rows cost one Parquet page, not a row group."""
+    if file.format is not FileFormat.PARQUET:
+        for span in open_stored_table(file).read_spans([name]):
+            yield from span.read_columns([name])
+        return
+    with file.open_input() as source:
+        reader = _open_parquet_reader(source, buffer_size=_PROBE_BUFFER_BYTES)
+        indexes = [index for index, path in enumerate(reader.column_paths) if path[0] == name]
+        for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
+            yield batch.column(name)
 
 
 def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:

@@ -1,0 +1,47 @@
+"""The interface of every table format: a schema, and spans of rows that are read column by column."""
+
+import unicodedata
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import pyarrow as pa
+
+
+@dataclass(frozen=True)
+class RowSpan:
+    """Consecutive rows of a file. `read_columns(names)` may be called from several threads at once."""
+
+    first_row: int
+    row_count: int
+    read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
+    has_decimal_comma: bool = False
+
+
+@dataclass(frozen=True)
+class TableFile:
+    """`read_spans(names)` yields the non-empty spans in order. They can read only the columns in `names`."""
+
+    path: str
+    schema: pa.Schema
+    read_spans: Callable[[list[str]], Iterator[RowSpan]]
+    is_text: bool = False
+    """String columns hold numbers that are still to be parsed."""
+    vector_types: dict[str, pa.DataType] = field(default_factory=dict)
+    """The columns that `schema` lists as their elements."""
+
+    def resolve_name(self, name: str) -> str:
+        """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
+        matches = self._names_by_folded_name.get(_fold_name(name), [])
+        return matches[0] if len(matches) == 1 else name
+
+    @cached_property
+    def _names_by_folded_name(self) -> dict[str, list[str]]:
+        names: dict[str, list[str]] = {}
+        for name in *self.schema.names, *self.vector_types:
+            names.setdefault(_fold_name(name), []).append(name)
+        return names
+
+
+def _fold_name(name: str) -> str:
+    return unicodedata.normalize("NFC", name).casefold()

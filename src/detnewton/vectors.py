@@ -1,0 +1,167 @@
+"""Columns that hold a vector in each row: Arrow lists, and the dense and sparse vectors of Spark ML."""
+
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from detnewton.errors import InputError
+
+_SPARK_TYPE = pa.struct(
+    {"type": pa.int8(), "size": pa.int32(), "indices": pa.list_(pa.int32()), "values": pa.list_(pa.float64())}
+)
+_SPARK_SPARSE_TYPE = 0
+_MAX_EMPTY_LENGTH = 2**31
+"""A column with no rows has vectors of any length."""
+_TRANSPOSE_BLOCK_CELL_COUNT = 2**15
+
+
+class InvalidVectorError(InputError):
+    def __init__(self, row_index: int, cause: str) -> None:
+        super().__init__(cause)
+        self.row_index = row_index
+
+
+def is_vector(data_type: pa.DataType) -> bool:
+    if pa.types.is_struct(data_type):
+        if sorted(data_type.names) != sorted(_SPARK_TYPE.names):
+            return False
+        data_type = data_type.field("values").type
+    if not isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
+        return False
+    predicates = pa.types.is_floating, pa.types.is_integer, pa.types.is_boolean, pa.types.is_decimal
+    return any(predicate(data_type.value_type) for predicate in predicates)
+
+
+def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
+    """Return the length of the first vector that is not null."""
+    index = pc.index(column.is_valid(), True).as_py()
+    if index < 0:
+        return None
+    vector = column[index].as_py()
+    if not isinstance(vector, dict):
+        return len(vector)
+    return (vector["size"] or 0) if vector["type"] == _SPARK_SPARSE_TYPE else len(vector["values"] or [])
+
+
+@dataclass(frozen=True)
+class _Chunk:
+    elements: Any
+    """(length, row_count): a NumPy array, or a SciPy CSR array if some row is sparse or null."""
+    validity: pa.Buffer | None
+
+    def get_element(self, index: int) -> pa.Array:
+        if isinstance(self.elements, np.ndarray):
+            values = self.elements[index]
+        else:
+            entries = slice(*self.elements.indptr[index : index + 2])
+            values = np.zeros(self.elements.shape[1], self.elements.dtype)
+            values[self.elements.indices[entries]] = self.elements.data[entries]
+        buffers = [self.validity, pa.py_buffer(values)]
+        return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)
+
+
+class VectorColumn:
+    """A decoded column. The elements of a null vector are null, and a null element is NaN."""
+
+    def __init__(self, column: pa.ChunkedArray, length: int) -> None:
+        """Raise `InvalidVectorError` unless each vector is null or has `length` elements."""
+        self._length = length
+        self._chunks = []
+        first_row = 0
+        for chunk in filter(len, column.chunks):
+            validity = chunk.is_valid().buffers()[1] if chunk.null_count else None
+            self._chunks.append(_Chunk(_decode_elements(chunk, length, first_row), validity))
+            first_row += len(chunk)
+
+    def __getitem__(self, index: int) -> pa.ChunkedArray:
+        """Return element `index` of every vector."""
+        if index >= self._length:
+            raise IndexError(index)
+        return pa.chunked_array([chunk.get_element(index) for chunk in self._chunks])
+
+
+def convert_to_elements(values: Any) -> VectorColumn | np.ndarray:
+    """Return a data frame's column, a matrix or one vector as an object that is indexed by element."""
+    if hasattr(values, "toArray"):
+        values = values.toArray()
+    if isinstance(values, np.ndarray) and values.ndim == 2:
+        return _transpose(values)
+    if hasattr(values, "to_arrow"):
+        values = values.to_arrow()
+    if isinstance(values, dict):
+        values = [values]
+    if not isinstance(values, pa.Array | pa.ChunkedArray):
+        vectors = [value.toArray() if hasattr(value, "toArray") else value for value in values]
+        is_spark = any(isinstance(vector, dict) for vector in vectors)
+        values = pa.array(vectors, _SPARK_TYPE if is_spark else None, from_pandas=True)
+        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
+            values = pa.ListArray.from_arrays([0, len(values)], values)
+    if not len(values):
+        return np.empty((_MAX_EMPTY_LENGTH, 0))
+    if not is_vector(values.type):
+        raise TypeError(f"got type {values.type}")
+    return VectorColumn(
+        pa.chunked_array([values]) if isinstance(values, pa.Array) else values, find_length(values) or 0
+    )
+
+
+def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
+    def check_rows(is_invalid: np.ndarray, cause: str, row_indexes: np.ndarray | None = None) -> None:
+        if is_invalid.any():
+            index = int(is_invalid.argmax())
+            raise InvalidVectorError(first_row + (index if row_indexes is None else int(row_indexes[index])), cause)
+
+    is_spark = pa.types.is_struct(chunk.type)
+    fields = dict(zip(chunk.type.names, chunk.flatten(), strict=True)) if is_spark else {}
+    lists = fields["values"] if is_spark else chunk
+    counts, values = _count_elements(lists), _convert_to_floats(lists.flatten())
+    is_sparse = _to_numpy(fields["type"], 1) == _SPARK_SPARSE_TYPE if is_spark else np.zeros(len(chunk), bool)
+    lengths = np.where(is_sparse, _to_numpy(fields["size"], 0), counts) if is_spark else counts
+    is_other_length = (lengths != length) & _to_numpy(chunk.is_valid().cast(pa.uint8()), 0).astype(bool)
+    other_length = lengths[is_other_length.argmax()]
+    check_rows(is_other_length, f"the vector has {other_length} elements, but the first one has {length}")
+    if not is_sparse.any() and not chunk.null_count:
+        return _transpose(values.reshape(len(chunk), length))
+
+    from scipy.sparse import csr_array
+
+    indexes = np.empty(len(values), np.int32)
+    is_sparse_entry = np.repeat(is_sparse, counts)
+    indexes[~is_sparse_entry] = np.tile(np.arange(length, dtype=np.int32), np.count_nonzero(counts[~is_sparse]))
+    if is_spark:
+        check_rows(_count_elements(fields["indices"]) != counts * is_sparse, "`indices` does not match `values`")
+        sparse_indexes = _to_numpy(fields["indices"].flatten(), -1)
+        row_indexes = np.repeat(np.arange(len(chunk), dtype=np.int32), counts * is_sparse)
+        is_invalid = (sparse_indexes < 0) | (sparse_indexes >= length)
+        is_invalid[1:] |= (sparse_indexes[1:] <= sparse_indexes[:-1]) & (row_indexes[1:] == row_indexes[:-1])
+        check_rows(is_invalid, f"`indices` must increase strictly and be between 0 and {length - 1}", row_indexes)
+        indexes[is_sparse_entry] = sparse_indexes
+    offsets = np.concatenate(
+        [np.zeros(1, np.int32), np.cumsum(counts, dtype=np.int32 if len(values) < 2**31 else None)]
+    )
+    return csr_array((values, indexes, offsets), shape=(len(chunk), length)).tocsc().T
+
+
+def _count_elements(lists: pa.Array) -> np.ndarray:
+    return _to_numpy(pc.list_value_length(lists), 0)
+
+
+def _convert_to_floats(values: pa.Array) -> np.ndarray:
+    return _to_numpy(values if values.type == pa.float32() else values.cast(pa.float64(), safe=False), np.nan)
+
+
+def _to_numpy(values: pa.Array, null_value: float) -> np.ndarray:
+    """DLPack is used because `Array.to_numpy` imports pandas."""
+    return np.from_dlpack(values.fill_null(null_value) if values.null_count else values)
+
+
+def _transpose(matrix: np.ndarray) -> np.ndarray:
+    """Copy blocks that fit in the cache: NumPy's own copy would read a cache line for each cell."""
+    transposed = np.empty(matrix.shape[::-1], matrix.dtype)
+    step = max(64, _TRANSPOSE_BLOCK_CELL_COUNT // max(1, matrix.shape[1]))
+    for start in range(0, len(matrix), step):
+        transposed[:, start : start + step] = matrix[start : start + step].T
+    return transposed

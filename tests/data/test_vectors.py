@@ -1,0 +1,140 @@
+"""List columns and Spark ML vector columns give the features `NAME[i]`, in training and in scoring."""
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+from detnewton.data import cells
+from detnewton.data.columns import select_features
+from detnewton.data.snapshots import find_files
+from detnewton.data.tables import open_table
+from detnewton.errors import InputError
+from detnewton.export.predictions import score_file
+from detnewton.formats.settings import DataSettings
+from tests.support.models import build_model
+
+SPARK_TYPE = pa.struct(
+    [("type", pa.int8()), ("size", pa.int32()), ("indices", pa.list_(pa.int32())), ("values", pa.list_(pa.float64()))]
+)
+MATRIX = np.random.default_rng(0).integers(-9, 9, (50, 12)) * (np.random.default_rng(1).random((50, 12)) < 0.2) / 4
+NAMES = [f"v[{index}]" for index in range(12)]
+MODEL = build_model(feature_names=NAMES[::-2], coefficients=np.linspace(-1, 1, 6).tolist())
+PROBABILITIES = MODEL.predict_proba(MATRIX[:, ::-2])
+
+
+def encode_dense(row):
+    return {"type": 1, "values": list(row)}
+
+
+def encode_sparse(row):
+    return {"type": 0, "size": len(row), "indices": np.flatnonzero(row).tolist(), "values": row[row != 0].tolist()}
+
+
+COLUMNS = {
+    "dense": pa.array(map(encode_dense, MATRIX), SPARK_TYPE),
+    "sparse": pa.array(map(encode_sparse, MATRIX), SPARK_TYPE),
+    "mixed": pa.array([(encode_dense if i % 3 else encode_sparse)(row) for i, row in enumerate(MATRIX)], SPARK_TYPE),
+    "list": pa.array(MATRIX.tolist()),
+    "large list": pa.array(MATRIX.tolist(), pa.large_list(pa.float32())),
+    "fixed size list": pa.array(MATRIX.tolist(), pa.list_(pa.float32(), 12)),
+}
+
+
+def write_table(path, **columns):
+    table = pa.table(columns | {"label": np.zeros(len(next(iter(columns.values()))))})
+    if path.suffix == ".parquet":
+        pq.write_table(table, path, row_group_size=17)
+    else:
+        with pa.ipc.new_file(path, table.schema) as writer:
+            writer.write_table(table, max_chunksize=17)
+    return path
+
+
+def read_features(path, **settings):
+    table = open_table(find_files(str(path))[0])
+    names = select_features(table, DataSettings(**settings))
+    spans = [np.column_stack(list(cells.read_values(span, names))) for span in table.read_spans(names)]
+    return names, np.concatenate([np.empty((0, len(names))), *spans])
+
+
+@pytest.mark.parametrize("name", ["rows.parquet", "rows.arrow"])
+@pytest.mark.parametrize("kind", COLUMNS)
+def test_vectors_are_expanded_between_the_other_columns(tmp_path, kind, name):
+    names, features = read_features(write_table(tmp_path / name, a=MATRIX[:, 1], v=COLUMNS[kind], b=MATRIX[:, 2]))
+    assert names == ["a", *NAMES, "b"]
+    assert_array_equal(features, MATRIX[:, [1, *range(12), 2]])
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({"features": ("v",)}, NAMES),
+        ({"features": ("v[*]",), "exclude": ("v[1?]", "v[0]")}, NAMES[1:10]),
+        ({"features": ("v[1]", "?1")}, ["v1", "v[1]"]),
+        ({"exclude": ("?",)}, ["v1"]),
+    ],
+)
+def test_elements_are_selected_by_column_index_or_pattern(tmp_path, settings, expected):
+    path = write_table(tmp_path / "rows.parquet", v1=MATRIX[:, 0], v=COLUMNS["mixed"])
+    assert read_features(path, **settings)[0] == expected
+
+
+def test_file_without_rows_has_the_features_of_the_files_beside_it(tmp_path):
+    write_table(tmp_path / "part-1.parquet", v=COLUMNS["mixed"])
+    assert read_features(write_table(tmp_path / "part-0.parquet", v=COLUMNS["mixed"][:0]))[0] == NAMES
+
+
+@pytest.mark.parametrize(
+    ("vectors", "expected"),
+    [
+        (pa.array([[1, 2], [1, 2, 3], [1]]), "'v', row 2: the vector has 3 elements, but the first one has 2"),
+        (pa.array([None, [1, 2]]), r"'v\[0\]', row 1: the cell is null"),
+        (pa.array([encode_dense([1]), None], SPARK_TYPE), r"'v\[0\]', row 2: the cell is null"),
+        (pa.array([[], [1]]), "must hold vectors of 1 to 4096 elements"),
+        (pa.array([{"type": 0, "size": 2**24, "indices": [], "values": []}], SPARK_TYPE), "1 to 4096 elements"),
+        (pa.array([{"type": 0, "size": 2, "indices": [2], "values": [1]}], SPARK_TYPE), "between 0 and 1"),
+        (pa.array([{"type": 0, "size": 2, "indices": [1, 1], "values": [1, 2]}], SPARK_TYPE), "increase strictly"),
+        (pa.array([{"type": 0, "size": 2, "indices": [1], "values": [1, 2]}], SPARK_TYPE), "does not match"),
+    ],
+)
+def test_invalid_vector_is_an_error_only_if_it_is_selected(tmp_path, vectors, expected):
+    path = write_table(tmp_path / "rows.parquet", v=vectors, x=np.ones(len(vectors)))
+    assert read_features(path, exclude=("v",))[0] == ["x"]
+    with pytest.raises(InputError, match=expected):
+        read_features(path)
+
+
+@pytest.mark.parametrize("kind", COLUMNS)
+def test_files_tables_and_frames_get_equal_probabilities(tmp_path, kind):
+    path = write_table(tmp_path / "rows.parquet", v=COLUMNS[kind])
+    score_file(MODEL, str(path), tmp_path / "scores.parquet", ["v"])
+    scores, table, frame = pq.read_table(tmp_path / "scores.parquet"), pq.read_table(path), pd.read_parquet(path)
+    assert scores["v"].to_pylist() == COLUMNS[kind].to_pylist()
+    assert_allclose(scores["probability"], PROBABILITIES, rtol=1e-14)
+    for rows in slice(None), slice(20, 40), slice(0, 1), slice(0, 0):
+        assert_allclose(MODEL.predict_proba(table[rows]), PROBABILITIES[rows], rtol=1e-14)
+        assert_allclose(MODEL.predict_proba(frame[rows]), PROBABILITIES[rows], rtol=1e-14)
+    for index, row in enumerate(table.to_pylist()):
+        assert_allclose(MODEL.predict_proba(row), PROBABILITIES[index : index + 1], rtol=1e-14)
+
+
+def test_mapping_may_hold_a_matrix():
+    assert_allclose(MODEL.predict_proba({"v": MATRIX}), PROBABILITIES, rtol=1e-14)
+
+
+@pytest.mark.parametrize(
+    ("vectors", "expected"),
+    [
+        ([[0] * 12, [0] * 11], "at row index 1: the vector has 11 elements"),
+        ([[0] * 11], r"needs 'v\[11\]', but the vectors in 'v' are shorter"),
+        ([[0] * 12, None], "NaN or null at row index 1"),
+        ([[0] * 11 + [None]], r"'v\[11\]' is NaN or null at row index 0"),
+        (["text"], "must hold numeric vectors"),
+    ],
+)
+def test_invalid_vectors_are_not_scored(vectors, expected):
+    with pytest.raises(InputError, match=expected):
+        MODEL.predict_proba({"v": vectors})
