@@ -30,6 +30,11 @@ COLUMNS = {"clicks": [True, False], "note": ["x", "y"], "age": [4, 8], "bid": [1
 EXPECTED_MARGINS = np.array([0.5, -0.75])
 
 
+def test_byte_order_mark_is_accepted(tmp_path):
+    (tmp_path / "model.json").write_text(build_model().encode_json().decode(), "utf-8-sig")
+    assert Model.load(tmp_path / "model.json") == build_model()
+
+
 def test_minimal_json_loads_and_unknown_keys_are_ignored(tmp_path):
     (tmp_path / "model.json").write_text(json.dumps(MINIMAL_JSON | {"comment": {"a": 1}}))
     assert Model.load(tmp_path / "model.json").predict_proba([[39.0]]) == pytest.approx([0.5])

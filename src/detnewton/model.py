@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import codecs
 import math
 import os
 from collections import Counter
@@ -73,7 +74,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Model:
         try:
-            content = Path(path).read_bytes()
+            content = Path(path).read_bytes().removeprefix(codecs.BOM_UTF8)
         except OSError as error:
             raise InputError(f"cannot read model {path}: {error.strerror}") from error
         return cls.decode_json(content, str(path))

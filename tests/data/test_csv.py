@@ -89,6 +89,10 @@ def test_ambiguous_file_is_refused_with_its_cause(tmp_path, content, expected):
         read_rows(write_file(tmp_path, content))
 
 
+def test_name_is_matched_in_any_unicode_form(tmp_path):
+    assert read_rows(write_file(tmp_path, CLEAN.replace("x", "e\u0301")), ["\u00e9", "label"]) == CLEAN_ROWS
+
+
 def test_one_column_cannot_stand_for_two_names(tmp_path):
     with pytest.raises(InputError, match="columns 'x' and 'X' are needed, but there is only 'x'"):
         read_rows(write_file(tmp_path, CLEAN), ["x", "X"])

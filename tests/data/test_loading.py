@@ -151,7 +151,7 @@ def test_saved_unnamed_index_is_a_feature_only_if_selected_by_name(tmp_path, fea
     assert load_rows(tmp_path, features=features)[0].feature_names == expected
 
 
-@pytest.mark.parametrize("scale", [1, 5, 18, 23, 37])
+@pytest.mark.parametrize("scale", [1, 11, 18, 37])
 def test_decimal_label_is_exact(tmp_path, scale):
     labels = pa.array([Decimal(1), Decimal(0)], pa.decimal128(38, scale))
     pq.write_table(pa.table({"x": [1, 2], "label": labels}), tmp_path / "shard.parquet")

@@ -73,7 +73,7 @@ def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.Chun
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
     if pa.types.is_decimal(column.type):
-        # Arrow's direct conversion is not correctly rounded, so a label of 1.00000 might not equal 1.
+        # Arrow's direct conversion is not correctly rounded, so a label of 1 with scale 11 would not equal 1.
         column = column.cast(pa.string())
     return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
 
