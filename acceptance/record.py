@@ -3,7 +3,6 @@
 import gzip
 import json
 import math
-import os
 import time
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -94,8 +93,6 @@ class ScheduleWindow:
     due_times: dict[str, float]
     late_snapshots: dict[str, float] = field(default_factory=dict)
     """The time at which each snapshot that missed its due time was complete."""
-    load_per_core: float = field(default_factory=lambda: os.getloadavg()[0] / (os.cpu_count() or 1))
-    """The host's load average over the window's last minute, divided by its core count."""
 
 
 @dataclass

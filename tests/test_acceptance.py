@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from acceptance.record import FINAL_CLIENT, Exchange, Expectation, Fault, Record
+from acceptance.record import FINAL_CLIENT, Exchange, Expectation, Fault, Record, ScheduleWindow
 from acceptance.rules import RULES, check_record
 from acceptance.scenarios import SCENARIOS
 from acceptance.session import Session
@@ -131,6 +131,14 @@ def test_short_run_passes_and_every_rule_reports_its_alteration(tmp_path):
         assert rule in check_record(altered_record, [rule]).violations
         reporting_rules.add(rule)
     assert reporting_rules == set(RULES)
+
+
+def test_skipped_due_time_is_a_violation_on_an_overloaded_host(monkeypatch):
+    monkeypatch.setattr("os.getloadavg", lambda: (10_000, 10_000, 10_000))
+    stalled_read = Exchange("reader", "replica-0", "GET", "/v1/status", {}, None, 9, 15, 200, "{}")
+    window = ScheduleWindow(True, 4, start=0, end=20, due_times={"skipped": 10})
+    record = Record("schedule", seed=1, exchanges=[stalled_read], schedule_windows=[window])
+    assert "skipped fired 0 times" in check_record(record, ["schedule_fires_once"]).violations["schedule_fires_once"][0]
 
 
 @pytest.mark.parametrize(

@@ -6,9 +6,6 @@ from collections import Counter
 from acceptance.record import ScheduleWindow
 from acceptance.rules.history import Checks, History, Json
 
-# Above this load average per core, the host can stall a correct cluster.
-MAX_LOAD_PER_CORE = 2
-
 
 def is_requested_copy(history: History, entry: Json) -> bool:
     """Return whether a revert or an override that may have been applied asked for this republished version."""
@@ -76,19 +73,13 @@ def check_idempotency(history: History) -> Checks:
 
 
 def has_outage(history: History, window: ScheduleWindow, start: float) -> bool:
-    """Return whether a replica was down or recovering in the interval from `start`, or the host stalled a read."""
+    """Return whether a replica was down or recovering from an injected fault in the interval from `start`."""
     end = start + window.interval_seconds
     ready_times = [exchange.end for exchange in history.select("GET", "/readyz")]
-    has_fault = any(
+    return any(
         fault.role == "replica" and fault.start < end and not any(fault.end < time < start for time in ready_times)
         for fault in history.record.faults
     )
-    has_stalled_read = any(
-        min(exchange.end, end) - max(exchange.start, start) > window.interval_seconds / 2
-        for exchange in history.requests
-        if exchange.method == "GET" and "wait" not in exchange.query
-    )
-    return has_fault or (has_stalled_read and window.load_per_core > MAX_LOAD_PER_CORE)
 
 
 def check_schedule(history: History) -> Checks:
