@@ -12,7 +12,7 @@ import threading
 import time
 
 from detnewton.cluster.nodes import preload_libraries
-from tests.faults.harness.stages import install_breakpoints
+from tests.faults.harness.stages import install_breakpoints, install_transaction_shield
 
 preload_libraries(for_workers=True)
 preload_libraries(for_workers=False)
@@ -23,6 +23,7 @@ class Control(ctypes.Structure):
 
     _fields_ = (
         ("armed_stage", ctypes.c_int),
+        ("shielded_transaction", ctypes.c_int),
         ("wall_clock_offset", ctypes.c_double),
         ("monotonic_clock_offset", ctypes.c_double),
     )
@@ -36,6 +37,7 @@ def run_node(node, config, control, log_connection, install_defect):
     _install_disk_usage()
     if install_defect:
         install_defect()
+    install_transaction_shield(control)
     install_breakpoints(control)
     node.run(config)
 

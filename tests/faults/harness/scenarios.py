@@ -5,7 +5,8 @@ import contextlib
 
 from tests.faults.harness import faults
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import Stage
+from tests.faults.harness.stages import ShieldedTransaction, Stage
+from tests.faults.harness.waiting import wait_until
 from tests.faults.harness.worker_links import MessageFault
 
 OBSERVATION_SECONDS = 2.0
@@ -58,12 +59,24 @@ async def resume_old_leader_before_successor_commits(trial):
     cluster = trial.cluster
     trial.start_retrains()
     await trial.wait_for_retrains()
+    # A revert also stores blobs, but it has no round. Only a round's commit passes through both stages.
+    async with trial.stop_leader_at(Stage.STEP_COMPUTED) as leader:
+        node = cluster.nodes[leader]
+        node.control.armed_stage = Stage.BLOBS_STORED
+        node.control.shielded_transaction = ShieldedTransaction.ARMED
+    await wait_until(lambda: not node.control.armed_stage and node.is_stopped(), f"{leader} has stored the blobs")
     async with contextlib.AsyncExitStack() as stack:
-        async with trial.stop_leader_at(Stage.BLOBS_STORED) as leader:
-            await stack.enter_async_context(faults.pause_node(cluster, leader))
-        async with trial.stop_leader_at(Stage.ROUND_CLOSED, list_others(trial, leader)):
-            await stack.aclose()
-            await wait_for_new_version(trial)
+        await stack.enter_async_context(faults.pause_node(cluster, leader))
+        others = list_others(trial, leader)
+        async with trial.stop_leader_at(Stage.ROUND_CLOSED, others) as successor:
+            # The third replica would replace the stopped successor after one lease, and could commit first.
+            [third] = set(others) - {successor}
+            async with faults.pause_node(cluster, third):
+                await stack.aclose()
+                await wait_until(
+                    lambda: node.control.shielded_transaction == ShieldedTransaction.ANSWERED,
+                    f"etcd answers the transaction of {leader}",
+                )
     await trial.wait_for_retrains()
 
 

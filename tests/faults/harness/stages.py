@@ -23,6 +23,31 @@ class Stage(enum.IntEnum):
     COMMIT_CONFIRMED = enum.auto()
 
 
+class ShieldedTransaction(enum.IntEnum):
+    """The state of a commit transaction that reaches etcd even if its sender has learned that it no longer leads."""
+
+    NONE = 0
+    ARMED = enum.auto()
+    ANSWERED = enum.auto()
+
+
+def install_transaction_shield(control):
+    """A deposed leader cancels its commit. Whether the request has been sent by then is otherwise a race."""
+    transact = appender.Appender._transact_with_retries
+
+    async def transact_and_report(*arguments):
+        is_applied = await transact(*arguments)
+        control.shielded_transaction = ShieldedTransaction.ANSWERED
+        return is_applied
+
+    async def transact_with_shield(*arguments):
+        if control.shielded_transaction == ShieldedTransaction.ARMED:
+            return await asyncio.shield(transact_and_report(*arguments))
+        return await transact(*arguments)
+
+    appender.Appender._transact_with_retries = transact_with_shield
+
+
 def install_breakpoints(control):
     def stop_at(stage):
         if control.armed_stage == stage:
