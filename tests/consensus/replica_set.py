@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import http.client
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -27,6 +28,13 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 class RequestError(Exception):
     pass
+
+
+def is_member(process):
+    """A replica also runs `etcd --version`, which stays in the replica's process group."""
+    with contextlib.suppress(ProcessLookupError):
+        return os.getpgid(process.pid) == process.pid
+    return False
 
 
 class ReplicaSet(contextlib.ExitStack):
@@ -70,7 +78,8 @@ class ReplicaSet(contextlib.ExitStack):
 
     def get_members(self, name):
         """Return the replica's etcd process in a list, which is empty if none runs."""
-        return self.get_process(name).children() if self.processes[name].poll() is None else []
+        children = self.get_process(name).children() if self.processes[name].poll() is None else []
+        return [child for child in children if is_member(child)]
 
     def call_replica(self, name, method, timeout_seconds=30, **arguments):
         url = f"{self.replicas[name].url}/test/{method}"
@@ -81,6 +90,14 @@ class ReplicaSet(contextlib.ExitStack):
             raise RequestError(error.read().decode()) from None
         except (OSError, http.client.HTTPException) as error:
             raise RequestError(repr(error)) from None
+
+    def fetch_refusal(self, name, path, body):
+        """Return the text of the error with which the replica must answer a request from a peer."""
+        try:
+            OPENER.open(self.replicas[name].url + path, json.dumps(body).encode(), 30).close()
+        except urllib.error.HTTPError as error:
+            return error.read().decode()
+        raise AssertionError(f"{name} accepted {path}")
 
     def retry_call(self, name, method, **arguments):
         def try_call():

@@ -1,64 +1,76 @@
-"""The start rule, checked against every placement of a write, of old disks and of absent replicas."""
-
-import itertools
+"""The start rule, as a pure function of the replicas' reports."""
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
-from detnewton.storage.consensus.recovery.planning import Found, Rejoin, Resume, Wait, plan_start
+from detnewton.storage.consensus.recovery.planning import Found, Rejoin, Resume, plan_start
+from tests.consensus.recovery_model import DAMAGED_STATES, INTACT_STATES, find_violations
 
-WRITE_INDEX = 100
+BASIC_LABELS = ["current", "lagging", "current and continuous", "lagging and continuous", "old"]
 
 
-def build_report(name, names, last_index, cluster_id=1, **fields):
+def build_report(name, voter_names, last_index, start_problem=None, **fields):
     """`last_index` is None for an empty disk. No disk knows that anything was committed."""
-    log = last_index and LogState(cluster_id, ord(name), 2, last_index, 0, frozenset(map(ord, names)))
-    return Report(name, f"{name}1", fields.pop("phase", Phase.WAITING), Disk(log), **fields)
+    log = last_index and LogState(1, ord(name), 2, last_index, 0, frozenset(map(ord, voter_names)))
+    return Report(name, f"{name}1", fields.pop("phase", Phase.WAITING), Disk(log, None, start_problem), **fields)
 
 
-def find_resuming(names, reports, absent_count):
-    """Return the replicas that resume in any view that lacks at most `absent_count` reports."""
-    return {
-        name
-        for size in range(len(names) - absent_count, len(names) + 1)
-        for view in itertools.combinations(names, size)
-        for name in view
-        if plan_start(name, names, {other: reports[other] for other in view}, True) == Resume()
-    }
+def build_reports(**last_indexes):
+    return {name: build_report(name, last_indexes, index) for name, index in last_indexes.items()}
 
 
-@pytest.mark.parametrize(("names", "damaged_count", "absent_count"), [("abc", 1, 2), ("abcde", 1, 4), ("abcde", 2, 0)])
-def test_members_that_lack_a_write_never_form_a_quorum(names, damaged_count, absent_count):
-    majority = len(names) // 2 + 1
-    for holder_count in range(majority - damaged_count, len(names) + 1):
-        for holders in itertools.combinations(names, holder_count):
-            others = [name for name in names if name not in holders]
-            for other_indexes in itertools.product([None, 10, 20, 30], repeat=len(others)):
-                if other_indexes.count(None) > damaged_count:
-                    continue
-                indexes = dict.fromkeys(holders, WRITE_INDEX) | dict(zip(others, other_indexes, strict=True))
-                reports = {name: build_report(name, names, indexes[name]) for name in names}
-                resuming = find_resuming(names, reports, absent_count)
-                assert len(resuming - set(holders)) < majority <= len(resuming), indexes
+def find_resuming(reports):
+    return {name for name in reports if plan_start(name, sorted(reports), reports) == Resume()}
 
 
-def test_four_of_five_first_give_the_fifth_time_to_start():
-    reports = {name: build_report(name, "abcde", 10) for name in "abcd"}
-    assert isinstance(plan_start("a", "abcde", reports, False), Wait)
-    assert plan_start("a", "abcde", reports, True) == Resume()
+@pytest.mark.parametrize("replica_count", [3, 5, 7])
+def test_no_start_order_loses_a_write_and_an_intact_majority_always_starts(replica_count):
+    """All states of 7 replicas take minutes: `python -m tests.consensus.recovery_model 7`."""
+    states = [state for state in INTACT_STATES + DAMAGED_STATES if replica_count < 7 or state.label in BASIC_LABELS]
+    assert find_violations(replica_count, states, includes_blocked=replica_count == 3) == []
 
 
-def test_disk_from_before_a_restore_is_ignored():
-    reports = {name: build_report(name, "abc", 10) for name in "bc"} | {"a": build_report("a", "abc", 99, cluster_id=2)}
-    assert find_resuming("abc", reports, 0) == {"b", "c"}
+def test_only_the_members_that_a_quorum_needs_start_from_older_logs():
+    assert find_resuming(build_reports(a=10, b=20, c=30, d=100, e=100)) == set("cde")
+
+
+def test_newest_log_on_a_full_disk_is_awaited():
+    reports = build_reports(a=100, b=10, c=10) | {"a": build_report("a", "abc", 100, "the disk is full")}
+    assert find_resuming(reports) == set()
+    assert "a cannot start (the disk is full)" in plan_start("b", "abc", reports).reason
+
+
+def test_older_log_on_a_full_disk_is_not_awaited():
+    reports = build_reports(a=20, b=100, c=10) | {"a": build_report("a", "abc", 20, "the disk is full")}
+    assert find_resuming(reports) == set("bc")
+
+
+def test_older_logs_do_not_form_a_quorum_of_a_smaller_former_membership():
+    reports = build_reports(a=100, b=30, c=30, d=10, e=20) | {name: build_report(name, "abc", 30) for name in "bc"}
+    assert find_resuming(reports) == set("ace")
+
+
+def test_forced_recovery_does_not_start_beside_another_release():
+    reports = {name: build_report(name, "abc", 10, is_forced=True) for name in "ab"}
+    assert plan_start("a", "abc", reports) == Resume()
+    assert "replica c runs an incompatible release" in plan_start("a", "abc", reports, {"c"}).reason
+
+
+def test_founders_need_adjacent_etcd_releases():
+    reports = {name: build_report(name, "abc", None, etcd_version=5) for name in "abc"}
+    reports["a"] = replace(reports["a"], etcd_version=4)
+    assert isinstance(plan_start("a", "abc", reports), Found)
+    reports["c"] = replace(reports["c"], etcd_version=6)
+    assert "etcd 3.4 cannot run with etcd 3.6 of replica c" in plan_start("a", "abc", reports).reason
 
 
 def test_only_the_named_incarnation_becomes_a_founder():
     founders = {"a": "a1", "b": "b1", "c": "c1"}
-    reports = {name: build_report(name, "abc", None) for name in "abc"}
-    assert plan_start("a", "abc", reports, False) == Found(founders)
+    reports = build_reports(a=None, b=None, c=None)
+    assert plan_start("a", "abc", reports) == Found(founders)
     reports["a"] = Report("a", "a1", Phase.VOTING, has_quorum=True, founders=founders)
-    assert plan_start("b", "abc", reports, False) == Found(founders)
+    assert plan_start("b", "abc", reports) == Found(founders)
     reports["b"] = Report("b", "b2", Phase.WAITING, Disk(None))
-    assert plan_start("b", "abc", reports, False) == Rejoin(["a"])
+    assert plan_start("b", "abc", reports) == Rejoin(["a"])

@@ -168,6 +168,32 @@ def test_two_of_five_return_at_once(start_replica_set):
     replicas.write_version("a", 11)
 
 
+@pytest.mark.parametrize("disk_of_c", ["old", "former_member"])
+def test_four_of_five_wait_for_the_only_disk_that_has_the_versions(start_replica_set, disk_of_c):
+    """a, b and c acknowledged versions 2 to 10. A quorum without a would roll back to version 1."""
+    replicas = start_replica_set(5, timeouts=ConsensusTimeouts(unresponsive_member=5))
+    old_copies = {"c": replicas.copy_disk("c")}
+    if disk_of_c == "former_member":
+        replicas.kill_replicas("c")
+        replicas.start_replicas("c")
+        replicas.wait_until_ready("abcde")
+    old_copies["b"] = replicas.copy_disk("b")
+    replicas.kill_replicas("de")
+    write_versions(replicas, "a")
+    replicas.kill_replicas("abc")
+    for name, old_copy in old_copies.items():
+        replicas.replace_disk(name, old_copy)
+    replicas.start_replicas("bcde")
+    for name in "bcde":
+        replicas.wait_for_problem(name, "a has not reported its disk")
+    deadline = time.monotonic() + 2 * replicas.timeouts.unresponsive_member
+    while time.monotonic() < deadline:
+        assert [replicas.get_members(name) for name in "bcde"] == [[]] * 4
+        time.sleep(POLL_INTERVAL_SECONDS)
+    replicas.start_replicas("a")
+    check_version(replicas, "edcba", 10)
+
+
 def test_five_restart_with_the_versions_left_on_one_disk(start_replica_set):
     replicas = start_replica_set(5)
     old_copies = {name: replicas.copy_disk(name) for name in "bc"}
@@ -180,38 +206,18 @@ def test_five_restart_with_the_versions_left_on_one_disk(start_replica_set):
     check_version(replicas, "edcba", 10)
 
 
-def test_four_of_five_restart_without_an_operator(start_replica_set):
-    replicas = start_replica_set(5, timeouts=ConsensusTimeouts(unresponsive_member=5))
-    old_copy = replicas.copy_disk("c")
-    replicas.kill_replicas("de")
+def test_intact_disk_that_missed_the_replacement_of_every_other_member_completes_the_quorum(start_replica_set):
+    replicas = start_replica_set(5)
+    replicas.kill_replicas("e")
+    for name in "abcd":
+        replicas.kill_replicas(name)
+        replicas.start_replicas(name)
+        replicas.wait_until_ready("abcd")
     write_versions(replicas, "a")
-    replicas.kill_replicas("abc")
-    replicas.replace_disk("c", old_copy)
-    replicas.start_replicas("bcde")
-    check_version(replicas, "edcb", 10)
-
-
-def test_four_of_five_wait_for_the_fifth_if_one_has_the_disk_of_a_former_member(start_replica_set):
-    """The disk of b is an undetected old copy, so a quorum of b, d and e would roll back to version 1."""
-    replicas = start_replica_set(5, timeouts=ConsensusTimeouts(unresponsive_member=5))
-    former_copy = replicas.copy_disk("c")
-    replicas.kill_replicas("c")
-    replicas.start_replicas("c")
-    replicas.wait_until_ready("abcde")
-    old_copy = replicas.copy_disk("b")
-    replicas.kill_replicas("de")
-    write_versions(replicas, "a")
-    replicas.kill_replicas("abc")
-    replicas.replace_disk("b", old_copy)
-    replicas.replace_disk("c", former_copy)
-    replicas.start_replicas("bcde")
-    for name in "bcde":
-        replicas.wait_for_problem(name, "a has not reported its disk")
-    deadline = time.monotonic() + 2 * replicas.timeouts.unresponsive_member
-    while time.monotonic() < deadline:
-        assert [replicas.get_members(name) for name in "bcde"] == [[]] * 4
-        time.sleep(POLL_INTERVAL_SECONDS)
-    replicas.start_replicas("a")
+    replicas.kill_replicas("abcd")
+    for name in "cd":
+        replicas.replace_disk(name)
+    replicas.start_replicas("abcde")
     check_version(replicas, "edcba", 10)
 
 

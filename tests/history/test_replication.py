@@ -14,7 +14,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive import wire
 from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.replication import compute_recovery_peer_count
+from detnewton.storage.archive.recovery import has_every_version
 from tests.history.replicas import FENCE, build_commit
 from tests.support.waiting import wait_until_async
 
@@ -30,11 +30,35 @@ async def never_respond(_request):
 
 
 @pytest.mark.parametrize("replica_count", [3, 5, 7])
-def test_recovery_peers_include_another_member_of_every_majority(replica_count):
-    peers = range(1, replica_count)
-    for other_members in itertools.combinations(peers, compute_majority(replica_count) - 1):
-        for copied_peers in itertools.combinations(peers, compute_recovery_peer_count(replica_count)):
-            assert set(other_members) & set(copied_peers)
+def test_catch_up_ends_exactly_when_no_minority_of_old_disks_can_hide_a_version(replica_count):
+    """Replica 0 recovers. A replica that has caught up cannot have an old disk."""
+    majority = compute_majority(replica_count)
+    holder_sets = [set(holders) for holders in itertools.combinations(range(replica_count), majority)]
+    for states in itertools.product(["absent", "recovering", "caught up"], repeat=replica_count - 1):
+        copied = {index: state == "caught up" for index, state in enumerate(states, 1) if state != "absent"}
+        suspects = [0, *(index for index, is_caught_up in copied.items() if not is_caught_up)]
+        old_disk_sets = itertools.combinations(suspects, min(len(suspects), majority - 1))
+        is_safe = all(holders & {0, *copied} - set(old) for old in old_disk_sets for holders in holder_sets)
+        assert has_every_version(replica_count, copied.values()) == is_safe, states
+
+
+async def test_catch_up_waits_for_the_only_disk_that_has_a_version(start_replicas):
+    holder, first_wiped, second_wiped, *lagging = await start_replicas(5)
+    for replica in lagging:
+        await replica.stop()
+    commit = await holder.append_commit()
+    for replica in (holder, first_wiped, second_wiped):
+        await replica.stop()
+    for replica in (first_wiped, second_wiped):
+        shutil.rmtree(replica.data_directory)
+    for replica in (first_wiped, second_wiped, *lagging):
+        await replica.serve_routes()
+    catch_up = asyncio.create_task(first_wiped.history.catch_up())
+    await wait_until_async(lambda: catch_up.done() or "replica-0 is unreachable" in (first_wiped.history.problem or ""))
+    assert not catch_up.done()
+    await holder.serve_routes()
+    await catch_up
+    assert first_wiped.has_blobs(commit)
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])

@@ -13,7 +13,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.files import Buffer
 from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.wire import ReplicaState
+from detnewton.storage.archive.wire import Inventory, ReplicaState
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +27,7 @@ class LocalArchive:
         self.index = index
         self.disk_problem: str | None = None
         self.process_id = uuid.uuid4().hex
+        self.catch_up_id: str | None = None
         self.inventory_token = uuid.uuid4().hex
         self._recovering_process_ids: deque[str] = deque(maxlen=64)
         self._config = config
@@ -41,9 +42,10 @@ class LocalArchive:
             version=state.version,
             digest=state.digest,
             expired_version=state.expired_version,
+            catch_up_id=self.catch_up_id,
         )
 
-    async def take_inventory(self, process_id: str) -> set[str]:
+    async def take_inventory(self, process_id: str) -> Inventory:
         """List the blobs for a recovering replica, after changing the token: see `replication`.
 
         The token changes once for each `process_id`, so that a replica that keeps retrying cannot block commits.
@@ -51,7 +53,7 @@ class LocalArchive:
         if process_id not in self._recovering_process_ids:
             self._recovering_process_ids.append(process_id)
             self.inventory_token = uuid.uuid4().hex
-        return await asyncio.to_thread(self.index.blobs.list_digests)
+        return Inventory(self.catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests))
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""

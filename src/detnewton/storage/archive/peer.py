@@ -16,8 +16,8 @@ from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive import wire
 from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
-from detnewton.storage.archive.files import Digest
 from detnewton.storage.archive.upload_body import UploadBody
+from detnewton.storage.consensus.compatibility import describe_incompatibility
 
 T = TypeVar("T")
 
@@ -48,12 +48,15 @@ class PeerArchive:
 
     async def refresh_state(self) -> None:
         try:
-            self._record_state(await self._fetch_value("GET", "/state", wire.ReplicaState))
+            self._record_state(await self.fetch_state())
         except HistoryUnavailableError:
             self.state = None
 
-    async def fetch_inventory(self, process_id: str) -> set[str]:
-        return await self._fetch_value("POST", f"/inventory/{process_id}", set[Digest])
+    async def fetch_state(self) -> wire.ReplicaState:
+        return await self._fetch_value("GET", "/state", wire.ReplicaState)
+
+    async def fetch_inventory(self, process_id: str) -> wire.Inventory:
+        return await self._fetch_value("POST", f"/inventory/{process_id}", wire.Inventory)
 
     async def fetch_page(self, first_version: int) -> list[EncodedEntry]:
         """Return committed entries from `first_version` on; none if the peer has not indexed that version."""
@@ -117,7 +120,8 @@ class PeerArchive:
 
     async def _fetch_value(self, method: str, path: str, value_type: type[T], body: UploadBody | None = None) -> T:
         async with self._open_response(method, path, body) as response:
-            response.raise_for_status()
+            if response.status == HTTPStatus.NOT_FOUND:
+                raise HistoryUnavailableError(describe_incompatibility(self.name))
             return msgspec.msgpack.decode(await self._read_body(response, wire.MAX_RESPONSE_BYTES), type=value_type)
 
     async def _fetch_verified(self, path: str, digest: str, max_bytes: int) -> bytes | None:

@@ -1,51 +1,65 @@
 """What a starting replica copies from its peers before it votes. Its disk may be empty or old."""
 
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from detnewton.concurrency.tasks import start_task
+from detnewton.config.consensus import compute_majority
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.peer import PeerArchive
+from detnewton.storage.archive.wire import Inventory
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
 _DOWNLOAD_COUNT = 16
 """Each blob costs a round trip. See journal/wide-area-latency.md."""
 
 
-async def copy_from_peers(archive: Archive, required_peer_count: int) -> None:
-    """Copy every entry and every blob, committed or not, from all peers that answer.
+def has_every_version(replica_count: int, caught_up_flags: Collection[bool]) -> bool:
+    """Whether this replica and the peers that it has copied, one for each flag, hold every saved version.
 
-    Raises `HistoryUnavailableError` unless at least `required_peer_count` peers were copied completely.
+    A version was stored on a majority, of which all disks but one may since have become old or empty. Only a peer that
+    has caught up is known to hold what it acknowledged. So all peers are needed, or a majority that has caught up.
+    """
+    return len(caught_up_flags) == replica_count - 1 or sum(caught_up_flags) >= compute_majority(replica_count)
+
+
+async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
+    """Copy every entry and every blob, committed or not, from the peers that answer, and mark the archive as caught up.
+
+    Unless `is_forced`, raises `HistoryUnavailableError` if the peers that were copied may lack a saved version.
     """
     failures: list[str] = []
-    inventories = await _fetch_inventories(archive, required_peer_count, failures)
-    copied_count = 0
-    for peer, digests in inventories.items():
+    caught_up_flags: list[bool] = []
+    for peer, inventory in (await _fetch_inventories(archive, is_forced, failures)).items():
         try:
-            await _copy_blobs(archive, peer, digests)
+            await _copy_blobs(archive, peer, inventory.digests)
             # After the blobs: an entry that left the peer's blob directory in the meantime is now in its index.
             await archive.copy_entries(peer)
-            copied_count += 1
+            # A peer that has restarted since its inventory may have answered from another disk.
+            catch_up_id = inventory.catch_up_id
+            caught_up_flags.append(catch_up_id is not None and catch_up_id == (await peer.fetch_state()).catch_up_id)
         except HistoryUnavailableError as error:
             failures.append(str(error))
-    if copied_count < required_peer_count:
+    replica_count = len(archive.peers) + 1
+    if not is_forced and not has_every_version(replica_count, caught_up_flags):
         raise HistoryUnavailableError(
-            f"waiting to copy the archive from {required_peer_count} of {len(archive.peers)} peers: "
-            + "; ".join(failures)
+            f"waiting to copy the archive from all peers, or from {compute_majority(replica_count)} that have "
+            f"caught up: {'; '.join(failures) or 'a peer has restarted'}"
         )
+    archive.local.catch_up_id = archive.local.process_id
 
 
-async def _fetch_inventories(
-    archive: Archive, required_peer_count: int, failures: list[str]
-) -> dict[PeerArchive, set[str]]:
-    """Wait for the required peers, and briefly for the others, in case a required one has lost its disk too."""
+async def _fetch_inventories(archive: Archive, is_forced: bool, failures: list[str]) -> dict[PeerArchive, Inventory]:
+    """Wait for enough peers, and briefly for the others, in case one of the first fails or has a corrupt file."""
     peers = {start_task(peer.fetch_inventory(archive.local.process_id)): peer for peer in archive.peers}
-    inventories: dict[PeerArchive, set[str]] = {}
+    inventories: dict[PeerArchive, Inventory] = {}
     pending = set(peers)
     try:
         while pending:
-            timeout = _SURPLUS_PEER_TIMEOUT_SECONDS if len(inventories) >= max(required_peer_count, 1) else None
+            caught_up_flags = [inventory.catch_up_id is not None for inventory in inventories.values()]
+            has_enough = bool(inventories) if is_forced else has_every_version(len(peers) + 1, caught_up_flags)
+            timeout = _SURPLUS_PEER_TIMEOUT_SECONDS if has_enough else None
             done, pending = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
             if not done:
                 break

@@ -19,11 +19,6 @@ from detnewton.storage.archive.wire import MAX_BLOB_BYTES, ReplicaState
 _MAX_ATTEMPT_COUNT = 8
 
 
-def compute_recovery_peer_count(replica_count: int) -> int:
-    """Return how many peers include another member of every majority that contains the recovering replica."""
-    return min(replica_count - compute_majority(replica_count) + 1, replica_count - 1)
-
-
 async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> None:
     """Return once a majority has fsynced `blobs`. The uploads to slower peers continue in the background."""
     largest_bytes = max(map(len, blobs.values()))

@@ -24,7 +24,6 @@ from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.archive.recovery import copy_from_peers
 from detnewton.storage.archive.repair import Repairer
-from detnewton.storage.archive.replication import compute_recovery_peer_count
 from detnewton.storage.archive.routes import PeerRoutes
 from detnewton.storage.consensus.store import Store
 
@@ -85,12 +84,11 @@ class History:
 
         `force` accepts any number of peers, and lets this replica advance a store that has lost committed versions.
         """
-        required_peer_count = 0 if force else compute_recovery_peer_count(len(self._peers) + 1)
         delay_seconds = _MIN_CATCH_UP_DELAY_SECONDS
         self._catch_up_problem = "copying the archive from the peers"
         while True:
             try:
-                await copy_from_peers(self._archive, required_peer_count)
+                await copy_from_peers(self._archive, is_forced=force)
                 break
             except HistoryUnavailableError as error:
                 self._catch_up_problem = str(error)

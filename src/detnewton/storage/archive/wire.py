@@ -6,8 +6,9 @@ import msgspec
 from msgspec import Meta
 
 from detnewton.storage.archive.files import Digest
+from detnewton.storage.consensus.compatibility import PEER_PREFIX
 
-ROUTE_PREFIX = "/peer/v1/history"
+ROUTE_PREFIX = f"{PEER_PREFIX}/history"
 CHUNK_BYTES = 2**20
 MAX_BLOB_BYTES = 8 * 2**30
 MAX_RESPONSE_BYTES = 256 * 2**20
@@ -25,3 +26,11 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     digest: Digest | None
     expired_version: int
+    catch_up_id: str | None
+    """Identifies the process once it has caught up. While this is None, the replica's disk may be old or empty."""
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    catch_up_id: str | None
+    """As in `ReplicaState`, before the blobs were listed."""
+    digests: set[Digest]

@@ -5,15 +5,18 @@ import shutil
 from pathlib import Path
 
 from detnewton.errors import InputError
+from detnewton.storage.consensus.etcd.versions import read_etcd_version
 
 ENVIRONMENT_VARIABLE = "DETNEWTON_ETCD"
 
 
 def find_etcd() -> Path:
-    """Return the executable that `DETNEWTON_ETCD` names, or else `etcd` on `PATH`."""
+    """Return the executable that `DETNEWTON_ETCD` names, or else `etcd` on `PATH`, if its release is supported."""
     configured = os.environ.get(ENVIRONMENT_VARIABLE)
     if path := shutil.which(configured or "etcd"):
-        return Path(path).absolute()
+        executable = Path(path).absolute()
+        read_etcd_version(executable)
+        return executable
     cause = f"{ENVIRONMENT_VARIABLE}={configured} is not an executable" if configured else "etcd is not on PATH"
     raise InputError(
         f"{cause}. More than one replica needs etcd 3.4.23 or later: install it (Debian: `apt install etcd-server`; "

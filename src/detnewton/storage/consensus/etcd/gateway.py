@@ -75,6 +75,10 @@ class MemberList(msgspec.Struct):
     members: list[Member] = []
 
 
+class _Versions(msgspec.Struct):
+    etcdcluster: str
+
+
 class _ErrorBody(msgspec.Struct):
     message: str
 
@@ -94,15 +98,19 @@ class Gateway:
         self._session = session
 
     async def call_method(self, method: str, body: dict[str, Any], response_type: type[T]) -> T:
-        async with self._send_request(method, body) as response:
+        async with self._send_request(f"v3/{method}", body) as response:
             return msgspec.json.decode(await response.read(), type=response_type, strict=False)
 
     async def get_status(self) -> MemberStatus:
         return await self.call_method("maintenance/status", {}, MemberStatus)
 
+    async def get_cluster_version(self) -> str:
+        async with self._send_request("version", None) as response:
+            return msgspec.json.decode(await response.read(), type=_Versions).etcdcluster
+
     async def stream_changes(self, start: bytes, end: bytes) -> AsyncIterator[None]:
         """Yield when the watch is created and after each change in [start, end). Ends if etcd cancels the watch."""
-        async with self._send_request("watch", {"create_request": {"key": start, "range_end": end}}) as response:
+        async with self._send_request("v3/watch", {"create_request": {"key": start, "range_end": end}}) as response:
             remainder = b""
             async for chunk in response.content.iter_any():
                 *lines, remainder = (remainder + chunk).split(b"\n")
@@ -113,16 +121,17 @@ class Gateway:
                     yield
 
     @asynccontextmanager
-    async def _send_request(self, method: str, body: dict[str, Any]) -> AsyncIterator[aiohttp.ClientResponse]:
+    async def _send_request(self, path: str, body: dict[str, Any] | None) -> AsyncIterator[aiohttp.ClientResponse]:
+        method, data = ("GET", None) if body is None else ("POST", msgspec.json.encode(body))
         try:
-            async with self._session.post(f"http://localhost/v3/{method}", data=msgspec.json.encode(body)) as response:
+            async with self._session.request(method, f"http://localhost/{path}", data=data) as response:
                 if response.status != 200:
                     raise GatewayError(msgspec.json.decode(await response.read(), type=_ErrorBody).message)
                 yield response
         except aiohttp.ClientConnectorError as error:
             raise NotConnectedError("the etcd member is not running") from error
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise GatewayError(f"etcd request {method} failed: {error!r}") from error
+            raise GatewayError(f"etcd request {path} failed: {error!r}") from error
 
 
 @asynccontextmanager

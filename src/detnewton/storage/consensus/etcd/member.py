@@ -22,16 +22,11 @@ from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
 from detnewton.storage.consensus.directory import MEMBER_DIRECTORY_NAME
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME
+from detnewton.storage.consensus.etcd.versions import read_etcd_version
 
 logger = logging.getLogger(__name__)
 
 _LAUNCHER_PATH = Path(__file__).with_name("launcher.py")
-_ENVIRONMENT = {
-    "NO_PROXY": "*",
-    # A peer's certificate is verified, but not matched with its source address, which NAT and proxies change.
-    # Unlike a flag, a variable is harmless to an etcd release that has renamed the option.
-    "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-}
 _REQUIRED_BYTES = 140_000_000
 """etcd preallocates two log segments of 64 MB."""
 
@@ -110,6 +105,10 @@ class EtcdMember:
         self._tls = tls
         self._executable = find_etcd()
 
+    async def read_version(self) -> int:
+        """Return the minor version of the executable, which a package upgrade can replace at any time."""
+        return await asyncio.to_thread(read_etcd_version, self._executable)
+
     def find_start_problem(self) -> str | None:
         """Return why etcd would fail to start on this machine, whatever its data."""
         used_bytes = sum(path.stat().st_size for path in self.data_directory.glob("member/wal/*"))
@@ -140,14 +139,14 @@ class EtcdMember:
     async def run_process(self, initial_cluster: InitialCluster | None) -> AsyncIterator[MemberProcess]:
         """Run the member during the block. Without `initial_cluster`, it resumes from its data directory."""
         (self._directory / SOCKET_NAME).unlink(missing_ok=True)
-        flags = self._build_flags() | self._build_cluster_flags(initial_cluster)
+        flags = self._build_flags(await self.read_version()) | self._build_cluster_flags(initial_cluster)
         arguments = [f"--{name}={value}" for name, value in flags.items()]
         # etcd refuses to start if a variable and a flag set the same option.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
         process = subprocess.Popen(
             [sys.executable, "-I", "-S", _LAUNCHER_PATH, str(os.getpid()), self._executable, *arguments],
             cwd=self._directory,
-            env=environment | _ENVIRONMENT,
+            env=environment | {"NO_PROXY": "*"},
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
@@ -170,7 +169,8 @@ class EtcdMember:
             "initial-cluster-token": cluster.token or "unused",
         }
 
-    def _build_flags(self) -> dict[str, object]:
+    def _build_flags(self, etcd_version: int) -> dict[str, object]:
+        experimental_prefix = "experimental-" if etcd_version < 6 else ""
         heartbeat_milliseconds = round(self._timeouts.raft_election * 100)
         return {
             "name": self._name,
@@ -183,6 +183,8 @@ class EtcdMember:
             "peer-key-file": self._tls.key_path.absolute(),
             "peer-trusted-ca-file": self._tls.ca_certificate_path.absolute(),
             "peer-client-cert-auth": "true",
+            # A peer's certificate is verified, but not matched with its source address, which NAT and proxies change.
+            f"{experimental_prefix}peer-skip-client-san-verification": "true",
             "heartbeat-interval": heartbeat_milliseconds,
             "election-timeout": 10 * heartbeat_milliseconds,
             "pre-vote": "true",

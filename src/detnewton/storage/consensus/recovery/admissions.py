@@ -5,6 +5,7 @@ import time
 
 from detnewton.storage.consensus.etcd.gateway import Member, MemberList
 from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
 from detnewton.storage.consensus.recovery.messages import Admission, AdmissionRequest, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 
@@ -28,6 +29,9 @@ class Admissions:
             raise PeerError(f"replica {name} is not configured, or is still running at another URL")
         async with self._lock:
             members = await self._call_cluster("list", {})
+            cluster_version = parse_cluster_version(await self._store.gateway.get_cluster_version())
+            if conflict := find_cluster_conflict(request.etcd_version, cluster_version):
+                raise PeerError(conflict)
             if any(member.is_learner for member in members):
                 await self._check_learner_slot(name)
             for member in members:

@@ -13,7 +13,7 @@ class Phase(StrEnum):
     WAITING = "waiting"
     """The member is stopped, and `Report.disk` describes its disk."""
     STARTING = "starting"
-    """The member runs, in a new cluster or from its own disk, and has not yet reached a quorum."""
+    """The member may be running, in a new cluster or from its own disk, and has not yet reached a quorum."""
     LEARNING = "learning"
     """The member catches up as a learner, which does not vote."""
     VOTING = "voting"
@@ -23,14 +23,16 @@ class Disk(msgspec.Struct, frozen=True):
     log: LogState | None
     """None if the disk is empty or the log is unreadable."""
     defect: str | None = None
-    """Why the member cannot start from this disk."""
+    """Why the data is unusable."""
+    start_problem: str | None = None
+    """Why the member cannot start although its data may be intact, such as a full disk."""
     is_continuous: bool = False
     """Whether the supervisor has run since the member last voted, so that the disk cannot be an old copy."""
 
     @property
     def is_blank(self) -> bool:
         """Whether the disk has never stored an entry from a leader. Term 1 holds only the initial membership."""
-        return self.defect is None and (self.log is None or self.log.last_term <= 1)
+        return not self.defect and not self.start_problem and (self.log is None or self.log.last_term <= 1)
 
 
 class Report(msgspec.Struct, frozen=True):
@@ -42,6 +44,8 @@ class Report(msgspec.Struct, frozen=True):
     """Set in the phases WAITING and STARTING."""
     has_quorum: bool = False
     is_forced: bool = False
+    etcd_version: int | None = None
+    """The minor version of the replica's etcd executable, once it is known."""
     founders: dict[str, str] = {}
     """The incarnations, by name, that form the new cluster which this member has started."""
 
@@ -54,6 +58,7 @@ class Caller(msgspec.Struct, frozen=True):
 class AdmissionRequest(msgspec.Struct, frozen=True):
     caller: Caller
     peer_url: str
+    etcd_version: int
 
 
 class Admission(msgspec.Struct, frozen=True):

@@ -10,17 +10,22 @@ import msgspec
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
 from detnewton.security.http import describe_request_error
+from detnewton.storage.consensus.compatibility import INCOMPATIBLE_STATUSES, PEER_PREFIX, describe_incompatibility
 from detnewton.storage.consensus.recovery.messages import Caller, Report
 
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-ROUTE_PREFIX = "/peer/v1/consensus/"
+ROUTE_PREFIX = f"{PEER_PREFIX}/consensus/"
 
 
 class PeerError(DetnewtonError):
     """A replica was unreachable or refused a request."""
+
+
+class _IncompatiblePeerError(PeerError):
+    """A replica runs a release with another compatibility number."""
 
 
 class Peers:
@@ -28,6 +33,8 @@ class Peers:
         self.caller = Caller(name, config.get_replica(name).url)
         self.urls = {replica.name: replica.url for replica in config.replicas if replica.name != name}
         """Updated in place when a replica moves."""
+        self.incompatible_names: set[str] = set()
+        """The replicas that answered the last request for a report as another release."""
         self._session = session
         self._timeouts = config.timeouts
 
@@ -67,6 +74,8 @@ class Peers:
                 asyncio.timeout(timeout_seconds),
                 self._session.post(url, data=msgspec.json.encode(body)) as reply,
             ):
+                if reply.status in INCOMPATIBLE_STATUSES:
+                    raise _IncompatiblePeerError(describe_incompatibility(name))
                 if reply.status != 200:
                     raise PeerError(f"{name} refused {method}: {await reply.text()}")
                 return msgspec.json.decode(await reply.read(), type=response_type)
@@ -76,7 +85,11 @@ class Peers:
     async def _fetch_report(self, name: str) -> Report | None:
         try:
             report = await self.call_peer(name, "report", self.caller, Report, self._timeouts.read)
+        except _IncompatiblePeerError:
+            self.incompatible_names.add(name)
+            return None
         except PeerError as error:
             logger.debug("%s", error)
-            return None
-        return report if report.name == name else None
+            report = None
+        self.incompatible_names.discard(name)
+        return report if report and report.name == name else None

@@ -3,16 +3,23 @@
 A disk cannot show that it is an old copy, and a member that votes from one can elect a leader that lacks acknowledged
 writes. So while a quorum runs, a returning replica discards its disk and joins as a learner.
 
-Without a quorum, only the smallest quorum with the greatest logs starts. It contains an up-to-date log, and every vote
-is needed, so that log wins. The replicas need no agreement: the order of logs is the same in every view, so the
-members that lack a write can never all start.
+Without a quorum, an acknowledged write may be left on one disk: a majority stored it, and any minority of the disks
+may be old or empty. There are two proofs that the next leader has it.
+
+1. A majority of the disks is continuous, so not old. Those members start, as in any Raft cluster.
+2. Every replica has reported, so the greatest log has the write. The members with that log start, and so do just enough
+   members with older logs to complete a quorum. These never form a quorum among themselves, so the greatest log wins.
+
+Replicas plan from different views. A replica therefore reports the phase STARTING, and then plans again before it
+starts its member: of any members that could form a quorum of older logs, the last to report sees all the others.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from detnewton.config.consensus import compute_majority
+from detnewton.storage.consensus.compatibility import describe_incompatibility
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 
@@ -44,25 +51,47 @@ class Wait:
 Plan = Found | Resume | Rejoin | Wait
 
 
-def plan_start(name: str, names: Sequence[str], reports: Mapping[str, Report], has_waited_for_absent: bool) -> Plan:
-    """Decide for the replica `name`, whose phase is WAITING.
+def plan_start(
+    name: str, names: Sequence[str], reports: Mapping[str, Report], incompatible_names: Collection[str] = ()
+) -> Plan:
+    """Decide for the replica `name`, whose member is stopped.
 
     `names` lists all replicas in the configured order, and `reports` has those that answered, `name` included.
-    `has_waited_for_absent` says that the others have had time to start.
+    `incompatible_names` are those that answered as another release of detnewton.
     """
     disks = {other: report.disk for other, report in reports.items() if report.disk is not None}
+    is_new_cluster = all(disk.is_blank for disk in disks.values())
+    if conflict := _find_etcd_conflict(name, reports, is_new_cluster):
+        return Wait(conflict)
     if founding_plan := _get_founding_plan(name, names, reports):
         return founding_plan
     if sponsors := [other for other in names if other in reports and reports[other].has_quorum]:
         # This disk may still be needed, until the starting members have verified theirs.
         starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
         return Wait(f"waiting for {_format_names(starting)} to finish starting") if starting else Rejoin(sponsors)
-    if all(disk.is_blank for disk in disks.values()):
+    if incompatible_names:
+        # Their members may be running, so this also precedes a forced recovery.
+        return Wait("; ".join(map(describe_incompatibility, sorted(incompatible_names))))
+    if is_new_cluster:
         if absent := _format_names([other for other in names if other not in disks]):
             return Wait(f"no data found; a new cluster starts only if all replicas are empty: waiting for {absent}")
         return Wait("starting a new cluster")
-    is_forced = any(report.is_forced for report in reports.values())
-    return _plan_restart(name, names, disks, has_waited_for_absent, is_forced)
+    if start_problem := disks[name].start_problem:
+        return Wait(start_problem)
+    return _plan_restart(name, names, reports, disks)
+
+
+def _find_etcd_conflict(name: str, reports: Mapping[str, Report], is_new_cluster: bool) -> str | None:
+    """Compare with the running members, or with all founders. The cluster's own version may be undecided."""
+    own_version = reports[name].etcd_version
+    for other, report in reports.items():
+        is_relevant = is_new_cluster or report.phase not in (Phase.PREPARING, Phase.WAITING)
+        if is_relevant and own_version and report.etcd_version and abs(report.etcd_version - own_version) > 1:
+            return (
+                f"etcd 3.{own_version} cannot run with etcd 3.{report.etcd_version} of replica {other}: "
+                "install releases that differ by at most one minor version"
+            )
+    return None
 
 
 def _get_founding_plan(name: str, names: Sequence[str], reports: Mapping[str, Report]) -> Found | None:
@@ -86,26 +115,56 @@ def _get_founding_plan(name: str, names: Sequence[str], reports: Mapping[str, Re
 
 
 def _plan_restart(
-    name: str, names: Sequence[str], disks: Mapping[str, Disk], has_waited_for_absent: bool, is_forced: bool
+    name: str, names: Sequence[str], reports: Mapping[str, Report], disks: Mapping[str, Disk]
 ) -> Resume | Wait:
     logs = _get_cluster_logs(disks)
     newest = max(logs.values(), key=lambda log: (log.position, log.commit_index), default=None)
     voter_ids = newest.voter_ids if newest else frozenset()
-    usable = {other: log for other, log in logs.items() if log.member_id in voter_ids and not disks[other].defect}
-    quorum_size = compute_majority(len(voter_ids or names))
+    voters = {other: log for other, log in logs.items() if log.member_id in voter_ids and not disks[other].defect}
+    usable = [other for other in voters if not disks[other].start_problem]
+    majority, quorum_size = compute_majority(len(names)), compute_majority(len(voter_ids or names))
     summary = "; ".join(_describe_disk(other, disks.get(other)) for other in names if other not in usable)
     if len(usable) < quorum_size:
         return Wait(f"no quorum: {quorum_size} replicas with data are needed, but {summary}")
-    ranking = sorted(usable, key=lambda other: (usable[other].position, other), reverse=True)
-    best = usable[ranking[0]]
-    is_behind = best.last_index < max(log.commit_index for log in logs.values())
-    if not is_forced and (is_behind or not _is_proven(len(names), disks, ranking, has_waited_for_absent)):
+    continuous = {other for other in voters if disks[other].is_continuous}
+    if len(usable_continuous := continuous.intersection(usable)) >= majority:
+        return Resume() if name in usable_continuous else _wait_for_quorum(usable_continuous)
+
+    ranking = sorted(usable, key=lambda other: (voters[other].position, other), reverse=True)
+    best = voters[ranking[0]]
+    is_proven = (
+        len(disks) == len(names)
+        and len(voters) >= majority
+        and all(log.position <= best.position for log in voters.values())
+        and all(log.commit_index <= best.last_index for log in logs.values())
+    )
+    if not is_proven and not any(report.is_forced for report in reports.values()):
         return Wait(
             f"no quorum, and the disks of {_format_names(ranking)} cannot prove that they are current: {summary}"
         )
-    if name in ranking[:quorum_size] or (name in usable and usable[name].position == best.position):
-        return Resume()
-    return Wait(f"waiting for {_format_names(ranking[:quorum_size])}, whose logs are newer, to form a quorum")
+
+    older = {other for other, log in voters.items() if log.position < best.position}
+    # A continuous member counts even if it cannot start now, because it may start later without seeing this replica.
+    selected = continuous | {other for other in ranking if other not in older or reports[other].phase is Phase.STARTING}
+    for other in ranking:
+        is_needed = len(selected.intersection(usable)) < quorum_size
+        if is_needed and not _has_quorum([voters[member] for member in older & (selected | {other})]):
+            selected.add(other)
+    is_safe = name not in older - continuous or not _has_quorum([voters[member] for member in older & selected])
+    return Resume() if name in selected and is_safe else _wait_for_quorum(selected - {name}, summary)
+
+
+def _has_quorum(logs: Collection[LogState]) -> bool:
+    """Whether the members with `logs` can elect one of themselves. Each counts votes by the membership in its log."""
+    member_ids = {log.member_id for log in logs}
+    return any(
+        log.member_id in log.voter_ids and len(member_ids & log.voter_ids) >= compute_majority(len(log.voter_ids))
+        for log in logs
+    )
+
+
+def _wait_for_quorum(names: Collection[str], summary: str = "") -> Wait:
+    return Wait(f"waiting for {_format_names(names)} to form a quorum; {summary}".removesuffix("; "))
 
 
 def _get_cluster_logs(disks: Mapping[str, Disk]) -> dict[str, LogState]:
@@ -115,26 +174,15 @@ def _get_cluster_logs(disks: Mapping[str, Disk]) -> dict[str, LogState]:
     return {name: log for name, log in logs.items() if log.cluster_id == disk_counts.most_common(1)[0][0]}
 
 
-def _is_proven(replica_count: int, disks: Mapping[str, Disk], usable: list[str], has_waited_for_absent: bool) -> bool:
-    """Whether some usable disk holds each acknowledged write, given that a write is on a majority of the disks."""
-    spare_count = len(usable) - compute_majority(replica_count)
-    if spare_count < 0:
-        return False
-    if len(disks) == replica_count or all(disks[name].is_continuous for name in usable):
-        return True
-    # One of the disks present may be an old copy.
-    return spare_count >= 1 and has_waited_for_absent
-
-
 def _describe_disk(name: str, disk: Disk | None) -> str:
     if disk is None:
         return f"{name} has not reported its disk"
-    if disk.defect:
-        return f"{name} cannot start ({disk.defect})"
+    if problem := disk.start_problem or disk.defect:
+        return f"{name} cannot start ({problem})"
     return f"{name} is empty" if disk.log is None else f"{name} holds the data of a former member"
 
 
-def _format_names(names: Sequence[str]) -> str:
+def _format_names(names: Collection[str]) -> str:
     return ", ".join(sorted(names))
 
 

@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.compatibility import build_refusal_route
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Caller, PromotionRequest, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, Peers
@@ -47,4 +48,5 @@ def build_routes(
         build_route("report", Caller, exchange_report),
         build_route("admission", AdmissionRequest, admissions.admit_learner),
         build_route("promotion", PromotionRequest, promote_learner),
+        build_refusal_route(peers.caller.name),
     ]

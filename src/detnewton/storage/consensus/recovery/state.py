@@ -38,7 +38,7 @@ class MemberState:
         self.report = replace(self.report, **changes)
 
     def begin_incarnation(self, phase: Phase) -> None:
-        self.report = Report(self.report.name, secrets.token_hex(16), phase, is_forced=self.report.is_forced)
+        self.update_report(incarnation=secrets.token_hex(16), phase=phase, disk=None, has_quorum=False, founders={})
 
     def set_problem(self, problem: str | None) -> None:
         """The store refuses every request until the problem is None."""

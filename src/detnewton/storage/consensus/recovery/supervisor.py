@@ -12,8 +12,10 @@ from msgspec.structs import replace
 from detnewton.concurrency.tasks import run_in_background
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.etcd.database import read_cluster_version
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.etcd.versions import find_cluster_conflict
 from detnewton.storage.consensus.etcd.wal import read_log_state
 from detnewton.storage.consensus.recovery.messages import Admission, AdmissionRequest, Disk, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
@@ -60,13 +62,14 @@ class Supervisor:
     async def _prepare_start(self) -> Start:
         self.state.begin_incarnation(Phase.PREPARING)
         disk = await asyncio.to_thread(self._inspect_disk)
+        cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
         if not disk.is_continuous:
             await self._repair_other_data()
         start_time = time.monotonic()
         has_been_refused = False
         while True:
             waited_seconds = time.monotonic() - start_time
-            match await self._make_plan(disk, waited_seconds):
+            match await self._make_plan(disk, cluster_version):
                 case Found() | Resume() as start:
                     return start
                 case Wait(reason):
@@ -90,7 +93,7 @@ class Supervisor:
         is_continuous = bool(
             status and log.member_id == status.header.member_id and log.last_index >= status.raft_index
         )
-        return Disk(log, self.state.defect, is_continuous)
+        return Disk(log, self.state.defect, is_continuous=is_continuous)
 
     async def _repair_other_data(self) -> None:
         """Run `before_voting`, and run it again if an operator forces the recovery meanwhile, here or on a peer."""
@@ -109,19 +112,31 @@ class Supervisor:
                 return
             await asyncio.sleep(_MAXIMUM_INTERVAL)
 
-    async def _make_plan(self, disk: Disk, waited_seconds: float) -> Plan:
-        start_problem = self._member.find_start_problem()
-        self.state.update_report(phase=Phase.WAITING, disk=replace(disk, defect=start_problem or disk.defect))
-        if start_problem:
-            return Wait(start_problem)
+    async def _make_plan(self, disk: Disk, cluster_version: int | None) -> Plan:
+        """`cluster_version` is that of `disk`. It restricts only a start from that disk."""
+        etcd_version = await self._member.read_version()
+        machine_problem = self._member.find_start_problem()
+        disk = replace(disk, start_problem=machine_problem or find_cluster_conflict(etcd_version, cluster_version))
+        self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version)
+        if machine_problem:
+            return Wait(machine_problem)
+        if (plan := await self._plan_from_reports()) != Resume():
+            return plan
+        # The second plan makes concurrent decisions safe: see `planning`.
+        self.state.update_report(phase=Phase.STARTING)
+        if (plan := await self._plan_from_reports()) != Resume():
+            self.state.update_report(phase=Phase.WAITING)
+        return plan
+
+    async def _plan_from_reports(self) -> Plan:
         name = self.state.report.name
         reports = await self._peers.collect_reports() | {name: self.state.report}
-        return plan_start(name, self._names, reports, waited_seconds > self._timeouts.unresponsive_member)
+        return plan_start(name, self._names, reports, self._peers.incompatible_names)
 
     async def _request_admission(self, sponsor: str) -> Admission | None:
         # The request can remove the member that this incarnation would start as a founder.
         self.state.begin_incarnation(Phase.WAITING)
-        request = AdmissionRequest(self._peers.caller, self._member.peer_url)
+        request = AdmissionRequest(self._peers.caller, self._member.peer_url, await self._member.read_version())
         try:
             return await self._peers.call_peer(sponsor, "admission", request, Admission, 2 * self._timeouts.write)
         except PeerError as error:
