@@ -182,7 +182,7 @@ def test_splits_are_measured_on_request(tmp_path):
     write_shards(tmp_path / "hour-1", shard_count=1, row_count=50)
     create_files(tmp_path / "hour-1", "truncated.parquet", "_SUCCESS")
     survey = run_survey(SnapshotSettings(root=str(tmp_path)))
-    sizes = survey.measure_splits(dict(enumerate(map(Split, survey.files))), DataSettings())
+    sizes = survey.measure_splits(dict(enumerate(map(Split, survey.files))))
     assert sizes == {0: SplitSize(50, 50.0), 1: SplitSize()}
 
 

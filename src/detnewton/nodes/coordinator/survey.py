@@ -12,7 +12,7 @@ from detnewton.data.listing import compute_listing_digest, group_by_site, measur
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.settings import DataSettings, RetrainSpec
+from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
 from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
@@ -34,16 +34,15 @@ class Survey:
     shards: list[ShardExpectation]
     files: dict[FileEntry, DataFile]
     site_files: dict[str, list[FileEntry]]
+    listing_digests: dict[str, str]
+    newest_file_count: int
 
-    def compute_listing_digests(self) -> dict[str, str]:
-        return {site: compute_listing_digest(entries) for site, entries in self.site_files.items()}
-
-    def measure_splits(self, splits: Mapping[int, Split], settings: DataSettings) -> dict[int, SplitSize]:
+    def measure_splits(self, splits: Mapping[int, Split]) -> dict[int, SplitSize]:
         """Read the sizes of splits that no worker has loaded. This is the only step that opens data files."""
 
         def measure_size(split: Split) -> SplitSize:
             file = self.files.get(split.file)
-            return SplitSize() if file is None else measure_split(file, split, settings)
+            return SplitSize() if file is None else measure_split(file, split, self.spec.settings)
 
         return dict(zip(splits, map_in_threads(measure_size, splits.values(), THREAD_COUNT), strict=True))
 
@@ -64,6 +63,7 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
             replace(shard, age=age, files=shard.files and [entries[entry] for entry in shard.files])
             for shard in snapshot.shards
         ]
+    site_files = group_by_site(inspector.location, files)
     return Survey(
         spec=replace(
             spec,
@@ -73,7 +73,9 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
         snapshots=[snapshot.name for snapshot in (newest, *older)],
         shards=shards,
         files=files,
-        site_files=group_by_site(inspector.location, files),
+        site_files=site_files,
+        listing_digests={site: compute_listing_digest(entries) for site, entries in site_files.items()},
+        newest_file_count=len(newest.files),
     )
 
 
