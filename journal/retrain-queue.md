@@ -81,4 +81,6 @@ That rule missed a directory that already held some files: they became the whole
 Local clusters turn the rule off, because their users point them at finished files that have no marker.
 
 The refusal first applied to every older snapshot, which also broke clients that revisit a snapshot with another
-penalty. A retry repeats the scheduler's settings, so only a request with the newer snapshot's settings is refused.
+penalty. A retry repeats the scheduler's settings, so for release 0.1.0 only a request with the newer snapshot's settings
+was refused. That was wrong: any experiment on an old hour then replaced the model in service. The refusal applies to
+every older snapshot again, and experiments have [candidates](named-models.md).

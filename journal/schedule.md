@@ -19,3 +19,18 @@ never arrives is then visible in the list of retrains.
 
 The deadline counts from the submission, not from the due time. Counting from the due time was the first plan, but a
 schedule enabled at 40 minutes past would start beyond its deadline and drop slow shards for no reason.
+
+## Directories that are not snapshots
+
+Discovery took the name that sorts last. A complete `backfill/` sorts after every date, so it was published, and as the
+stored last snapshot it then hid every later hour. The broken assumption was that all names have one order.
+
+| Option | Problem |
+|---|---|
+| Ignore names without a number | `backfill-2026` and `hour-7-copy` pass |
+| Order by modification time | A copied or restored old hour becomes the newest |
+| Follow the most frequent form of name | A long backfill outnumbers a root with short retention |
+| Follow the previous snapshot's form while it occurs in the root, then the published one's, then the most frequent | Chosen |
+
+Searching every subdirectory for markers would find nested snapshots, but would also take one finished shard directory
+of an incomplete hour for a snapshot. So the depth comes from the previous snapshot, or from `key=value` names.

@@ -12,12 +12,13 @@ INVALID_REQUESTS = [
     {"snapshot": "hour-0", "minimum_coverage": 0.89},
     {"snapshot": "hour-0", "holdout_fraction": 0.6},
     {"snapshot": "hour-0", "unknown_field": 1},
-    {"snapshot": "two/components"},
+    {"snapshot": "../outside"},
 ]
 READS = ["/v1/models/published", "/v1/models", "/v1/retrains", "/v1/status", "/v1/schedule", "/metrics"]
 WRITES = [
     ("POST", "/v1/retrains"),
     ("POST", "/v1/models/revert"),
+    ("POST", "/v1/models/promote"),
     ("POST", "/v1/retrains/0/cancel"),
     ("POST", "/v1/retrains/0/override"),
     ("POST", "/v1/preload"),

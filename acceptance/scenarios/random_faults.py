@@ -25,6 +25,8 @@ REPLICA_FAULTS = [
     "restart_all",
 ]
 
+MAX_REVERT_ATTEMPT_COUNT = 10
+
 
 def describe_hour(seed: int, hour: int, shard_count: int) -> Snapshot:
     """Every 7 hours a feature is added or removed, and every 5 hours the column order changes."""
@@ -69,7 +71,13 @@ def revert_models(client: Client, stop_event: threading.Event) -> None:
         listing = client.send("GET", "/v1/models", published="true")
         if entries := listing.expect("override_and_revert", substrings=["is_published"]).answer.get("versions"):
             body = {"version": client.rng.choice(entries)["version"]}
-            client.send("POST", "/v1/models/revert", body).expect("override_and_revert")
+            # A publication between the two requests outdates the revision.
+            for _ in range(MAX_REVERT_ATTEMPT_COUNT):
+                revision = client.send("GET", "/readyz").answer.get("revision")
+                exchange = client.send("POST", "/v1/models/revert", body, revision=revision)
+                if exchange.status != 409:
+                    break
+            exchange.expect("override_and_revert")
 
 
 def wait_for_new_versions(client: Client, version_count: int) -> None:

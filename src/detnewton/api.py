@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import GateReport, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
-from detnewton.formats.settings import ManifestEntry, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, ModelName, TrainingSettings
 from detnewton.model import Model
 
 MAX_BODY_BYTES = 8 * 1024 * 1024
@@ -16,7 +16,9 @@ MAX_WAIT_SECONDS = 300.0
 MAX_LIST_LENGTH = 200
 MAX_SHARD_COUNT = 10_000
 MAX_VERSION = 2**53
-FINISHED_STATES = frozenset({RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED})
+FINISHED_STATES = frozenset(
+    {RetrainState.PUBLISHED, RetrainState.CANDIDATE, RetrainState.REJECTED, RetrainState.FAILED}
+)
 
 SnapshotName = Annotated[str, Meta(min_length=1, max_length=255)]
 
@@ -54,15 +56,20 @@ class ErrorBody(msgspec.Struct, frozen=True):
 
 
 class RetrainRequest(TrainingSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """Send only the fields to be set: an omitted setting takes its value from the deployment's `[training]` section."""
+    """Send only the fields to be set: an omitted setting takes the value that is configured for the model."""
 
     snapshot: SnapshotName
+    model: ModelName = DEFAULT_MODEL
+    publish: bool = True
+    """False trains a candidate, which changes no channel until it is promoted."""
     manifest: Annotated[list[ManifestEntry], Meta(min_length=1, max_length=MAX_SHARD_COUNT)] | None = None
     """The snapshot's shards. If omitted, the coordinator derives them from the files or the configuration."""
     initial_model: Model | None = None
     """Replaces the published model as the warm start. It is not part of the retrain id."""
     allow_older: bool = False
     """Accept the snapshot although a newer one is published or queued, and let its model replace the newer one."""
+    allow_label_change: bool = False
+    """Accept a `label` other than that of the published model or of a queued retrain."""
 
 
 class RetrainCreated(msgspec.Struct, frozen=True):
@@ -115,6 +122,10 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The leader's live view of a running or delayed retrain; None if the leader did not answer."""
     cursor: str
     """Changes with the state, the reason and the rounds. Pass it as `after` to long-poll for the next change."""
+    model: str = DEFAULT_MODEL
+    publish: bool = True
+    replaced_by: int | None = None
+    """Set if `state` is `published` but the model is no longer in service: the version that is."""
 
 
 class RetrainList(msgspec.Struct, frozen=True):
@@ -131,8 +142,10 @@ class VersionOverview(msgspec.Struct, frozen=True, kw_only=True):
     coverage: float
     round_count: int
     source_version: int | None
-    """For a revert or a gate override, the version whose coefficients were republished."""
+    """For a revert, a gate override or a promotion, the version whose coefficients were republished."""
     committed_at: float
+    is_candidate: bool = False
+    """A round of a retrain that does not publish."""
 
 
 class VersionList(msgspec.Struct, frozen=True):
@@ -140,7 +153,7 @@ class VersionList(msgspec.Struct, frozen=True):
     """Newest first."""
 
 
-class RevertRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class VersionRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     version: Annotated[int, Meta(ge=1, le=MAX_VERSION)]
 
 
@@ -158,6 +171,14 @@ class ScheduleStatus(msgspec.Struct, frozen=True, kw_only=True):
     next_due_at: float | None
     """Unix times. `next_due_at` is in the past while a due retrain waits for its snapshot, and None when disabled."""
     preloaded_snapshot: str | None
+
+
+class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    latest_version: int | None
+    published_version: int | None
+    published_snapshot: str | None
+    schedule: ScheduleStatus
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -196,11 +217,14 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Connected to the leader, or to the answering replica if the leader did not answer."""
     sites: list[SiteStatus]
     latest_version: int | None
+    """The highest version, of whichever model."""
     published_version: int | None
+    """Of the model `default`, as is `schedule`."""
     retrain: RetrainStatus | None
     """The current retrain; its `progress` holds the open round and why it waits."""
     queued_retrain_ids: list[str]
     schedule: ScheduleStatus | None
+    models: list[ModelStatus] = []
 
 
 class Health(msgspec.Struct, frozen=True, kw_only=True):
@@ -211,6 +235,8 @@ class Health(msgspec.Struct, frozen=True, kw_only=True):
     has_live_leader: bool = False
     """This replica leads, or has just seen the leader renew its lease."""
     latest_version: int | None
+    revision: int | None = None
+    """From `/readyz`: a write's precondition. It counts the changes of the queue, schedules and published models."""
 
 
 class Access(enum.StrEnum):
@@ -224,9 +250,32 @@ class NoQuery(msgspec.Struct, frozen=True):
     pass
 
 
-class ModelQuery(msgspec.Struct, frozen=True):
+class WriteQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    revision: (
+        Annotated[int, Meta(ge=0, description="From `/readyz`. The write is refused if it would undo a later change.")]
+        | None
+    ) = None
+
+
+class ScheduleQuery(msgspec.Struct, frozen=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class ScheduleWriteQuery(WriteQuery, frozen=True, forbid_unknown_fields=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class VersionQuery(msgspec.Struct, frozen=True):
     after: Annotated[int, Meta(ge=0, le=MAX_VERSION, description="Answer only with a higher version.")] | None = None
     wait: Annotated[float, Meta(ge=0, description="Seconds to wait for such a version; capped at 300.")] = 0.0
+
+
+class ModelQuery(VersionQuery, frozen=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class NumberedModelQuery(VersionQuery, frozen=True):
+    model: Annotated[ModelName, Meta(description="Answer 404 if the version is another model's.")] | None = None
 
 
 class RetrainQuery(msgspec.Struct, frozen=True):
@@ -238,12 +287,14 @@ class RetrainQuery(msgspec.Struct, frozen=True):
 
 class RetrainListQuery(msgspec.Struct, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
+    model: Annotated[ModelName, Meta(description="List only this model's retrains.")] | None = None
 
 
 class VersionListQuery(msgspec.Struct, frozen=True):
     limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
     before: Annotated[int, Meta(ge=1, le=MAX_VERSION, description="List only lower versions.")] | None = None
     published: Annotated[bool, Meta(description="List only published versions.")] = False
+    model: ModelName = DEFAULT_MODEL
 
 
 class Route(msgspec.Struct, frozen=True):
@@ -262,35 +313,37 @@ class Route(msgspec.Struct, frozen=True):
 
 ROUTES = (
     Route("create_retrain", "POST", "/v1/retrains", Access.OPERATOR,
-          "Submit a retrain; the same data and settings name the same one", RetrainCreated, RetrainRequest),
+          "Submit a retrain; the same data and settings name the same one", RetrainCreated, RetrainRequest, WriteQuery),
     Route("list_retrains", "GET", "/v1/retrains", Access.READER,
           "List recent retrains", RetrainList, query_type=RetrainListQuery),
     Route("get_retrain", "GET", "/v1/retrains/{id}", Access.READER,
           "Get or long-poll a retrain", RetrainStatus, query_type=RetrainQuery),
     Route("cancel_retrain", "POST", "/v1/retrains/{id}/cancel", Access.OPERATOR,
-          "Fail an unfinished retrain", RetrainStatus),
+          "Fail an unfinished retrain", RetrainStatus, query_type=WriteQuery),
     Route("override_gate", "POST", "/v1/retrains/{id}/override", Access.OPERATOR,
-          "Publish a rejected retrain's model as a higher version", Model),
+          "Publish a rejected retrain's model as a higher version", Model, query_type=WriteQuery),
     Route("list_versions", "GET", "/v1/models", Access.READER,
-          "List versions", VersionList, query_type=VersionListQuery),
+          "List one model's versions", VersionList, query_type=VersionListQuery),
     Route("get_published_model", "GET", "/v1/models/published", Access.READER,
           "Get or long-poll the model in service; 204 if none is above `after`", Model, query_type=ModelQuery),
     Route("get_latest_model", "GET", "/v1/models/latest", Access.READER,
           "Get or long-poll the newest round's model; 204 if none is above `after`", Model, query_type=ModelQuery),
     Route("revert_model", "POST", "/v1/models/revert", Access.OPERATOR,
-          "Republish a version's coefficients as a higher version", Model, RevertRequest),
+          "Republish a version's coefficients as a higher version", Model, VersionRequest, WriteQuery),
+    Route("promote_candidate", "POST", "/v1/models/promote", Access.OPERATOR,
+          "Publish a candidate's coefficients as a higher version", Model, VersionRequest, WriteQuery),
     Route("get_model", "GET", "/v1/models/{version}", Access.READER,
-          "Get one version's model", Model, query_type=ModelQuery),
+          "Get one version's model", Model, query_type=NumberedModelQuery),
     Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
           "Get the summary of the round that produced a version", RoundSummary),
     Route("get_schedule", "GET", "/v1/schedule", Access.READER,
-          "Get the schedule", ScheduleStatus),
+          "Get the schedule", ScheduleStatus, query_type=ScheduleQuery),
     Route("set_schedule", "PUT", "/v1/schedule", Access.OPERATOR,
-          "Replace the configured schedule", ScheduleStatus, ScheduleSettings),
+          "Replace the configured schedule", ScheduleStatus, ScheduleSettings, ScheduleWriteQuery),
     Route("reset_schedule", "DELETE", "/v1/schedule", Access.OPERATOR,
-          "Return to the configured schedule", ScheduleStatus),
+          "Return to the configured schedule", ScheduleStatus, query_type=ScheduleWriteQuery),
     Route("preload_snapshot", "POST", "/v1/preload", Access.OPERATOR,
-          "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest),
+          "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest, WriteQuery),
     Route("get_status", "GET", "/v1/status", Access.READER,
           "Get the leader, the replicas, the workers and the current retrain", ClusterStatus),
     Route("get_liveness", "GET", "/healthz", Access.PUBLIC,

@@ -5,7 +5,7 @@ from typing import Any
 
 import msgspec
 
-from detnewton.api import HTTP_STATUS, ROUTES, Access, ErrorBody, ErrorCode, Health, ModelQuery, Route
+from detnewton.api import HTTP_STATUS, ROUTES, Access, ErrorBody, ErrorCode, Health, Route, VersionQuery
 
 _PATH_PARAMETERS = {"version": {"type": "integer", "minimum": 1}, "id": {"type": "string"}}
 _ERROR_DESCRIPTIONS = {
@@ -53,7 +53,7 @@ def _describe_responses(route: Route, schemas: dict[type, JsonObject]) -> JsonOb
     text_body = {"content": {"text/plain": {"schema": {"type": "string"}}}}
     body = _describe_json(schemas[route.response_type]) if route.response_type else text_body
     responses: JsonObject = {"200": {"description": "Success.", **body}}
-    if route.query_type is ModelQuery:
+    if issubclass(route.query_type, VersionQuery):
         responses["204"] = {"description": "No version above `after` appeared within `wait` seconds."}
     if route.response_type is Health and route.path == "/readyz":
         responses["503"] = {"description": "The replica is not ready; `reason` says why.", **body}

@@ -3,12 +3,14 @@ import os
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import queue as limits
+from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import (
@@ -25,14 +27,15 @@ from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.storage.consensus.store import MAX_OPERATION_COUNT
 
 PUBLISHED = Outcome(state=RetrainState.PUBLISHED, reason="converged")
+TARGETS = [{}, {"publish": False}, {"model": "other"}]
 
 
-def build_input(snapshot, l2=1e-6, shard_count=2, allows_older=False):
+def build_input(snapshot, l2=1e-6, shard_count=2, allows_older=False, **target):
     manifest = [
         ManifestEntry(shard=f"shard-{index}", row_count=10, weight_sum=10.0, fingerprint=f"{snapshot}/{index}")
         for index in range(shard_count)
     ]
-    spec = RetrainSpec(snapshot=snapshot, manifest=manifest, settings=TrainingSettings(l2=l2))
+    spec = RetrainSpec(snapshot=snapshot, manifest=manifest, settings=TrainingSettings(l2=l2), **target)
     return RetrainInput(spec=spec, allows_older=allows_older)
 
 
@@ -42,7 +45,12 @@ def queue():
 
 
 def submit_retrain(queue, snapshot, **options):
-    return queue.submit(build_input(snapshot, **options), now=0.0, head_version=0)
+    retrain = replace(build_input(snapshot, **options), revision=queue.control.revision)
+    return queue.submit(retrain, now=0.0, head_version=0)
+
+
+def build_published(snapshot):
+    return PublishedModel(retrain_id="published", snapshot=snapshot)
 
 
 def apply_writes(store, queue):
@@ -114,19 +122,46 @@ def test_retry_of_a_superseded_retrain_is_refused(queue, older, newer, is_publis
         queue.finish(newer_id, PUBLISHED, 1.0)
     queue.take_writes()
     with pytest.raises(ApiError, match=f"'{older}' is older than '{newer}'"):
-        queue.submit(build_input(older), 2.0, 5, published_snapshot=newer if is_published else None)
+        queue.submit(build_input(older), 2.0, 5, published=build_published(newer) if is_published else None)
     assert queue.take_writes() == {}
 
 
-def test_older_snapshot_with_other_settings_is_not_a_retry(queue):
+def test_older_snapshot_is_refused_whatever_its_settings(queue):
     queue.finish(submit_retrain(queue, "hour-2"), PUBLISHED, 1.0)
-    assert queue.submit(build_input("hour-1", l2=1e-3), 2.0, 5, published_snapshot="hour-2") == queue.get_active().id
+    with pytest.raises(ApiError, match="'hour-1' is older than 'hour-2'"):
+        queue.submit(build_input("hour-1", l2=1e-3), 2.0, 5, published=build_published("hour-2"))
+
+
+@pytest.mark.parametrize("target", TARGETS[1:])
+@pytest.mark.parametrize("shard_count", [0, 2])
+def test_other_retrains_neither_supersede_nor_delay_the_default_model(queue, target, shard_count):
+    waiting_id = submit_retrain(queue, "day-1", shard_count=0)
+    for index in range(limits.MAX_RUNNABLE_COUNT):
+        submit_retrain(queue, "hour-2", l2=float(index), shard_count=shard_count, **target)
+    assert not queue.records[waiting_id].is_finished
+    others = [record for record in queue.list_unfinished() if not record.has_priority]
+    for snapshot in ("hour-1", "hour-3"):
+        assert submit_retrain(queue, snapshot) == queue.get_active().id
+        assert queue.list_unfinished()[1:] == others and not queue.has_successor()
+
+
+def test_publication_of_a_newer_candidate_supersedes_an_older_retrain(queue):
+    candidate_id = submit_retrain(queue, "hour-2", publish=False)
+    queue.finish(candidate_id, Outcome(state=RetrainState.CANDIDATE, reason=""), 1.0)
+    older_id, other_id = submit_retrain(queue, "hour-1"), submit_retrain(queue, "hour-1", model="other")
+    queue.republish(queue.records[candidate_id], 9, 2.0)
+    assert queue.records[older_id].reason == "superseded by version 9 of snapshot 'hour-2'"
+    assert (queue.get_active().id, queue.get_active().attempt) == (other_id, 1)
 
 
 def test_superseded_retrain_can_be_retried_if_its_successor_has_failed(queue):
     older_id = submit_retrain(queue, "hour-1")
     queue.fail(submit_retrain(queue, "hour-2"), "cancelled", 1.0)
-    assert queue.submit(build_input("hour-1"), 2.0, 5, published_snapshot="hour-0") == queue.get_active().id == older_id
+    assert (
+        queue.submit(build_input("hour-1"), 2.0, 5, published=build_published("hour-0"))
+        == queue.get_active().id
+        == older_id
+    )
 
 
 def test_changed_files_supersede_the_same_snapshot(queue):
@@ -184,12 +219,19 @@ def test_stored_size_is_flat_over_a_month(queue):
 
 
 @settings(derandomize=True, deadline=None, database=None)
-@given(st.lists(st.tuples(st.sampled_from("sswpfr"), st.integers(0, 4), st.integers(0, 1)), max_size=60))
+@given(
+    st.lists(
+        st.tuples(st.sampled_from("sswpfr"), st.integers(0, 4), st.integers(0, 1), st.sampled_from(TARGETS)),
+        max_size=60,
+    )
+)
 def test_store_matches_the_queue_after_any_sequence(operations):
     queue, store = RetrainQueue(ControlState(), {}), {CONTROL_KEY: encode_stored(ControlState())}
-    for kind, hour, l2 in operations:
+    for kind, hour, l2, target in operations:
         if kind in "sw":
-            submit_retrain(queue, f"hour-{hour}", l2=float(l2), shard_count=2 if kind == "s" else 0, allows_older=True)
+            submit_retrain(
+                queue, f"hour-{hour}", l2=float(l2), shard_count=2 if kind == "s" else 0, allows_older=True, **target
+            )
         elif (active := queue.get_active()) is None:
             continue
         elif kind == "p":
@@ -201,6 +243,8 @@ def test_store_matches_the_queue_after_any_sequence(operations):
         apply_writes(store, queue)
         control = decode_stored(store[CONTROL_KEY], ControlState)
         assert control == queue.control
+        priorities = [queue.records[retrain_id].has_priority for retrain_id in control.runnable_ids]
+        assert priorities == sorted(priorities, reverse=True)
         assert sorted(control.runnable_ids + control.waiting_ids + control.finished_ids) == sorted(queue.records)
         for record in queue.records.values():
             assert decode_stored(store[RECORD_PREFIX + record.id], RetrainRecord) == record
@@ -208,5 +252,5 @@ def test_store_matches_the_queue_after_any_sequence(operations):
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(DetnewtonError, match="ControlState has format version 2"):
-        decode_stored(b"\x02" + encode_stored(ControlState())[1:], ControlState)
+    with pytest.raises(DetnewtonError, match="ControlState has format version 3"):
+        decode_stored(b"\x03" + encode_stored(ControlState())[1:], ControlState)

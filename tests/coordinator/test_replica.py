@@ -5,6 +5,7 @@ import contextlib
 import time
 import types
 
+import msgspec
 import pytest
 
 from detnewton.cluster.ports import PortReservations
@@ -18,6 +19,7 @@ from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
+from detnewton.storage.archive.log import ResumeState, VersionLog
 from tests.support.waiting import wait_until_async
 
 HOUR = 3600
@@ -65,6 +67,21 @@ async def test_exception_in_a_retrain_fails_only_that_retrain(start_replica, mon
         assert replica.leader.term is term
 
 
+@pytest.mark.parametrize("field", ["checkpoint", "previous_checkpoint"])
+@pytest.mark.parametrize("blob", [b"not MessagePack", msgspec.msgpack.encode({"format_version": 99})])
+async def test_unreadable_checkpoint_does_not_fail_the_retrain(start_replica, monkeypatch, field, blob):
+    async def load_resume_state(*arguments, **keywords):
+        return ResumeState(**dict.fromkeys(ResumeState.__struct_fields__) | {field: blob})
+
+    monkeypatch.setattr(VersionLog, "load_resume_state", load_resume_state)
+    manifest = [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
+    retrain = RetrainInput(spec=RetrainSpec(snapshot="hour-1", manifest=manifest, settings=TrainingSettings()))
+    async with start_replica() as replica:
+        await operations.submit_retrain(replica.leader.term, replica.config.snapshots, retrain)
+        progress = await wait_until_async(lambda: replica.leader.get_live_state(False).progress, 10)
+        assert progress.awaited_shards == ["a"]
+
+
 async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_replica, monkeypatch):
     """Each leader has its own clock: hour 5, the same hour, 3 hours ahead, then correct again."""
     settings = ScheduleSettings(enabled=True, snapshot_pattern="hour-%H", marker="", preload_seconds=0)
@@ -101,13 +118,13 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
 
 
 async def test_next_snapshot_is_preloaded_once_it_is_complete(start_replica, tmp_path):
-    (tmp_path / "data" / "next").mkdir(parents=True)
+    (tmp_path / "data" / "hour-1").mkdir(parents=True)
     settings = ScheduleSettings(enabled=True, interval_seconds=1e9, preload_seconds=1e9)
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(root=str(tmp_path / "data"))) as replica:
         state = replica.leader.term.queue.control.schedule
-        (tmp_path / "data" / "next" / "_SUCCESS").touch()
-        await wait_until_async(lambda: state.last_snapshot == "next")
-        (tmp_path / "data" / "upcoming").mkdir()
-        (tmp_path / "data" / "upcoming" / "_SUCCESS").touch()
-        await wait_until_async(lambda: state.preloaded_snapshot == "upcoming")
-        assert state.last_snapshot == "next"
+        (tmp_path / "data" / "hour-1" / "_SUCCESS").touch()
+        await wait_until_async(lambda: state.last_snapshot == "hour-1")
+        (tmp_path / "data" / "hour-2").mkdir()
+        (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
+        await wait_until_async(lambda: state.preloaded_snapshot == "hour-2")
+        assert state.last_snapshot == "hour-1"

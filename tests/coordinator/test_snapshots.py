@@ -7,7 +7,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.coordinator.schedule import compute_due_time, format_snapshot
-from detnewton.nodes.coordinator.snapshots import find_manifest, find_newest_snapshot
+from detnewton.nodes.coordinator.snapshots import find_manifest
 from tests.support.shards import write_shards
 
 SHARDS = ("shard-0", "shard-1", "shard-2")
@@ -38,16 +38,6 @@ def test_unknown_denominator_names_the_remedy(tmp_path):
         list_sizes(SnapshotSettings(shards=SHARDS, max_shard_rows=80), weight="weight")
     with pytest.raises(DataUnavailableError, match="has no _DONE file"):
         list_sizes(SnapshotSettings(root=str(tmp_path)), marker="_DONE")
-
-
-def test_discovery_takes_the_newest_complete_snapshot(tmp_path):
-    for hour in (8, 9, 10, 11):
-        (tmp_path / f"hour-{hour}").mkdir()
-    for hour in (8, 9, 10):
-        (tmp_path / f"hour-{hour}" / "_SUCCESS").touch()
-    assert find_newest_snapshot(str(tmp_path), "_SUCCESS", None) == "hour-10"
-    assert find_newest_snapshot(str(tmp_path), "_SUCCESS", "hour-9") == "hour-10"
-    assert find_newest_snapshot(str(tmp_path), "_SUCCESS", "hour-10") is None
 
 
 @pytest.mark.parametrize(("minute", "expected"), [(1, "2027-01-06T22"), (2, "2027-01-06T23"), (59, "2027-01-06T23")])

@@ -95,15 +95,23 @@ def test_file_name_must_be_utf8(tmp_path):
         list_shards(str(tmp_path))
 
 
-@pytest.mark.parametrize("name", ["", ".", "..", "../other", "/other", "a/b", "a\\b", "a\0", "_hidden", "x" * 300])
-def test_name_must_be_one_visible_path_component(tmp_path, name):
+@pytest.mark.parametrize(
+    "name", ["", ".", "..", "../other", "/other", "a/../b", "a//b", "a/", "a/_b", "a\\b", "a\0", "_hidden", "x" * 300]
+)
+def test_name_must_consist_of_visible_path_components(tmp_path, name):
     with pytest.raises(InputError, match="invalid snapshot name"):
         get_snapshot_uri(str(tmp_path), name)
     with pytest.raises(InputError, match="invalid shard name"):
         find_shard_files(str(tmp_path), name)
 
 
-@pytest.mark.parametrize("name", ["2027-01-07T03:00", "a b?region=x#y", "%2e%2e%2fother", "été"])
+def test_only_a_snapshot_name_may_be_a_path(tmp_path):
+    assert get_snapshot_uri(str(tmp_path), "dt=1/hour=05") == str(tmp_path / "dt=1" / "hour=05")
+    with pytest.raises(InputError, match="invalid shard name"):
+        find_shard_files(str(tmp_path), "a/b")
+
+
+@pytest.mark.parametrize("name", ["dt=1/hour=05", "2027-01-07T03:00", "a b?region=x#y", "%2e%2e%2fother", "été"])
 def test_snapshot_name_stays_text_in_a_uri(tmp_path, name):
     create_files(tmp_path, f"root/{name}/inside.parquet", "other/outside.parquet")
     assert list_shards(get_snapshot_uri((tmp_path / "root").as_uri(), name)) == ["inside"]

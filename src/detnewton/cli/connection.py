@@ -8,6 +8,7 @@ from detnewton.cli.options import parse_seconds
 from detnewton.client import Client
 from detnewton.cluster.description import read_description
 from detnewton.errors import InputError
+from detnewton.formats.settings import DEFAULT_MODEL
 
 
 def add_connection_options(parser: argparse.ArgumentParser) -> None:
@@ -28,7 +29,11 @@ def add_connection_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def create_client(arguments: argparse.Namespace) -> Client:
+def add_model_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--model", default=DEFAULT_MODEL, metavar="NAME", help=f"the model (default: {DEFAULT_MODEL})")
+
+
+def create_client(arguments: argparse.Namespace, model: str = DEFAULT_MODEL) -> Client:
     token: str | None
     if arguments.state_directory:
         description = read_description(arguments.state_directory)
@@ -42,7 +47,13 @@ def create_client(arguments: argparse.Namespace) -> Client:
         token = _read_token(arguments.token_file)
     if not token:
         raise InputError("no token is given: pass --token-file or set DETNEWTON_TOKEN")
-    return Client(urls, token.strip(), ca_file=arguments.ca_file or ca_file, timeout_seconds=arguments.connect_timeout)
+    return Client(
+        urls,
+        token.strip(),
+        model=model,
+        ca_file=arguments.ca_file or ca_file,
+        timeout_seconds=arguments.connect_timeout,
+    )
 
 
 def _read_token(path: Path) -> str:

@@ -47,6 +47,13 @@ def _format_round(overview: RoundOverview, submitted_at: float) -> str:
     )
 
 
+def describe_replacement(status: RetrainStatus) -> str:
+    return (
+        f"the model of retrain {status.id}, version {status.version}, is no longer in service: version "
+        f"{status.replaced_by} is; `detnewton model revert {status.version}` returns to it"
+    )
+
+
 def describe_model(model: Model) -> str:
     missing = f", missing shards: {', '.join(model.missing_shards)}" if model.missing_shards else ""
     return (

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
@@ -21,8 +22,9 @@ class _Observation:
 class Channel:
     """`published` or `latest`. No call returns a version below one that an earlier call returned."""
 
-    def __init__(self, pool: ReplicaPool, name: str) -> None:
+    def __init__(self, pool: ReplicaPool, name: str, model_query: Mapping[str, object]) -> None:
         self._pool = pool
+        self._query = model_query
         self._path = f"/v1/models/{name}"
         self._lock = threading.Lock()
         self._newest: _Observation | None = None
@@ -36,17 +38,17 @@ class Channel:
     def read_model(self) -> Model:
         seen_version = self.get_seen_version()
         if not seen_version:
-            return self._record_response(self._pool.read(self._path))
+            return self._record_response(self._pool.read(self._path, self._query))
         response = self._pool.read(
             self._path,
-            {"after": seen_version - 1},
+            {**self._query, "after": seen_version - 1},
             is_stale=lambda response: response.status in (HTTPStatus.NO_CONTENT, HTTPStatus.NOT_FOUND),
         )
         return self._record_response(response)
 
     def poll_model(self, after: int, wait_seconds: float) -> Model | None:
         """Return a model above version `after`, or None if there is none within `wait_seconds`."""
-        query = {"after": max(after, self.get_seen_version() - 1)}
+        query = {**self._query, "after": max(after, self.get_seen_version() - 1)}
         response = self._pool.read(self._path, query, wait_seconds=wait_seconds)
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 

@@ -15,6 +15,7 @@ from detnewton.client.errors import UnavailableError
 from detnewton.client.failover import ReplicaPool
 from detnewton.errors import InputError
 from detnewton.formats.reports import RoundSummary
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
 
 LONG_POLL_SECONDS = 5.0
@@ -28,7 +29,7 @@ class Client:
 
     A call raises `UnavailableError` after `timeout_seconds` without a current answer from any replica. A replica
     that is silent for `request_timeout_seconds` is skipped. `ca_file` is the deployment's CA certificate, for https
-    URLs. A client can be shared by threads.
+    URLs. `model` names the model that the client trains, lists and follows. A client can be shared by threads.
     """
 
     def __init__(
@@ -36,6 +37,7 @@ class Client:
         urls: str | Sequence[str],
         token: str,
         *,
+        model: str = DEFAULT_MODEL,
         ca_file: str | os.PathLike[str] | None = None,
         timeout_seconds: float = 30.0,
         request_timeout_seconds: float = 3.0,
@@ -45,13 +47,14 @@ class Client:
         ca_path = None if ca_file is None else os.fspath(ca_file)
         endpoints = [Endpoint(url, token, ca_path) for url in ([urls] if isinstance(urls, str) else urls)]
         self._pool = ReplicaPool(endpoints, timeout_seconds, request_timeout_seconds)
-        self._channels = {name: Channel(self._pool, name) for name in ("published", "latest")}
+        self._model_field = {} if model == DEFAULT_MODEL else {"model": model}
+        self._channels = {name: Channel(self._pool, name, self._model_field) for name in ("published", "latest")}
 
     def get_model(self, version: int | ChannelName = "published") -> Model:
         """Return the model in service, the newest round's model or one version; `NotFoundError` if there is none."""
         if isinstance(version, str):
             return self._get_channel(version).read_model()
-        return self._pool.read(f"/v1/models/{version:d}").decode(Model)
+        return self._pool.read(f"/v1/models/{version:d}", self._model_field).decode(Model)
 
     def wait_for_model(
         self, after: int = 0, *, channel: ChannelName = "published", timeout_seconds: float = math.inf
@@ -85,21 +88,26 @@ class Client:
     ) -> list[api.VersionOverview]:
         """Return versions below `before`, newest first."""
         query = {"limit": limit, "before": before, "published": "true" if published_only else None}
-        return self._pool.read("/v1/models", query).decode(api.VersionList).versions
+        return self._pool.read("/v1/models", query | self._model_field).decode(api.VersionList).versions
 
     def get_round(self, version: int) -> RoundSummary:
         return self._pool.read(f"/v1/rounds/{version:d}").decode(RoundSummary)
 
     def revert_model(self, version: int) -> Model:
-        """Republish the coefficients of `version` as a higher version. A failover may republish them twice."""
-        return self._pool.write("POST", "/v1/models/revert", api.RevertRequest(version)).decode(Model)
+        """Republish the coefficients of `version` as a higher version of the model that it belongs to."""
+        return self._pool.write("POST", "/v1/models/revert", api.VersionRequest(version)).decode(Model)
+
+    def promote_candidate(self, version: int) -> Model:
+        """Publish the candidate `version` as a higher version. Repeating the call returns that same version."""
+        return self._pool.write("POST", "/v1/models/promote", api.VersionRequest(version)).decode(Model)
 
     def submit_retrain(self, snapshot: str, **settings: object) -> str:
         """Submit a retrain and return its id. `settings` are fields of `detnewton.api.RetrainRequest`.
 
         Omitted settings come from the deployment's configuration. The same data and settings name the same retrain.
         """
-        return self._pool.write("POST", "/v1/retrains", {"snapshot": snapshot} | settings).decode(api.RetrainCreated).id
+        body = {"snapshot": snapshot, **self._model_field, **settings}
+        return self._pool.write("POST", "/v1/retrains", body).decode(api.RetrainCreated).id
 
     def get_retrain(self, retrain_id: str) -> api.RetrainStatus:
         return self._pool.read(_build_retrain_path(retrain_id)).decode(api.RetrainStatus)
@@ -120,11 +128,11 @@ class Client:
                 return
 
     def wait_for_retrain(self, retrain_id: str, *, timeout_seconds: float = math.inf) -> api.RetrainStatus:
-        """Return the final status, or the unfinished one after `timeout_seconds`. Check its `state`."""
+        """Return the final status, or the unfinished one after `timeout_seconds`. Check `state` and `replaced_by`."""
         return deque(self.follow_retrain(retrain_id, timeout_seconds=timeout_seconds), maxlen=1).pop()
 
     def list_retrains(self, *, limit: int = 20) -> list[api.RetrainStatus]:
-        """Return recent retrains, newest first."""
+        """Return the recent retrains of every model, newest first."""
         return self._pool.read("/v1/retrains", {"limit": limit}).decode(api.RetrainList).retrains
 
     def cancel_retrain(self, retrain_id: str) -> api.RetrainStatus:

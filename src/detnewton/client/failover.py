@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 
 import msgspec
 
+from detnewton.api import Health
 from detnewton.client.endpoint import Endpoint, Response
 from detnewton.client.errors import NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
@@ -58,15 +59,20 @@ class ReplicaPool:
         return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
 
     def write(self, method: str, path: str, body: object = None) -> Response:
+        """Every attempt carries the revision that the first one read, so a delayed copy cannot undo a later change."""
         encoded_body = None if body is None else msgspec.json.encode(body)
+        revision = None
 
         def send_write(endpoint: Endpoint) -> Response:
-            # A paused replica accepts connections. Probing it first avoids the long write timeout, and keeps the
-            # write out of its socket buffer, from where it would be executed whenever the replica resumes.
+            nonlocal revision
+            # A paused replica accepts connections. Probing it first also avoids the long write timeout.
             probe = self._send_request(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
             if probe.status != HTTPStatus.OK:
                 return probe
-            return self._send_request(endpoint, method, path, encoded_body, WRITE_TIMEOUT_SECONDS)
+            if revision is None:
+                revision = probe.decode(Health).revision
+            target = path if revision is None else f"{path}?revision={revision}"
+            return self._send_request(endpoint, method, target, encoded_body, WRITE_TIMEOUT_SECONDS)
 
         return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
 

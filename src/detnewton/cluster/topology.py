@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import get_type_hints
 from urllib.parse import urlsplit
 
 import msgspec
@@ -23,7 +24,17 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
-ADJUSTABLE_SECTIONS = ("consensus", "history", "logging", "schedule", "snapshots", "timing", "training", "worker")
+ADJUSTABLE_SECTIONS = (
+    "consensus",
+    "history",
+    "logging",
+    "models",
+    "schedule",
+    "snapshots",
+    "timing",
+    "training",
+    "worker",
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -134,9 +145,9 @@ def _reserve_url_port(ports: PortReservations, url: str | None) -> int | None:
 def _override_section(config: DeploymentConfig, name: str, values: Mapping[str, object]) -> DeploymentConfig:
     if name not in ADJUSTABLE_SECTIONS:
         raise InputError(f"section {name!r} cannot be set; the sections are {', '.join(ADJUSTABLE_SECTIONS)}")
-    section = getattr(config, name)
+    section_type = get_type_hints(DeploymentConfig, include_extras=True)[name]
     try:
-        section = msgspec.convert(msgspec.to_builtins(section) | values, type(section))
+        section = msgspec.convert(msgspec.to_builtins(getattr(config, name)) | values, section_type)
         return DeploymentConfig(**msgspec.structs.asdict(config) | {name: section})
     except ValueError as error:
         raise InputError(f"invalid setting in section {name!r}: {error}") from error

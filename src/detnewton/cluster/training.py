@@ -87,7 +87,7 @@ def _start_retrain(
 
     def submit_retrain() -> str:
         retrain_id = cluster.client.submit_retrain(
-            source.snapshot, manifest=manifest, initial_model=initial_model, allow_older=True
+            source.snapshot, manifest=manifest, initial_model=initial_model, allow_older=True, allow_label_change=True
         )
         # An interrupted run may have left a retrain that these workers cannot serve.
         for other in cluster.client.list_retrains(limit=MAX_LIST_LENGTH):

@@ -1,13 +1,16 @@
-"""The `[[coordinators]]`, `[snapshots]`, `[schedule]` and `[logging]` sections."""
+"""The `[[coordinators]]`, `[snapshots]`, `[schedule]`, `[models.NAME]` and `[logging]` sections."""
 
 import math
 import time
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta
+
+from detnewton.data.names import validate_name
+from detnewton.errors import InputError
 
 
 class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -85,10 +88,21 @@ class ScheduleSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
                 raise ValueError(f"{name} must be at most 1e9, got {getattr(self, name)}")
         if self.snapshot_pattern is None and not self.marker:
             raise ValueError("marker must not be empty unless snapshot_pattern is set")
-        if self.snapshot_pattern is not None and "/" in time.strftime(self.snapshot_pattern):
-            raise ValueError(f"snapshot_pattern must give a name without '/', got {self.snapshot_pattern!r}")
+        if self.snapshot_pattern is not None:
+            try:
+                validate_name("snapshot", time.strftime(self.snapshot_pattern))
+            except InputError as error:
+                raise ValueError(f"snapshot_pattern {self.snapshot_pattern!r} gives an {error}") from error
         if "/" in self.marker:
             raise ValueError(f"marker must be a file name, got {self.marker!r}")
+
+
+class ModelConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A named model."""
+
+    training: dict[str, Any] = {}
+    """The keys of `[training]` whose values differ for this model."""
+    schedule: ScheduleSettings = ScheduleSettings()
 
 
 class LoggingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

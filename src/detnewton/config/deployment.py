@@ -9,14 +9,20 @@ import tomli_w
 from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusConfig, ConsensusTimeouts, ReplicaConfig
-from detnewton.config.coordinator import CoordinatorConfig, LoggingSettings, ScheduleSettings, SnapshotSettings
+from detnewton.config.coordinator import (
+    CoordinatorConfig,
+    LoggingSettings,
+    ModelConfig,
+    ScheduleSettings,
+    SnapshotSettings,
+)
 from detnewton.config.history import HistoryConfig
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.formats.settings import TimingSettings, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, ModelName, TimingSettings, TrainingSettings
 
 FORMAT_VERSION = 1
 
@@ -31,6 +37,8 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     schedule: ScheduleSettings = ScheduleSettings()
     training: TrainingSettings = TrainingSettings()
     """The settings of scheduled retrains, and the defaults of requested ones."""
+    models: dict[ModelName, ModelConfig] = {}
+    """The models other than `default`, which `training` and `schedule` describe."""
     timing: TimingSettings = TimingSettings()
     history: HistoryConfig = HistoryConfig()
     consensus: ConsensusTimeouts = ConsensusTimeouts()
@@ -48,6 +56,22 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             if not url.startswith(f"{scheme}://"):
                 raise ValueError(f"security.tls is {str(self.security.tls).lower()}, so {url!r} must use {scheme}://")
         self.snapshots.validate_schedule(self.schedule)
+        if DEFAULT_MODEL in self.models:
+            raise ValueError(f"models.{DEFAULT_MODEL} is not allowed: [training] and [schedule] configure that model")
+        for name, model in self.models.items():
+            try:
+                self.get_training(name)
+                self.snapshots.validate_schedule(model.schedule)
+            except (ValueError, msgspec.ValidationError) as error:
+                raise ValueError(f"models.{name}: {error}") from error
+
+    def get_training(self, model_name: str) -> TrainingSettings:
+        if model_name not in self.models:
+            return self.training
+        return msgspec.convert(msgspec.to_builtins(self.training) | self.models[model_name].training, TrainingSettings)
+
+    def get_schedule(self, model_name: str) -> ScheduleSettings:
+        return self.schedule if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).schedule
 
     def get_coordinator(self, name: str) -> CoordinatorConfig:
         coordinators = {coordinator.name: coordinator for coordinator in self.coordinators}
@@ -110,6 +134,8 @@ def _resolve_paths(config: DeploymentConfig, base_directory: Path) -> Deployment
 
 def write_config(config: DeploymentConfig, path: Path) -> None:
     document = _remove_nulls(msgspec.to_builtins(config, enc_hook=str, order="deterministic"))
+    if not config.models:
+        del document["models"]
     write_atomically(path, tomli_w.dumps(document).encode(), mode=0o600)
 
 

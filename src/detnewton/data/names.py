@@ -38,11 +38,13 @@ _MAX_NAME_BYTES = 240
 
 
 def validate_name(kind: str, name: str) -> None:
-    """Raise `InputError` unless `name` is one visible path component. `kind` is "snapshot" or "shard"."""
-    if not name or is_hidden(name) or re.search(r"[/\\\x00-\x1f\ud800-\udfff]", name):
+    """Raise `InputError` unless a "shard" `name` is one visible path component, or a "snapshot" a path of them."""
+    components = name.split("/") if kind == "snapshot" else [name]
+    if any(not part or is_hidden(part) or re.search(r"[/\\\x00-\x1f\ud800-\udfff]", part) for part in components):
+        subject, separator = ("each path component", "backslash") if kind == "snapshot" else ("it", "path separator")
         raise InputError(
-            f"invalid {kind} name {name[:_MAX_NAME_BYTES]!r}: it must be non-empty, must not start with '.' or '_', "
-            "and must not contain a path separator or a control character"
+            f"invalid {kind} name {name[:_MAX_NAME_BYTES]!r}: {subject} must be non-empty, must not start with "
+            f"'.' or '_', and must not contain a {separator} or a control character"
         )
     if len(name.encode()) > _MAX_NAME_BYTES:
         raise InputError(f"invalid {kind} name {name[:40]!r}...: it is longer than {_MAX_NAME_BYTES} bytes")

@@ -73,7 +73,7 @@ def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
     if not _URI_SCHEME.match(root_uri):
         return os.path.join(root_uri, snapshot)
     location, separator, query = root_uri.partition("?")
-    return f"{location.rstrip('/')}/{quote(snapshot, safe='')}{separator}{query}"
+    return f"{location.rstrip('/')}/{quote(snapshot)}{separator}{query}"
 
 
 def list_snapshots(root_uri: str) -> list[str]:

@@ -17,6 +17,7 @@ class RetrainState(enum.StrEnum):
     RUNNING = "running"
     DELAYED = "delayed"
     PUBLISHED = "published"
+    CANDIDATE = "candidate"
     REJECTED = "rejected"
     FAILED = "failed"
 
@@ -82,7 +83,7 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
-    """The end of a retrain: PUBLISHED, REJECTED or FAILED."""
+    """The end of a retrain: PUBLISHED, CANDIDATE, REJECTED or FAILED."""
 
     state: RetrainState
     reason: str

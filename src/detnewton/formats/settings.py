@@ -1,15 +1,19 @@
 """What a retrain trains on, and with which settings."""
 
 import enum
-import hashlib
 import math
 from typing import Annotated
 
 import msgspec
 from msgspec import Meta
 
+from detnewton.formats.retrain_id import compute_retrain_id
+
 MAX_FEATURE_COUNT = 4096
 MINIMUM_COVERAGE = 0.9
+DEFAULT_MODEL = "default"
+
+ModelName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$(?!\n)")]
 
 
 class Curvature(enum.StrEnum):
@@ -89,12 +93,15 @@ class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     """The counts are bounds (unreadable file, or no manifest); the shard's announcement replaces them."""
 
 
-class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True):
+class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     snapshot: str
     manifest: list[ManifestEntry]
     settings: TrainingSettings
+    model: str = DEFAULT_MODEL
+    publish: bool = True
+    """False trains a candidate."""
 
     def compute_id(self) -> str:
-        """Return the retrain id: a function of the snapshot's name and content and of all settings."""
+        """Return the id for a new submission. A queued or finished retrain has its id in its record."""
         manifest = sorted(self.manifest, key=lambda entry: entry.shard)
-        return hashlib.sha256(msgspec.msgpack.encode((self.snapshot, manifest, self.settings))).hexdigest()[:24]
+        return compute_retrain_id(msgspec.structs.replace(self, manifest=manifest))

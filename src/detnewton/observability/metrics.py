@@ -22,6 +22,14 @@ _RETRAIN_BUCKETS = (1, 3, 10, 30, 60, 120, 300, 600, 1200, 3600)
 
 
 @dataclass(frozen=True, kw_only=True)
+class ModelMetrics:
+    name: str
+    published_version: int | None
+    published_time: float | None
+    last_outcome: RetrainState | None
+
+
+@dataclass(frozen=True, kw_only=True)
 class ReplicaState:
     """What a replica knows at the time of a scrape. A value of None exports no sample."""
 
@@ -37,7 +45,8 @@ class ReplicaState:
     published_time: float | None = None
     """Unix time at which `published_model` was published."""
     last_outcome: RetrainState | None = None
-    """The state of the most recently finished retrain."""
+    """The state of the most recently finished publishing retrain. Like the three fields above, it is of `default`."""
+    models: list[ModelMetrics] = field(default_factory=list)
     progress: Progress | None = None
     """The active retrain's; None on a follower and on an idle leader."""
     retrain_age_seconds: float | None = None
@@ -96,6 +105,24 @@ class _StateCollector:
         for final_state in _FINAL_STATES:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)
         yield outcome
+        yield from _collect_model_gauges(self.state.models)
+
+
+def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFamily]:
+    versions = GaugeMetricFamily("detnewton_model_published_version", "The version in service.", labels=["model"])
+    times = GaugeMetricFamily(
+        "detnewton_model_published_timestamp_seconds", "Unix time of the last publication.", labels=["model"]
+    )
+    outcomes = GaugeMetricFamily(
+        "detnewton_model_last_retrain_state", "1 for the last publishing retrain's end.", labels=["model", "state"]
+    )
+    for model in models:
+        if model.published_version is not None and model.published_time is not None:
+            versions.add_metric([model.name], model.published_version)
+            times.add_metric([model.name], model.published_time)
+        for final_state in _FINAL_STATES:
+            outcomes.add_metric([model.name, final_state.value], final_state == model.last_outcome)
+    yield from (versions, times, outcomes)
 
 
 class CoordinatorMetrics:
@@ -115,7 +142,7 @@ class CoordinatorMetrics:
         # A series that starts at 0 lets increase() see its first increment.
         for counter, values in (
             (self._rounds, RoundKind),
-            (self._retrains, _FINAL_STATES),
+            (self._retrains, (*_FINAL_STATES, RetrainState.CANDIDATE)),
             (self._rejections, RejectionReason),
         ):
             for value in values:

@@ -60,6 +60,7 @@ class RetrainMachine:
         *,
         epoch: int,
         now: float,
+        retrain_id: str | None = None,
         age_seconds: float = 0.0,
         published_model: Model | None = None,
         initial_model: Model | None = None,
@@ -73,7 +74,7 @@ class RetrainMachine:
         retrain's. `reference_blob` is the one that `checkpoint`, or else `previous_checkpoint`, names.
         """
         self.assignment = Assignment(
-            retrain_id=spec.compute_id(),
+            retrain_id=retrain_id or spec.compute_id(),
             epoch=epoch,
             snapshot=spec.snapshot,
             data_settings=spec.settings.get_data_settings(),
@@ -237,6 +238,7 @@ class RetrainMachine:
             published_model=self._published_model,
             previous=previous,
         )
+        checkpoint = replace(checkpoint, retrain_id=self.assignment.retrain_id)
         self._parent = Parent.load(encode_value(checkpoint), self._reference_blob)
         return True
 

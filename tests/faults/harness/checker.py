@@ -50,7 +50,7 @@ def check_history(cluster, final_models, findings):
     previous_summary = None
     for version, (entry, *_) in entries.items():
         paths = cluster.snapshots.get_paths(entry["model"]["snapshot"])
-        if entry["published_version"] == version:
+        if entry["models"]["default"]["published_version"] == version:
             _check_optimum(entry["model"], paths, findings)
         if entry["record_digest"] is None:
             continue
@@ -85,7 +85,11 @@ def _check_durability(history, final_models, entries, findings):
 
 def _check_read_order(history, entries, findings):
     """No answer is older than one that any client had received, from any replica, before the request was sent."""
-    published = {version for version, (entry, *_) in entries.items() if entry["published_version"] == version}
+    published = {
+        version
+        for version, (entry, *_) in entries.items()
+        if entry["models"]["default"]["published_version"] == version
+    }
     found = sorted((item for item in history.operations if item.is_found), key=lambda item: item.end_time)
     end_times = [item.end_time for item in found]
     highest = [0, *itertools.accumulate((item.version for item in found), max)]
@@ -95,7 +99,7 @@ def _check_read_order(history, entries, findings):
         if item.kind in (Kind.PUBLISHED, Kind.ACKNOWLEDGEMENT) and item.is_found:
             findings.require(item.version in published, "P4", f"{item} names a version that is not published")
         if item.kind is Kind.PUBLISHED:
-            floor = entries[floor][0]["published_version"] if floor in entries else 0
+            floor = entries[floor][0]["models"]["default"]["published_version"] if floor in entries else 0
         if item.kind in (Kind.LATEST, Kind.PUBLISHED) or not item.is_found:
             findings.require(item.version >= floor, "P4", f"{item} started after version {floor} was known")
 

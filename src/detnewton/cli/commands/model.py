@@ -3,10 +3,12 @@
 import argparse
 from pathlib import Path
 
-from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.options import add_action, add_json_option, parse_positive_integer
 from detnewton.cli.output import format_table, format_time, print_json, print_progress, print_result
-from detnewton.cli.progress import describe_model
+from detnewton.cli.progress import describe_model, describe_replacement
+from detnewton.client import Client
+from detnewton.errors import DetnewtonError
 from detnewton.export.formats import ExportFormat, export_model
 from detnewton.model import Model
 
@@ -35,9 +37,14 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     override = add_action(actions, "override", "Publish a model that the release gate rejected", override_gate)
     override.add_argument("retrain_id", metavar="RETRAIN_ID")
 
-    for action in (get, listing, export, revert, override):
+    promote = add_action(actions, "promote", "Publish a candidate as a higher version", promote_candidate)
+    promote.add_argument("version", type=parse_positive_integer, metavar="VERSION")
+
+    for action in (get, listing, export):
+        add_model_option(action)
+    for action in (get, listing, export, revert, override, promote):
         add_connection_options(action)
-    for action in (get, listing, revert, override):
+    for action in (get, listing, revert, override, promote):
         add_json_option(action)
 
 
@@ -52,8 +59,12 @@ def _add_version_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def _fetch_model(arguments: argparse.Namespace) -> Model:
+    return create_client(arguments, arguments.model).get_model(arguments.version)
+
+
 def get_model(arguments: argparse.Namespace) -> None:
-    model = create_client(arguments).get_model(arguments.version)
+    model = _fetch_model(arguments)
     if arguments.output:
         model.save(arguments.output)
         print_progress(f"wrote {arguments.output}, {describe_model(model)}")
@@ -62,7 +73,7 @@ def get_model(arguments: argparse.Namespace) -> None:
 
 
 def list_versions(arguments: argparse.Namespace) -> None:
-    versions = create_client(arguments).list_versions(
+    versions = create_client(arguments, arguments.model).list_versions(
         limit=arguments.limit, before=arguments.before, published_only=arguments.published
     )
     rows = [
@@ -73,7 +84,7 @@ def list_versions(arguments: argparse.Namespace) -> None:
             item.round_count,
             f"{item.coverage:.1%}",
             "yes" if item.converged else "no",
-            "yes" if item.is_published else "no",
+            "yes" if item.is_published else "candidate" if item.is_candidate and item.converged else "no",
             item.source_version or "-",
         )
         for item in versions
@@ -83,7 +94,7 @@ def list_versions(arguments: argparse.Namespace) -> None:
 
 
 def write_export(arguments: argparse.Namespace) -> None:
-    model = Model.load(arguments.input) if arguments.input else create_client(arguments).get_model(arguments.version)
+    model = Model.load(arguments.input) if arguments.input else _fetch_model(arguments)
     export_model(model, arguments.format, arguments.output)
     print_progress(f"wrote {arguments.output}, {describe_model(model)}")
 
@@ -94,5 +105,17 @@ def revert_model(arguments: argparse.Namespace) -> None:
 
 
 def override_gate(arguments: argparse.Namespace) -> None:
-    model = create_client(arguments).override_gate(arguments.retrain_id)
+    client = create_client(arguments)
+    _print_publication(client, client.override_gate(arguments.retrain_id), arguments)
+
+
+def promote_candidate(arguments: argparse.Namespace) -> None:
+    client = create_client(arguments)
+    _print_publication(client, client.promote_candidate(arguments.version), arguments)
+
+
+def _print_publication(client: Client, model: Model, arguments: argparse.Namespace) -> None:
+    """A repeated override or promotion returns the version of the first one, which may have been replaced since."""
+    if (status := client.get_retrain(model.retrain_id)).replaced_by is not None:
+        raise DetnewtonError(describe_replacement(status))
     print_result(model, f"published {describe_model(model)}", as_json=arguments.json)

@@ -5,7 +5,7 @@ import math
 from pathlib import Path
 
 from detnewton.api import FINISHED_STATES, RetrainStatus
-from detnewton.cli.connection import add_connection_options, create_client
+from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.options import (
     add_json_option,
     add_training_options,
@@ -14,12 +14,14 @@ from detnewton.cli.options import (
     parse_seconds,
 )
 from detnewton.cli.output import print_result
-from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
+from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter, describe_replacement
 from detnewton.client import Client
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
+
+_SUCCESSFUL_STATES = (RetrainState.PUBLISHED, RetrainState.CANDIDATE)
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
@@ -28,7 +30,15 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     target.add_argument("snapshot", nargs="?", metavar="SNAPSHOT", help="submit a retrain of this snapshot")
     target.add_argument("--id", help="show or follow an existing retrain")
     target.add_argument("--cancel", metavar="ID", help="fail an unfinished retrain")
-    parser.add_argument("--wait", action="store_true", help="show each round, and exit 0 only if a model is published")
+    parser.add_argument(
+        "--wait",
+        action="store_true",
+        help="show each round; exit 0 only if the model is in service, or a converged candidate",
+    )
+    add_model_option(parser)
+    parser.add_argument(
+        "--no-publish", dest="publish", action="store_false", help="train a candidate for `model promote`"
+    )
     parser.add_argument(
         "--timeout", type=parse_seconds, default=math.inf, metavar="SECONDS", help="stop waiting; the retrain continues"
     )
@@ -38,6 +48,9 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--allow-older", action="store_true", help="let this snapshot's model replace that of a newer snapshot"
     )
+    parser.add_argument(
+        "--allow-label-change", action="store_true", help="let the model replace one that has another label"
+    )
     add_training_options(parser)
     add_connection_options(parser)
     add_json_option(parser)
@@ -45,7 +58,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def run_retrain(arguments: argparse.Namespace) -> None:
-    client = create_client(arguments)
+    client = create_client(arguments, arguments.model)
     if arguments.cancel:
         _print_retrain(client.cancel_retrain(arguments.cancel), arguments)
         return
@@ -59,7 +72,9 @@ def run_retrain(arguments: argparse.Namespace) -> None:
     _print_retrain(status, arguments)
     if status.state not in FINISHED_STATES:
         raise DetnewtonError(f"the retrain is still {status.state} after {arguments.timeout:g} s: {status.reason}")
-    if status.state != RetrainState.PUBLISHED:
+    if status.replaced_by is not None:
+        raise DetnewtonError(describe_replacement(status))
+    if status.state not in _SUCCESSFUL_STATES:
         raise (InputError if status.is_input_error else DetnewtonError)(status.reason)
 
 
@@ -68,11 +83,17 @@ def _submit_retrain(client: Client, arguments: argparse.Namespace) -> str:
     fields = get_given_options(arguments, TrainingSettings)
     if arguments.initial_model:
         fields["initial_model"] = Model.load(arguments.initial_model)
-    return client.submit_retrain(arguments.snapshot, allow_older=arguments.allow_older, **fields)
+    for name, default in (("publish", True), ("allow_older", False), ("allow_label_change", False)):
+        if getattr(arguments, name) != default:
+            fields[name] = not default
+    return client.submit_retrain(arguments.snapshot, **fields)
 
 
 def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None:
-    version = f" as version {status.version}" if status.state == RetrainState.PUBLISHED else ""
+    result = f"{status.state} as version {status.version}" if status.state in _SUCCESSFUL_STATES else status.state
+    if status.replaced_by is not None:
+        result = f"replaced by version {status.replaced_by}"
     # With --wait, the reason of a failure is the error message.
-    reason = f" ({status.reason})" if status.reason and not arguments.wait else ""
-    print_result(status, f"retrain {status.id}: {status.state}{version}{reason}", as_json=arguments.json)
+    shows_reason = status.reason and (not arguments.wait or status.state == RetrainState.CANDIDATE)
+    reason = f" ({status.reason})" if shows_reason else ""
+    print_result(status, f"retrain {status.id}: {result}{reason}", as_json=arguments.json)

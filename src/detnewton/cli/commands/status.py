@@ -2,7 +2,7 @@
 
 import argparse
 
-from detnewton.api import ClusterStatus, ReplicaStatus, RetrainStatus
+from detnewton.api import ClusterStatus, ModelStatus, ReplicaStatus, RetrainStatus
 from detnewton.cli.connection import add_connection_options, create_client
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import format_table, format_time, print_result
@@ -35,7 +35,15 @@ def _format_status(status: ClusterStatus) -> str:
     ]
     if status.schedule and status.schedule.next_due_at:
         lines.append(f"next scheduled retrain: {format_time(status.schedule.next_due_at)}")
+    if len(status.models) > 1:
+        header = ("model", "published", "snapshot", "next scheduled retrain")
+        lines += ["", format_table(header, [_describe_model(model) for model in status.models])]
     return "\n".join(lines)
+
+
+def _describe_model(model: ModelStatus) -> tuple[object, ...]:
+    due_time = format_time(model.schedule.next_due_at) if model.schedule.next_due_at else "-"
+    return model.name, model.published_version or "-", model.published_snapshot or "-", due_time
 
 
 def _describe_replica(replica: ReplicaStatus) -> str:
@@ -48,7 +56,7 @@ def _describe_replica(replica: ReplicaStatus) -> str:
 
 def _describe_retrain(retrain: RetrainStatus) -> list[str]:
     lines = [
-        f"retrain {retrain.id} of snapshot {retrain.snapshot}: {retrain.state}, "
+        f"retrain {retrain.id} of snapshot {retrain.snapshot} for model {retrain.model}: {retrain.state}, "
         f"{retrain.round_count} rounds in {retrain.age_seconds:.1f} s"
     ]
     if retrain.reason:

@@ -66,8 +66,9 @@ def _require(condition: bool, message: str) -> None:
 
 def _compute_retrain_id(spec_blob: bytes) -> str:
     spec = decode_value(spec_blob, dict[str, Any])
-    content = spec.get("snapshot"), sorted(spec["manifest"], key=itemgetter("shard")), spec["settings"]
-    return compute_digest(encode_value(content))[:24]
+    content = [spec.pop("snapshot", None), sorted(spec.pop("manifest"), key=itemgetter("shard")), spec.pop("settings")]
+    # What remains is `model` and `publish`, which are stored only for a named model or a candidate.
+    return compute_digest(encode_value([*content, spec] if spec else content))[:24]
 
 
 def _verify_admission(record: RoundRecord, parent: Checkpoint, reference: Reference | None) -> None:

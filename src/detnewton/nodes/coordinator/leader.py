@@ -16,7 +16,7 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.runner import RetrainRunner, create_machine
-from detnewton.nodes.coordinator.schedule import Scheduler
+from detnewton.nodes.coordinator.schedule import run_schedules
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
 from detnewton.nodes.transport.frames import Preload, WorkerMessage
@@ -140,7 +140,7 @@ class Leader:
                 self._consensus.separate_leaders(term.lock_queue),
                 self._run_queue(term),
                 resolve_waiting_retrains(term, self._config.snapshots),
-                Scheduler(term, self._config).run(),
+                run_schedules(term, self._config),
             )
         finally:
             term.end("this replica is no longer the leader")

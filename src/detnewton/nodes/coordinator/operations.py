@@ -11,15 +11,18 @@ from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
+from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.admission import PublishedModel, require_revision
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshots import find_manifest
 from detnewton.nodes.coordinator.stored_state import read_input, read_record, rebuild_expired_record
 from detnewton.nodes.coordinator.term import Term
-from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.entry import Channel, Entry
 
 SNAPSHOT_POLL_SECONDS = 0.5
+RECORDED_SCHEDULE_COUNT = 100
 
 
 async def _attach_manifest(config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
@@ -27,7 +30,7 @@ async def _attach_manifest(config: SnapshotSettings, retrain: RetrainInput) -> R
     spec = retrain.spec
     settings = spec.settings.get_data_settings()
     manifest = await run_in_daemon_thread(find_manifest, config, spec.snapshot, settings, retrain.marker)
-    return replace(retrain, spec=replace(spec, manifest=manifest))
+    return replace(retrain, spec=replace(spec, manifest=manifest), is_manifest_current=True)
 
 
 async def submit_retrain(
@@ -67,14 +70,14 @@ async def _enqueue_retrain(
     before_submit: Callable[[], None] = lambda: None,
 ) -> str:
     retrain_id = retrain.spec.compute_id()
-    if retrain_id not in term.queue.records:
-        expired = await rebuild_expired_record(term.log, retrain_id)
-        if expired is not None and expired.state != RetrainState.FAILED:
-            return retrain_id
+    expired = None if retrain_id in term.queue.records else await rebuild_expired_record(term.log, retrain_id)
     head_version = await term.read_head_version()
-    now = time.time()
     before_submit()
-    return term.queue.submit(retrain, now, head_version, waiting_reason, term.log.get_published_snapshot())
+    published = None
+    if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:
+        snapshot, is_republished = entry.decode_model().snapshot, entry.source_version is not None
+        published = PublishedModel(retrain_id=entry.retrain_id, snapshot=snapshot, is_republished=is_republished)
+    return term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
 
 
 async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None:
@@ -85,7 +88,8 @@ async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None
             await changed.wait()
             continue
         await asyncio.sleep(SNAPSHOT_POLL_SECONDS)
-        for waiting_id in list(term.queue.control.waiting_ids):
+        records = term.queue.records
+        for waiting_id in sorted(term.queue.control.waiting_ids, key=lambda other: not records[other].has_priority):
             if retrain := await read_input(term.store, waiting_id):
                 await _resolve_retrain(term, config, waiting_id, retrain)
 
@@ -111,19 +115,19 @@ async def _resolve_retrain(term: Term, config: SnapshotSettings, waiting_id: str
         await term.save_changes()
 
 
-async def cancel_retrain(term: Term, retrain_id: str) -> RetrainRecord:
+async def cancel_retrain(term: Term, retrain_id: str, revision: int | None) -> RetrainRecord:
     async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         if record.state == RetrainState.FAILED:
             return record
         if record.is_finished:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is already {record.state}")
-        queue.fail(record.id, "cancelled by an operator", time.time())
+        queue.cancel(record.id, revision, time.time())
         await term.save_changes()
         return queue.records[record.id]
 
 
-async def override_gate(term: Term, retrain_id: str) -> Entry:
+async def override_gate(term: Term, retrain_id: str, revision: int | None) -> Entry:
     """Publish a rejected retrain's model. Repeating the call returns the same version."""
     async with term.lock_queue():
         record = await read_record(term.store, term.log, retrain_id)
@@ -135,23 +139,62 @@ async def override_gate(term: Term, retrain_id: str) -> Entry:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is {state}; only a rejected one can be overridden")
         if entry is None or entry.outcome is None:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} was rejected without a model: {record.reason}")
-        return await term.save_republication(entry.version, record)
+        return await _republish_entry(term, entry, revision)
 
 
-async def revert_model(term: Term, version: int) -> Entry:
+async def promote_candidate(term: Term, version: int, revision: int | None) -> Entry:
+    """Publish a candidate. Repeating the call returns the same version."""
     async with term.lock_queue():
-        entry = await term.log.read_version(version)
-        if entry is None:
-            raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
-        if not entry.decode_model().converged:
-            raise ApiError(ErrorCode.CONFLICT, f"version {version} has not converged; choose a published version")
-        return await term.save_republication(version)
+        entry = await _read_converged_entry(term, version)
+        if not entry.is_candidate:
+            raise ApiError(ErrorCode.CONFLICT, f"version {version} is not a candidate; revert to it instead")
+        if promoted_version := await term.log.read_republished_version(version):
+            return await _read_converged_entry(term, promoted_version)
+        return await _republish_entry(term, entry, revision)
 
 
-async def set_schedule(term: Term, settings: ScheduleSettings | None) -> None:
-    """Store `settings` as the schedule; None returns to the configured one."""
+async def revert_model(term: Term, version: int, revision: int | None) -> Entry:
+    """Publish `version` again, unless a copy of it is in service."""
     async with term.lock_queue() as queue:
-        queue.control.schedule.override = settings
+        entry = await _read_converged_entry(term, version)
+        published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
+        if published is not None and published.source_version == version:
+            return published
+        if revision is None and (copy_version := await term.log.read_republished_version(version)):
+            change = f"version {version} was republished as version {copy_version} and then replaced"
+            require_revision(revision, 0, queue.control.revision, change)
+        return await _republish_entry(term, entry, revision)
+
+
+async def _read_converged_entry(term: Term, version: int) -> Entry:
+    entry = await term.log.read_version(version)
+    if entry is None:
+        raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
+    if not entry.decode_model().converged:
+        raise ApiError(ErrorCode.CONFLICT, f"version {version} has not converged; choose a retrain's last version")
+    return entry
+
+
+async def _republish_entry(term: Term, entry: Entry, revision: int | None) -> Entry:
+    control = term.queue.control
+    if revision is not None:
+        change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
+        require_revision(revision, control.get_model(entry.model_name).publication_revision, control.revision, change)
+    return await term.save_republication(entry.version, await read_record(term.store, term.log, entry.retrain_id))
+
+
+async def set_schedule(term: Term, model_name: str, settings: ScheduleSettings | None, revision: int | None) -> None:
+    """Store `settings` as the model's schedule; None returns to the configured one."""
+    async with term.lock_queue() as queue:
+        queue.check_model_count(model_name)
+        control, digest = queue.control, compute_digest(encode_value(settings))[:16]
+        state = control.get_schedule(model_name)
+        if settings != state.override and (revision is not None or digest in state.override_digests):
+            require_revision(revision, state.override_revision, control.revision, "the schedule has been changed")
+        state = control.ensure_schedule(model_name)
+        other_digests = [other for other in state.override_digests if other != digest]
+        state.override_digests = [*other_digests, digest][-RECORDED_SCHEDULE_COUNT:]
+        state.override, state.override_revision = settings, control.advance_revision()
         await term.save_changes()
 
 

@@ -10,12 +10,13 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import GateReport, RetrainState
-from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec, TrainingSettings
 from detnewton.model import Model
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Version 2 only adds fields with defaults. A reader of version 1 would ignore them and publish a candidate."""
 KEY_PREFIX = "coordinator/"
 CONTROL_KEY = f"{KEY_PREFIX}control"
 RECORD_PREFIX = f"{KEY_PREFIX}retrains/"
@@ -31,6 +32,12 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     """A file that the snapshot must contain before its manifest is built."""
     allows_older: bool = False
     """The retrain may run although a newer snapshot is published or queued."""
+    allows_label_change: bool = False
+    revision: int | None = None
+    """The request's precondition."""
+    is_scheduled: bool = False
+    is_manifest_current: bool = False
+    """The manifest was read from the data root, and not sent with the request."""
 
 
 class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -56,6 +63,21 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     resolved_id: str | None = None
     """Set if this id was issued before the manifest was known: the id of the retrain that it became."""
     superseding_snapshot: str | None = None
+    model: str = DEFAULT_MODEL
+    publish: bool = True
+    label: str | None = None
+    allows_older: bool = False
+    is_resubmitted: bool = False
+    submitted_revision: int = 0
+    cancelled_revision: int = 0
+
+    def get_label(self) -> str | None:
+        """A record of format version 1 has the label only in its settings."""
+        return self.settings.label if self.settings else self.label
+
+    @property
+    def has_priority(self) -> bool:
+        return self.publish and self.model == DEFAULT_MODEL
 
     @property
     def is_finished(self) -> bool:
@@ -70,17 +92,54 @@ class ScheduleState(msgspec.Struct, kw_only=True):
     last_snapshot: str | None = None
     last_retrain_id: str | None = None
     preloaded_snapshot: str | None = None
+    override_revision: int = 0
+    """The revision at which `override` last changed."""
+    override_digests: list[str] = []
+    """Of the most recent distinct values that requests have given `override`."""
+
+
+class ModelRecord(msgspec.Struct, kw_only=True):
+    """What the queue must know about a model after the records of its retrains have expired."""
+
+    publication_revision: int = 0
+    """The revision at which the published version last changed."""
+    label: str | None = None
+    content_digest: str = ""
+    """`label` and `content_digest` are those of the published model's retrain."""
+    last_outcome: RetrainState | None = None
+    """Of the publishing retrain that finished last."""
 
 
 class ControlState(msgspec.Struct, kw_only=True):
     """Every stored record's id is in exactly one of the three lists, oldest first."""
 
     runnable_ids: list[str] = []
-    """The first is the active retrain."""
+    """The first is the active retrain. Those with priority precede the others."""
     waiting_ids: list[str] = []
     """Retrains whose manifest is not known yet."""
     finished_ids: list[str] = []
     schedule: ScheduleState = msgspec.field(default_factory=ScheduleState)
+    """Of the model `default`."""
+    named_schedules: dict[str, ScheduleState] = {}
+    models: dict[str, ModelRecord] = {}
+    revision: int = 0
+    """Incremented by each submission, cancellation, publication and change of a schedule."""
+
+    def get_schedule(self, model_name: str) -> ScheduleState:
+        return self.schedule if model_name == DEFAULT_MODEL else self.named_schedules.get(model_name, ScheduleState())
+
+    def ensure_schedule(self, model_name: str) -> ScheduleState:
+        """Return the schedule's state for modification."""
+        if model_name != DEFAULT_MODEL:
+            self.named_schedules.setdefault(model_name, ScheduleState())
+        return self.get_schedule(model_name)
+
+    def get_model(self, model_name: str) -> ModelRecord:
+        return self.models.get(model_name, ModelRecord())
+
+    def advance_revision(self) -> int:
+        self.revision += 1
+        return self.revision
 
 
 def encode_stored(value: RetrainInput | RetrainRecord | ControlState) -> bytes:
@@ -88,8 +147,8 @@ def encode_stored(value: RetrainInput | RetrainRecord | ControlState) -> bytes:
 
 
 def decode_stored(data: bytes, expected_type: type[T]) -> T:
-    if data[0] != FORMAT_VERSION:
+    if data[0] not in (1, FORMAT_VERSION):
         raise DetnewtonError(
-            f"the stored {expected_type.__name__} has format version {data[0]}; this release reads {FORMAT_VERSION}"
+            f"the stored {expected_type.__name__} has format version {data[0]}; expected 1 or {FORMAT_VERSION}"
         )
     return decode_value(zlib.decompress(data[1:]), expected_type)

@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.records import KEY_PREFIX
+from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.log import VersionLog
@@ -77,10 +78,10 @@ class Replica:
         if not health.is_ready:
             return health
         try:
-            head = await self.require_log().confirm_head()
+            head, control = await asyncio.gather(self.require_log().confirm_head(), read_control(self.consensus.store))
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
-        return msgspec.structs.replace(health, latest_version=head.version if head else None)
+        return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=control.revision)
 
     async def fetch_peer_health(self, name: str) -> Health | None:
         """Return None if the peer does not answer."""

@@ -1,9 +1,13 @@
 """Drives one retrain's state machine with the hub's events, and carries out its instructions."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import TypeVar
+
+import msgspec
 
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.errors import DetnewtonError
@@ -16,6 +20,8 @@ from detnewton.nodes.transport.hub import Hub
 from detnewton.retrain.instructions import Broadcast, CloseRound, Finish, Instruction
 from detnewton.retrain.machine import RetrainMachine
 
+logger = logging.getLogger(__name__)
+
 T = TypeVar("T")
 
 TIMER_SECONDS = 0.02
@@ -25,25 +31,34 @@ YIELD_SECONDS = 15.0
 
 
 async def create_machine(term: Term, record: RetrainRecord, timing: TimingSettings) -> RetrainMachine:
-    """Create the machine, from the attempt's last checkpoint if it has one."""
+    """Create the machine, from the attempt's last checkpoint if it has a readable one."""
     # Each read takes a Raft round trip.
     retrain, resume = await asyncio.gather(
-        read_input(term.store, record.id), term.log.load_resume_state(record.id, after_version=record.after_version)
+        read_input(term.store, record.id),
+        term.log.load_resume_state(record.id, record.after_version, record.model, is_candidate=not record.publish),
     )
     if retrain is None:
         raise DetnewtonError(f"the store has no input for retrain {record.id}")
-    return RetrainMachine(
+    create = partial(
+        RetrainMachine,
         retrain.spec,
         timing,
         epoch=term.epoch,
         now=time.monotonic(),
+        retrain_id=record.id,
         age_seconds=max(0.0, time.time() - record.submitted_at),
         published_model=resume.published_model,
         initial_model=retrain.initial_model,
-        checkpoint=resume.checkpoint,
-        previous_checkpoint=resume.previous_checkpoint,
-        reference_blob=resume.reference_blob,
     )
+    current, previous = resume.checkpoint, resume.previous_checkpoint
+    for checkpoint, previous_checkpoint in dict.fromkeys([(current, previous), (current, None), (None, previous)]):
+        try:
+            return create(
+                checkpoint=checkpoint, previous_checkpoint=previous_checkpoint, reference_blob=resume.reference_blob
+            )
+        except (DetnewtonError, msgspec.DecodeError) as error:
+            logger.warning("a checkpoint is unreadable", extra={"retrain": record.id, "reason": str(error)})
+    return create()
 
 
 class RetrainRunner:
@@ -72,7 +87,7 @@ class RetrainRunner:
         return self.apply_event(RetrainMachine.get_progress)
 
     async def run(self) -> None:
-        """Return when the retrain is no longer active: finished, superseded, cancelled or requeued."""
+        """Return when the retrain is no longer active: finished, superseded, cancelled, preempted or restarted."""
         for worker in self._hub.get_workers():
             self._machine.connect_worker(worker.shard, worker.worker, time.monotonic())
         self._hub.set_assignment(self._machine.assignment)
@@ -119,7 +134,7 @@ class RetrainRunner:
 
     async def _yield_if_delayed(self) -> None:
         now = time.monotonic()
-        has_successor = len(self._term.queue.control.runnable_ids) > 1
+        has_successor = self._term.queue.has_successor()
         if not has_successor or (progress := self._machine.get_progress(now)).state != RetrainState.DELAYED:
             self._delayed_since = None
             return

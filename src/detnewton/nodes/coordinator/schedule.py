@@ -8,18 +8,20 @@ not suppress the retrains in between.
 import asyncio
 import logging
 import math
+import re
 import time
 
 from detnewton.api import ScheduleStatus
-from detnewton.concurrency.tasks import run_in_daemon_thread
+from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.errors import DetnewtonError
-from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.discovery import find_newest_snapshot
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
 from detnewton.nodes.coordinator.snapshot_order import is_older
-from detnewton.nodes.coordinator.snapshots import find_newest_snapshot, is_complete
+from detnewton.nodes.coordinator.snapshots import is_complete
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term
 from detnewton.storage.archive.entry import Channel
 
@@ -55,21 +57,47 @@ def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: f
     )
 
 
+def has_ordered_names(pattern: str) -> bool:
+    """Return whether later times give newer names. Those of a pattern such as `%H` wrap around."""
+    return re.match(r"[^%]*%[YyFs]", pattern) is not None
+
+
+async def run_schedules(term: Term, config: DeploymentConfig) -> None:
+    """Run every model's schedule in its own task, so that none waits for another's files, until the term ends."""
+    tasks: dict[str, asyncio.Task[None]] = {}
+    try:
+        while True:
+            changed = term.changes.get_next_change()
+            for name in {DEFAULT_MODEL, *config.models, *term.queue.control.named_schedules} - tasks.keys():
+                tasks[name] = start_task(Scheduler(term, config, name).run())
+            await changed.wait()
+    finally:
+        for task in tasks.values():
+            task.cancel()
+
+
 class Scheduler:
-    def __init__(self, term: Term, config: DeploymentConfig) -> None:
+    def __init__(self, term: Term, config: DeploymentConfig, model_name: str) -> None:
         self._term = term
         self._config = config
+        self._model_name = model_name
         self._last_problem = ""
 
     @property
     def _state(self) -> ScheduleState:
-        return self._term.queue.control.schedule
+        return self._term.queue.control.get_schedule(self._model_name)
 
     async def run(self) -> None:
-        """Runs until the term ends."""
+        """Runs until it is cancelled, or ends the term."""
+        try:
+            await self._follow_schedule()
+        except Exception as error:
+            self._term.end(str(error) or repr(error))
+
+    async def _follow_schedule(self) -> None:
         while True:
             changed = self._term.changes.get_next_change()
-            settings = self._state.override or self._config.schedule
+            settings = self._state.override or self._config.get_schedule(self._model_name)
             if not settings.enabled:
                 await changed.wait()
                 continue
@@ -83,25 +111,33 @@ class Scheduler:
             due_at, next_due_at = compute_due_time(settings, now), compute_due_time(settings, now, 1)
             if due_at not in self._state.fired_due_times:
                 await self._submit_due_retrain(settings, due_at)
-            if next_due_at - now <= settings.preload_seconds:
+            if self._model_name == DEFAULT_MODEL and next_due_at - now <= settings.preload_seconds:
                 await self._preload_snapshot(settings, next_due_at)
         except UNAVAILABLE_ERRORS:
             raise
         except Exception as error:  # An unreadable data root or a full queue is retried at the next step.
             if str(error) != self._last_problem:
-                logger.warning("the schedule cannot proceed", extra={"reason": repr(error)})
+                logger.warning("the schedule cannot proceed", extra={"model": self._model_name, "reason": repr(error)})
             self._last_problem = str(error)
 
     async def _find_snapshot(self, settings: ScheduleSettings, due_at: float) -> str | None:
         root = self._config.snapshots.root
         if (snapshot := format_snapshot(settings, due_at)) or root is None:
             return snapshot
-        return await run_in_daemon_thread(find_newest_snapshot, root, settings.marker, self._state.last_snapshot)
+        known_snapshots = [self._state.last_snapshot, await self._read_published_snapshot()]
+        known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
+        return await run_in_daemon_thread(find_newest_snapshot, root, settings.marker, [*filter(None, known_snapshots)])
 
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
-        if snapshot is None or await self._is_clock_behind(snapshot, due_at):
+        if snapshot is None:
             return
+        published_snapshot = await self._read_published_snapshot()
+        # Due times order names that wrap around, unless this leader's clock is behind an earlier leader's.
+        allows_older = settings.snapshot_pattern is not None and not has_ordered_names(settings.snapshot_pattern)
+        is_clock_behind = due_at <= max(self._state.fired_due_times, default=-math.inf)
+        if is_older(snapshot, published_snapshot) and (is_clock_behind or not allows_older):
+            raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because {published_snapshot!r} is published")
 
         def check_still_due() -> None:
             # The queue's lock, the store or the data root may have blocked for the whole of an outage.
@@ -109,13 +145,14 @@ class Scheduler:
                 raise DetnewtonError(f"snapshot {snapshot!r} is skipped, because a later due time has passed")
 
         def record_firing(retrain_id: str) -> None:
-            state = self._state
+            state = self._term.queue.control.ensure_schedule(self._model_name)
             state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
             state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
 
-        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=self._config.training)
-        # Due times order the schedule's snapshots, whose names may wrap around, as those of the pattern `%H` do.
-        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=True)
+        spec = RetrainSpec(
+            snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
+        )
+        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
         retrain_id = await operations.submit_retrain(
             self._term,
             self._config.snapshots,
@@ -126,12 +163,10 @@ class Scheduler:
         )
         logger.info("scheduled retrain submitted", extra={"retrain": retrain_id, "snapshot": snapshot})
 
-    async def _is_clock_behind(self, snapshot: str, due_at: float) -> bool:
-        """Return whether a later due time has fired and a snapshot newer than `snapshot` is in service."""
-        if due_at > max(self._state.fired_due_times, default=-math.inf):
-            return False
-        published = await self._term.log.read_channel(Channel.PUBLISHED)
-        return published is not None and is_older(snapshot, published.decode_model().snapshot)
+    async def _read_published_snapshot(self) -> str:
+        """Return an empty name if no model is published."""
+        published = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
+        return published.decode_model().snapshot if published else ""
 
     async def _preload_snapshot(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot, root = await self._find_snapshot(settings, due_at), self._config.snapshots.root

@@ -7,7 +7,6 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.formats.settings import DataSettings, ManifestEntry
-from detnewton.nodes.coordinator.snapshot_order import get_sort_key
 
 
 def find_manifest(config: SnapshotSettings, snapshot: str, settings: DataSettings, marker: str) -> list[ManifestEntry]:
@@ -71,12 +70,3 @@ def is_complete(root: str, snapshot: str, marker: str) -> bool:
     filesystem, path = resolve_uri(get_snapshot_uri(root, snapshot))
     with translate_read_errors(f"marker {path}/{marker}"):
         return bool(filesystem.get_file_info(f"{path}/{marker}").is_file)
-
-
-def find_newest_snapshot(root: str, marker: str, after: str | None) -> str | None:
-    """Return the complete snapshot whose name sorts last, if it sorts after `after`."""
-    from detnewton.data.snapshots import list_snapshots
-
-    names = [name for name in list_snapshots(root) if after is None or get_sort_key(name) > get_sort_key(after)]
-    names.sort(key=get_sort_key, reverse=True)
-    return next((name for name in names if is_complete(root, name, marker)), None)

@@ -6,9 +6,10 @@ from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from detnewton.api import ClusterStatus, Health, ReplicaStatus, RetrainStatus, SiteStatus, WorkerStatus
+from detnewton.api import ClusterStatus, Health, ModelStatus, ReplicaStatus, RetrainStatus, SiteStatus, WorkerStatus
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.leader import LiveState
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
 from detnewton.nodes.coordinator.replica import Replica
@@ -19,7 +20,11 @@ from detnewton.storage.archive.entry import Channel, Entry
 
 
 def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | None) -> RetrainStatus:
+    """If `record` is published, the head must have been confirmed after it was read."""
     state, reason = _derive_state(replica, record, live)
+    published, replaced_by = replica.require_log().get_channel(Channel.PUBLISHED, record.model), None
+    if state == RetrainState.PUBLISHED and published is not None and published.retrain_id != record.id:
+        replaced_by = published.version
     is_active = live is not None and live.retrain_id == record.id and not record.is_finished
     return RetrainStatus(
         id=record.id,
@@ -39,6 +44,9 @@ def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | 
         deadline_seconds=replica.config.timing.deadline_seconds,
         progress=live.progress if live and is_active else None,
         cursor=compute_digest(encode_value((record.id, record.attempt, record.version, state, reason)))[:16],
+        model=record.model,
+        publish=record.publish,
+        replaced_by=replaced_by,
     )
 
 
@@ -63,15 +71,19 @@ async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatu
     live = None if record.is_finished else await replica.fetch_live_state()
     if live is not None and live.retrain_id != record.id:
         record = await read_record(store, log, retrain_id)  # It may have finished since the first read.
+    if record.state == RetrainState.PUBLISHED:
+        await log.confirm_head()
     return describe_retrain(replica, record, live)
 
 
-async def read_recent_retrains(replica: Replica, limit: int) -> list[RetrainStatus]:
-    replica.require_log()
+async def read_recent_retrains(replica: Replica, limit: int, model_name: str | None = None) -> list[RetrainStatus]:
+    log = replica.require_log()
     control, live = await asyncio.gather(read_control(replica.consensus.store), replica.fetch_live_state())
     # At most every second finished record is an alias.
-    retrain_ids = control.runnable_ids + control.waiting_ids + control.finished_ids[-2 * limit :]
-    records = [record for record in await read_records(replica.consensus.store, retrain_ids) if not record.resolved_id]
+    retrain_ids = control.runnable_ids + control.waiting_ids + control.finished_ids[0 if model_name else -2 * limit :]
+    records = await read_records(replica.consensus.store, retrain_ids)
+    records = [record for record in records if not record.resolved_id and model_name in (None, record.model)]
+    await log.confirm_head()
     records.sort(key=lambda record: record.submitted_at, reverse=True)
     return [describe_retrain(replica, record, live) for record in records[:limit]]
 
@@ -82,9 +94,10 @@ class StoredView:
 
     control: ControlState | None = None
     current: RetrainRecord | None = None
-    last_finished: RetrainRecord | None = None
-    latest: Entry | None = None
-    published: Entry | None = None
+    head: Entry | None = None
+    latest: dict[str, Entry | None] = field(default_factory=dict)
+    published: dict[str, Entry | None] = field(default_factory=dict)
+    """`latest` and `published` have a key for every model that is configured or has been used."""
 
 
 @dataclass
@@ -112,15 +125,15 @@ async def _read_stored_view(replica: Replica) -> StoredView:
     if replica.log is None:
         return view
     with suppress(*UNAVAILABLE_ERRORS):
-        view.control, view.published, view.latest = await asyncio.gather(
-            read_control(store), replica.log.read_channel(Channel.PUBLISHED), replica.log.confirm_head()
-        )
+        view.control, view.head = await asyncio.gather(read_control(store), replica.log.confirm_head())
+        names = {DEFAULT_MODEL, *replica.config.models, *view.control.models, *view.control.named_schedules}
+        for name in sorted(names.union(view.head.models if view.head else ())):
+            view.latest[name] = replica.log.get_channel(Channel.LATEST, name)
+            view.published[name] = replica.log.get_channel(Channel.PUBLISHED, name)
         current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:1]
-        for record in await read_records(store, view.control.finished_ids[-2:] + current_ids):
-            if record.id in current_ids:
-                view.current = record
-            elif record.is_finished:
-                view.last_finished = record
+        view.current = next(iter(await read_records(store, current_ids)), None)
+        if view.current and view.current.is_finished:
+            await replica.log.confirm_head()
     return view
 
 
@@ -141,11 +154,27 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         replicas=[_describe_replica(name, urls[name], healths[name], leader_name) for name in sorted(healths)],
         workers=workers,
         sites=_summarize_sites(workers),
-        latest_version=stored.latest.version if stored.latest else None,
-        published_version=stored.published.version if stored.published else None,
+        latest_version=_get_version(stored.head),
+        published_version=_get_version(stored.published.get(DEFAULT_MODEL)),
         retrain=describe_retrain(replica, stored.current, view.live) if stored.current else None,
         queued_retrain_ids=[other for other in unfinished_ids if not stored.current or other != stored.current.id],
         schedule=describe_schedule(replica.config.schedule, control.schedule, time.time()) if control else None,
+        models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
+    )
+
+
+def _get_version(entry: Entry | None) -> int | None:
+    return entry.version if entry else None
+
+
+def _describe_model(replica: Replica, stored: StoredView, control: ControlState, name: str) -> ModelStatus:
+    published = stored.published[name]
+    return ModelStatus(
+        name=name,
+        latest_version=_get_version(stored.latest[name]),
+        published_version=_get_version(published),
+        published_snapshot=published.decode_model().snapshot if published else None,
+        schedule=describe_schedule(replica.config.get_schedule(name), control.get_schedule(name), time.time()),
     )
 
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_override, summarize_round
+from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_publication, summarize_round
 from detnewton.nodes.coordinator.records import (
     CONTROL_KEY,
     INPUT_PREFIX,
@@ -69,8 +69,11 @@ async def rebuild_expired_record(log: VersionLog, retrain_id: str) -> RetrainRec
         round_count=summary.round_number,
         rounds=[summarize_round(summary, entry.committed_at)],
         version=entry.version,
+        model=entry.model_name,
+        publish=not entry.is_candidate,
     )
     record = apply_outcome(record, entry.outcome, entry.committed_at)
-    if record.state == RetrainState.REJECTED and (version := await log.read_republished_version(entry.version)):
-        return apply_override(record, version)
+    is_withheld = record.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
+    if is_withheld and (version := await log.read_republished_version(entry.version)):
+        return apply_publication(record, version)
     return record

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RoundSummary
-from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -91,12 +91,17 @@ class Term:
         """Save a version, its round and its retrain's outcome in one transaction."""
         started_at, now = time.monotonic(), time.time()
         summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
+        record = self.queue.records[summary.retrain_id]
+        if commit.outcome is not None and not record.publish:
+            commit = replace(commit, outcome=convert_to_candidate(commit.outcome))
         self.queue.add_round(summary, now)
         if commit.outcome is not None:
             self.queue.finish(summary.retrain_id, commit.outcome, now)
         with self._guard_write(UNAVAILABLE_ERRORS):
             try:
-                await self.log.append_commit(commit, self._fence, writes=self.queue.take_writes())
+                await self.log.append_commit(
+                    commit, self._fence, self.queue.take_writes(), record.model, is_candidate=not record.publish
+                )
             except UNAVAILABLE_ERRORS:
                 raise
             except Exception:
@@ -105,12 +110,11 @@ class Term:
                 raise
             self._report_round(summary, time.monotonic() - started_at)
 
-    async def save_republication(self, source_version: int, overridden: RetrainRecord | None = None) -> Entry:
-        """Publish the model of `source_version` as the next version; `overridden` is its rejected retrain."""
+    async def save_republication(self, source_version: int, source: RetrainRecord) -> Entry:
+        """Publish the model of `source_version` as the next version; `source` is its retrain."""
 
         def get_writes(version: int) -> dict[str, bytes | None]:
-            if overridden is not None:
-                self.queue.override(overridden, version)
+            self.queue.republish(source, version, time.time())
             return self.queue.take_writes()
 
         with self._guard_write():
@@ -141,5 +145,6 @@ class Term:
     def _report_finished(self, record: RetrainRecord) -> None:
         duration_seconds = max(0.0, time.time() - record.submitted_at)
         self._metrics.record_outcome(Outcome(state=record.state, reason=record.reason), duration_seconds)
-        fields = {"retrain": record.id, "snapshot": record.snapshot, "state": record.state, "reason": record.reason}
+        fields = {"retrain": record.id, "model": record.model, "snapshot": record.snapshot, "state": record.state}
+        fields["reason"] = record.reason
         logger.info("retrain finished", extra=fields | {"version": record.version, "seconds": duration_seconds})

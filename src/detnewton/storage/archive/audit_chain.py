@@ -7,7 +7,7 @@ import msgspec
 from detnewton.errors import AuditError
 from detnewton.formats.reports import RetrainState, RoundSummary
 from detnewton.formats.settings import MINIMUM_COVERAGE
-from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.entry import Entry, ModelState
 
 
 def check_equal(version: int, description: str, actual: object, expected: object) -> None:
@@ -40,15 +40,32 @@ def _check_summary(version: int, summary: RoundSummary) -> None:
 
 def _check_round(entry: Entry, parent: Entry | None) -> None:
     check_equal(entry.version, "the checkpoint's version", entry.checkpoint and entry.checkpoint.version, entry.version)
-    expected = (parent.published_version, parent.published_checkpoint) if parent else (0, None)
-    if entry.outcome is not None and entry.outcome.state is RetrainState.PUBLISHED:
-        expected = (entry.version, entry.checkpoint)
-    actual = (entry.published_version, entry.published_checkpoint)
-    check_equal(entry.version, "the published version and checkpoint", actual, expected)
+    outcome_state = entry.outcome.state if entry.outcome else None
+    if outcome_state not in (None, RetrainState.FAILED):
+        check_equal(entry.version, "is_candidate", entry.is_candidate, outcome_state is RetrainState.CANDIDATE)
+    if entry.is_candidate:
+        _check_models(entry, parent, candidate_checkpoint=entry.checkpoint)
+    elif outcome_state is RetrainState.PUBLISHED:
+        _check_publication(entry, parent, checkpoint=entry.checkpoint, published_checkpoint=entry.checkpoint)
+    else:
+        _check_models(entry, parent, latest_version=entry.version, checkpoint=entry.checkpoint)
 
 
 def _check_republish(entry: Entry, parent: Entry, source: Entry) -> None:
-    check_equal(entry.version, "the published version", entry.published_version, entry.version)
-    check_equal(entry.version, "the checkpoint", entry.checkpoint, parent.checkpoint)
+    check_equal(entry.version, "the model's name", entry.model_name, source.model_name)
+    _check_publication(entry, parent, published_checkpoint=entry.get_state(entry.model_name).published_checkpoint)
     if entry.decode_model() != msgspec.structs.replace(source.decode_model(), version=entry.version):
         raise AuditError(f"version {entry.version}: the model differs from its source, version {source.version}")
+
+
+def _check_publication(entry: Entry, parent: Entry | None, **changes: object) -> None:
+    _check_models(entry, parent, latest_version=entry.version, published_version=entry.version, **changes)
+
+
+def _check_models(entry: Entry, parent: Entry | None, **changes: object) -> None:
+    """Check that the entry changes only the fields `changes`, and only those of its own model."""
+    for name in sorted({entry.model_name, *entry.models, *(parent.models if parent else ())}):
+        expected = parent.get_state(name) if parent else ModelState()
+        if name == entry.model_name:
+            expected = msgspec.structs.replace(expected, **changes)
+        check_equal(entry.version, f"the state of model {name!r}", entry.get_state(name), expected)

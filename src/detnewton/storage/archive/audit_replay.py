@@ -97,7 +97,7 @@ def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None)
     checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
     check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
     if verified.parent_checkpoint_digest is not None:
-        previous = parent.checkpoint if parent else None
+        previous = parent.get_state(entry.model_name).get_checkpoint(entry.is_candidate) if parent else None
         is_resumable = previous is not None and not previous.is_final and previous.retrain_id == entry.retrain_id
         expected_digest = previous.digest if previous is not None and is_resumable else None
         check_equal(

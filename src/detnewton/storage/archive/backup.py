@@ -117,12 +117,14 @@ def _append_in_batches(target: VersionIndex, batch: list[EncodedEntry], encoded:
 
 def _republish_until(target: VersionIndex, last_version: int) -> None:
     parent = target.read_entry(target.state.version)
-    if parent.entry.published_version == 0:
+    published_versions = [state.published_version for state in parent.entry.models.values()]
+    sources = [target.read_entry(version).entry for version in published_versions if version > 0]
+    if not sources:
         raise InputError(f"the backup has no published model to republish up to version {last_version}")
-    source = target.read_entry(parent.entry.published_version).entry
     batch: list[EncodedEntry] = []
-    while parent.entry.version < last_version:
-        parent = build_republish_entry(source, parent, parent.entry.published_checkpoint, parent.entry.committed_at)
+    # The first model fills the gap. Every published model ends at or above `last_version`.
+    for source in [sources[0]] * (last_version - 1 - parent.entry.version) + sources:
+        parent = build_republish_entry(source, parent, None, parent.entry.committed_at)
         _append_in_batches(target, batch, parent)
     target.append_entries(batch)
 

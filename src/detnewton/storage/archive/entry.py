@@ -4,17 +4,25 @@ import enum
 from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
 from detnewton.retrain.instructions import Commit
-from detnewton.storage.archive.files import Digest, Document, decode_document
+from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormatError
+from detnewton.storage.archive.files import Digest, Document
+from detnewton.storage.archive.migration import migrate_version_1_entry
+
+ENTRY_FORMAT_VERSION = 2
 
 
 class Channel(enum.StrEnum):
     LATEST = "latest"
     PUBLISHED = "published"
+    HEAD = "head"
+    """The newest version, of whichever model or candidate."""
 
 
 class CheckpointReference(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,29 +38,61 @@ class CheckpointReference(msgspec.Struct, frozen=True, kw_only=True):
         return {self.digest} if self.reference_digest is None else {self.digest, self.reference_digest}
 
 
+class ModelState(msgspec.Struct, frozen=True, kw_only=True):
+    """One model's channels and checkpoints. A version is 0 if there is none."""
+
+    latest_version: int = 0
+    published_version: int = 0
+    checkpoint: CheckpointReference | None = None
+    """Of the newest round that is not a candidate's."""
+    published_checkpoint: CheckpointReference | None = None
+    candidate_checkpoint: CheckpointReference | None = None
+    """Of the newest round of a candidate."""
+
+    def get_checkpoint(self, is_candidate: bool) -> CheckpointReference | None:
+        return self.candidate_checkpoint if is_candidate else self.checkpoint
+
+    def get_newest_version(self) -> int:
+        """Return the model's highest version, including those of its candidates."""
+        return max(self.latest_version, self.candidate_checkpoint.version if self.candidate_checkpoint else 0)
+
+
 class Entry(Document, frozen=True, kw_only=True):
-    """A round, or a republished model. The newest entry alone determines both channels and both checkpoints.
+    """A round, or a republished model. The newest entry alone determines every model's channels and checkpoints.
 
     `model` and `summary` stay encoded, so that every replica and every release serves the same bytes.
     """
 
+    format_version: int = ENTRY_FORMAT_VERSION
     version: int
     parent_digest: Digest | None
     committed_at: float
     """Unix time on the leader."""
     retrain_id: str
-    published_version: int
-    """The newest published version up to and including this one; 0 if there is none."""
+    model_name: str
+    is_candidate: bool
+    """A round of a retrain that does not publish. It moves no channel."""
+    models: dict[str, ModelState]
+    """The state of every model, including this version's change."""
     source_version: int | None
     """The version whose model is republished. A republish has no record, summary or outcome."""
     record_digest: Digest | None
     dependency_digests: list[Digest]
-    checkpoint: CheckpointReference | None
-    """The checkpoint of the newest round up to and including this version."""
-    published_checkpoint: CheckpointReference | None
     outcome: Outcome | None
     summary: msgspec.Raw
     model: msgspec.Raw
+
+    def get_state(self, model_name: str) -> ModelState:
+        return self.models.get(model_name, ModelState())
+
+    @property
+    def is_published(self) -> bool:
+        return self.get_state(self.model_name).published_version == self.version
+
+    @property
+    def checkpoint(self) -> CheckpointReference | None:
+        """For a round, the checkpoint that it produced."""
+        return self.get_state(self.model_name).get_checkpoint(self.is_candidate)
 
     @property
     def model_json(self) -> bytes:
@@ -72,10 +112,24 @@ class Entry(Document, frozen=True, kw_only=True):
     def get_blob_digests(self) -> set[str]:
         """Return every blob that a replica must hold while it retains this version."""
         digests = set(self.dependency_digests)
-        for checkpoint in (self.checkpoint, self.published_checkpoint):
-            if checkpoint is not None:
-                digests |= checkpoint.get_blob_digests()
+        for state in self.models.values():
+            for checkpoint in (state.checkpoint, state.published_checkpoint, state.candidate_checkpoint):
+                if checkpoint is not None:
+                    digests |= checkpoint.get_blob_digests()
         return digests
+
+
+def _decode_entry(data: bytes, source: object) -> Entry:
+    try:
+        format_version = msgspec.json.decode(data, type=Document).format_version
+        if format_version not in (1, ENTRY_FORMAT_VERSION):
+            raise UnsupportedFormatError(
+                f"{source} has format version {format_version}; "
+                f"this release reads format versions 1 and {ENTRY_FORMAT_VERSION}"
+            )
+        return msgspec.json.decode(migrate_version_1_entry(data) if format_version == 1 else data, type=Entry)
+    except msgspec.DecodeError as error:
+        raise CorruptFileError(f"{source} is malformed: {error}") from error
 
 
 class EncodedEntry(msgspec.Struct, frozen=True):
@@ -87,7 +141,7 @@ class EncodedEntry(msgspec.Struct, frozen=True):
 
     @classmethod
     def decode_bytes(cls, data: bytes, source: object) -> Self:
-        return cls(decode_document(data, Entry, source), data, compute_digest(data))
+        return cls(_decode_entry(data, source), data, compute_digest(data))
 
     @classmethod
     def encode_entry(cls, entry: Entry) -> Self:
@@ -95,7 +149,13 @@ class EncodedEntry(msgspec.Struct, frozen=True):
         return cls.decode_bytes(msgspec.json.encode(entry), f"the new entry of version {entry.version}")
 
 
-def build_round_entry(commit: Commit, parent: EncodedEntry | None, committed_at: float) -> EncodedEntry:
+def build_round_entry(
+    commit: Commit,
+    parent: EncodedEntry | None,
+    committed_at: float,
+    model_name: str = DEFAULT_MODEL,
+    is_candidate: bool = False,
+) -> EncodedEntry:
     version = commit.model.version
     checkpoint = CheckpointReference(
         version=version,
@@ -104,22 +164,26 @@ def build_round_entry(commit: Commit, parent: EncodedEntry | None, committed_at:
         digest=commit.checkpoint_digest,
         reference_digest=commit.reference_digest,
     )
-    published_version = parent.entry.published_version if parent else 0
-    published_checkpoint = parent.entry.published_checkpoint if parent else None
-    if commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
-        published_version, published_checkpoint = version, checkpoint
+    models = parent.entry.models if parent else {}
+    state = models.get(model_name, ModelState())
+    if is_candidate:
+        state = replace(state, candidate_checkpoint=checkpoint)
+    else:
+        state = replace(state, latest_version=version, checkpoint=checkpoint)
+        if commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
+            state = replace(state, published_version=version, published_checkpoint=checkpoint)
     return EncodedEntry.encode_entry(
         Entry(
             version=version,
             parent_digest=parent.digest if parent else None,
             committed_at=committed_at,
             retrain_id=commit.summary.retrain_id,
-            published_version=published_version,
+            model_name=model_name,
+            is_candidate=is_candidate,
+            models=models | {model_name: state},
             source_version=None,
             record_digest=commit.record_digest,
             dependency_digests=sorted({commit.record_digest, *commit.dependency_digests}),
-            checkpoint=checkpoint,
-            published_checkpoint=published_checkpoint,
             outcome=commit.outcome,
             summary=msgspec.Raw(msgspec.json.encode(commit.summary)),
             model=msgspec.Raw(msgspec.json.encode(commit.model)),
@@ -128,24 +192,31 @@ def build_round_entry(commit: Commit, parent: EncodedEntry | None, committed_at:
 
 
 def build_republish_entry(
-    source: Entry, parent: EncodedEntry, published_checkpoint: CheckpointReference | None, committed_at: float
+    source: Entry, parent: EncodedEntry, checkpoint: CheckpointReference | None, committed_at: float
 ) -> EncodedEntry:
+    """`checkpoint` becomes the published checkpoint of the source's model; None keeps the current one."""
     version = parent.entry.version + 1
-    model = msgspec.structs.replace(source.decode_model(), version=version)
+    state = parent.entry.get_state(source.model_name)
+    state = replace(
+        state,
+        latest_version=version,
+        published_version=version,
+        published_checkpoint=checkpoint or state.published_checkpoint,
+    )
     return EncodedEntry.encode_entry(
         Entry(
             version=version,
             parent_digest=parent.digest,
             committed_at=committed_at,
             retrain_id=source.retrain_id,
-            published_version=version,
+            model_name=source.model_name,
+            is_candidate=False,
+            models=parent.entry.models | {source.model_name: state},
             source_version=source.version,
             record_digest=None,
             dependency_digests=[],
-            checkpoint=parent.entry.checkpoint,
-            published_checkpoint=published_checkpoint,
             outcome=None,
             summary=msgspec.Raw(b"null"),
-            model=msgspec.Raw(msgspec.json.encode(model)),
+            model=msgspec.Raw(msgspec.json.encode(replace(source.decode_model(), version=version))),
         )
     )

@@ -10,6 +10,7 @@ import msgspec
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.errors import DetnewtonError
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.entry import Channel, EncodedEntry, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
@@ -25,12 +26,13 @@ _MAX_SINGLE_FETCH_COUNT = 8
 
 
 class Follower:
-    """`head`, `latest` and `published` change together, only forwards, and only after the index is durable."""
+    """`head`, `latest` and `channel_entries` change together, only forwards, and only after the index is durable."""
 
     def __init__(self, store: Store, archive: Archive) -> None:
         self.head = Head()
         self.latest: EncodedEntry | None = None
-        self.published: Entry | None = None
+        self.channel_entries: dict[int, Entry] = {}
+        """By version: the newest entry, and every model's latest and published ones."""
         self.problem: str | None = None
         """Why the head that the store returned last could not be accepted."""
         self.is_confirmed = False
@@ -42,10 +44,11 @@ class Follower:
         self._confirmations = ReadCoalescer(self._run_confirmation, retry_interval=None)
         self._advance_lock = asyncio.Lock()
 
-    def get_channel(self, channel: Channel) -> Entry | None:
-        if channel is Channel.PUBLISHED:
-            return self.published
-        return self.latest.entry if self.latest else None
+    def get_channel(self, channel: Channel, model_name: str = DEFAULT_MODEL) -> Entry | None:
+        if self.latest is None or channel is Channel.HEAD:
+            return self.channel_entries.get(self.head.version)
+        state = self.latest.entry.get_state(model_name)
+        return self.channel_entries.get(state.latest_version if channel is Channel.LATEST else state.published_version)
 
     async def wait_for_change(self) -> None:
         """Return after the version has advanced or a confirmation has failed."""
@@ -68,7 +71,7 @@ class Follower:
                 await self._extend_index(head)
                 latest = await self._archive.read_entry(head.version)
                 _check_same_digest(head, latest.digest, "this replica")
-                self.published = await self._load_published_entry(latest.entry)
+                self.channel_entries = await self._load_channel_entries(latest.entry)
                 self.head, self.latest = head, latest
                 self._notifier.notify_waiters()
             elif head.is_newer_than(self.head):
@@ -144,12 +147,12 @@ class Follower:
             version, digest = version - 1, entries[-1].entry.parent_digest
         await self._archive.local.run_write(partial(self._index.append_entries, entries[::-1]))
 
-    async def _load_published_entry(self, latest: Entry) -> Entry | None:
-        if latest.published_version == latest.version:
-            return latest
-        if latest.published_version == (self.published.version if self.published else 0):
-            return self.published
-        return (await self._archive.read_entry(latest.published_version)).entry
+    async def _load_channel_entries(self, latest: Entry) -> dict[int, Entry]:
+        entries = {latest.version: latest}
+        for state in latest.models.values():
+            for version in {state.latest_version, state.published_version} - {0, *entries}:
+                entries[version] = self.channel_entries.get(version) or (await self._archive.read_entry(version)).entry
+        return entries
 
 
 def _check_same_digest(head: Head, digest: str | None, holder: str) -> None:

@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.appender import Appender
@@ -16,6 +17,7 @@ from detnewton.storage.archive.entry import (
     Channel,
     CheckpointReference,
     Entry,
+    ModelState,
     build_republish_entry,
     build_round_entry,
 )
@@ -46,18 +48,24 @@ class VersionLog:
         self._appender = appender
 
     async def confirm_head(self) -> Entry | None:
-        return await self.read_channel(Channel.LATEST)
+        return await self.read_channel(Channel.HEAD)
 
-    async def read_channel(self, channel: Channel) -> Entry | None:
+    async def read_channel(self, channel: Channel, model_name: str = DEFAULT_MODEL) -> Entry | None:
         await self._follower.confirm_head()
-        return self._follower.get_channel(channel)
+        return self.get_channel(channel, model_name)
 
-    async def wait_for_channel(self, channel: Channel, after: int, timeout_seconds: float) -> Entry | None:
+    def get_channel(self, channel: Channel, model_name: str = DEFAULT_MODEL) -> Entry | None:
+        """Return the entry as of the last confirmed head. On the leader, it is current after `get_next_version`."""
+        return self._follower.get_channel(channel, model_name)
+
+    async def wait_for_channel(
+        self, channel: Channel, after: int, timeout_seconds: float, model_name: str = DEFAULT_MODEL
+    ) -> Entry | None:
         """Return the channel's entry as soon as its version exceeds `after`, or None after `timeout_seconds`."""
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         await self._follower.confirm_head()
         has_timed_out = timeout_seconds <= 0
-        while (entry := self._follower.get_channel(channel)) is None or entry.version <= after:
+        while (entry := self.get_channel(channel, model_name)) is None or entry.version <= after:
             if has_timed_out:
                 return None
             try:
@@ -91,15 +99,17 @@ class VersionLog:
         version = await asyncio.to_thread(self._archive.index.read_republished_version, source_version)
         return version if 1 <= version <= self._follower.head.version else None
 
-    async def load_resume_state(self, retrain_id: str, after_version: int = 0) -> ResumeState:
+    async def load_resume_state(
+        self, retrain_id: str, after_version: int = 0, model_name: str = DEFAULT_MODEL, is_candidate: bool = False
+    ) -> ResumeState:
         """Return what the leader needs to start `retrain_id`, or to resume it from a round above `after_version`.
 
         A checkpoint that no replica can supply is omitted: the retrain recomputes what it held.
         """
         latest = await self.confirm_head()
-        published = self._follower.published
-        previous = latest.published_checkpoint if latest else None
-        current = latest.checkpoint if latest else None
+        published = self.get_channel(Channel.PUBLISHED, model_name)
+        state = latest.get_state(model_name) if latest else ModelState()
+        previous, current = state.published_checkpoint, state.get_checkpoint(is_candidate)
         if current and (current.retrain_id != retrain_id or current.is_final or current.version <= after_version):
             current = None
         previous_checkpoint, previous_reference_blob = await self._read_checkpoint(previous)
@@ -118,12 +128,14 @@ class VersionLog:
             await self._follower.confirm_head()
         return self._follower.head.version + 1
 
-    def get_published_snapshot(self) -> str | None:
-        """Return the published model's snapshot without a store read. It is current after `get_next_version`."""
-        published = self._follower.published
-        return published.decode_model().snapshot if published else None
-
-    async def append_commit(self, commit: Commit, fence: Condition, writes: Writes | None = None) -> Entry:
+    async def append_commit(
+        self,
+        commit: Commit,
+        fence: Condition,
+        writes: Writes | None = None,
+        model_name: str = DEFAULT_MODEL,
+        is_candidate: bool = False,
+    ) -> Entry:
         """Save `commit` and `writes` in one transaction, if `fence` holds and the version follows the head.
 
         Raises `CommitRejectedError` if nothing was saved, and `HistoryUnavailableError` if the outcome is unknown.
@@ -132,7 +144,7 @@ class VersionLog:
         if commit.model.version != next_version:
             raise CommitRejectedError(f"version {commit.model.version} was not saved: the next is {next_version}")
         parent = self._follower.latest
-        encoded = build_round_entry(commit, parent, time.time())
+        encoded = build_round_entry(commit, parent, time.time(), model_name, is_candidate)
         # The parent's blobs are on a majority, and no replica deletes the blobs of the newest version.
         stored_digests = parent.entry.get_blob_digests() if parent else set()
         older_blobs = await self._read_blobs(encoded.entry.get_blob_digests() - stored_digests - commit.blobs.keys())
@@ -155,17 +167,14 @@ class VersionLog:
         checkpoint = _get_converged_checkpoint(source)
         blobs = await self._read_blobs(checkpoint.get_blob_digests()) if checkpoint else None
         if blobs is None:
-            checkpoint, blobs = parent.entry.published_checkpoint, {}
+            checkpoint, blobs = None, {}
         encoded = build_republish_entry(source, parent, checkpoint, time.time())
         writes = writes(encoded.entry.version) if callable(writes) else writes
         await self._appender.append_entry(encoded, blobs, fence, writes or {})
         return encoded.entry
 
     async def _read_entry(self, version: int) -> Entry:
-        for channel in Channel:
-            if (entry := self._follower.get_channel(channel)) is not None and entry.version == version:
-                return entry
-        return (await self._archive.read_entry(version)).entry
+        return self._follower.channel_entries.get(version) or (await self._archive.read_entry(version)).entry
 
     async def _read_blobs(self, digests: Iterable[str]) -> dict[str, bytes] | None:
         """Return the blobs by digest, or None if one of them no longer exists."""
@@ -188,6 +197,6 @@ class VersionLog:
 
 
 def _get_converged_checkpoint(entry: Entry) -> CheckpointReference | None:
-    if entry.published_version == entry.version:
-        return entry.published_checkpoint
-    return entry.checkpoint if entry.outcome is not None and entry.outcome.state is RetrainState.REJECTED else None
+    if entry.is_published:
+        return entry.get_state(entry.model_name).published_checkpoint
+    return entry.checkpoint if entry.outcome is not None and entry.outcome.state is not RetrainState.FAILED else None

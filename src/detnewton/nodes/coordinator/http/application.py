@@ -51,6 +51,7 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
 )
 _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
+    models.promote_candidate,
     retrains.create_retrain,
     retrains.cancel_retrain,
     retrains.override_gate,

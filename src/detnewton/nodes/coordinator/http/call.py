@@ -9,6 +9,7 @@ from aiohttp import web
 
 from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, RetrainRequest, Route
 from detnewton.errors import InputError
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.replica import Replica
 
@@ -44,11 +45,12 @@ async def decode_call(replica: Replica, route: Route, request: web.Request) -> C
         raise InputError(f"invalid query: {error}") from error
     if route.request_type is None:
         return Call(replica, request, query, None)
-    defaults = msgspec.to_builtins(replica.config.training) if route.request_type is RetrainRequest else {}
     try:
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
             fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
-        return Call(replica, request, query, msgspec.convert(defaults | fields, route.request_type))
+        if route.request_type is RetrainRequest:
+            fields = msgspec.to_builtins(replica.config.get_training(str(fields.get("model", DEFAULT_MODEL)))) | fields
+        return Call(replica, request, query, msgspec.convert(fields, route.request_type))
     except TimeoutError as error:
         raise InputError(f"the request body did not arrive within {BODY_TIMEOUT_SECONDS:g} s") from error
     except (msgspec.DecodeError, ValueError, RecursionError, web.RequestPayloadError) as error:

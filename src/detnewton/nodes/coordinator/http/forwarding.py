@@ -33,6 +33,8 @@ async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
         return await handler(call, replica.leader.term)
     deadline = loop.time() + LEADER_WAIT_SECONDS
     while True:
+        if call.query.revision is None:
+            await _refuse_if_abandoned(call)
         term_started = replica.leader.term_starts.get_next_change()
         try:
             return await _try_write(call, handler)
@@ -40,6 +42,13 @@ async def run_on_leader(call: Call, handler: WriteHandler) -> web.Response:
             if loop.time() >= deadline:
                 raise ApiError(ErrorCode.UNAVAILABLE, f"no leader accepted the request: {error}") from error
         await wait_for_event(term_started, RETRY_SECONDS)
+
+
+async def _refuse_if_abandoned(call: Call) -> None:
+    """A request that lay in a paused replica's socket is followed there by the end of its connection."""
+    await asyncio.sleep(RETRY_SECONDS)
+    if call.request.transport is None:
+        raise ApiError(ErrorCode.UNAVAILABLE, "the client has closed the connection")
 
 
 class _LeaderUnavailableError(Exception):
@@ -61,7 +70,7 @@ async def _forward_request(call: Call, leader: Leader) -> web.Response:
     headers = {hdrs.AUTHORIZATION: request.headers[hdrs.AUTHORIZATION], EPOCH_HEADER: str(leader.epoch)}
     try:
         async with call.replica.peer_session.request(
-            request.method, url + request.path, data=await request.read(), headers=headers, timeout=FORWARD_TIMEOUT
+            request.method, url + request.path_qs, data=await request.read(), headers=headers, timeout=FORWARD_TIMEOUT
         ) as response:
             body = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:

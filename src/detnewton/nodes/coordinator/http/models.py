@@ -2,7 +2,17 @@
 
 from aiohttp import web
 
-from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, ModelQuery, VersionList, VersionListQuery, VersionOverview
+from detnewton.api import (
+    MAX_WAIT_SECONDS,
+    ErrorCode,
+    ModelQuery,
+    NumberedModelQuery,
+    VersionList,
+    VersionListQuery,
+    VersionOverview,
+    VersionQuery,
+)
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
@@ -16,7 +26,7 @@ def create_model_response(entry: Entry) -> web.Response:
     return response
 
 
-def _answer_model_query(entry: Entry | None, query: ModelQuery, absence_message: str) -> web.Response:
+def _answer_model_query(entry: Entry | None, query: VersionQuery, absence_message: str) -> web.Response:
     if entry is not None and entry.version > (query.after or 0):
         return create_model_response(entry)
     if query.after is not None:
@@ -27,8 +37,9 @@ def _answer_model_query(entry: Entry | None, query: ModelQuery, absence_message:
 async def _get_channel_model(call: Call, channel: Channel) -> web.Response:
     query: ModelQuery = call.query
     log = call.replica.require_log()
-    entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS))
-    return _answer_model_query(entry, query, f"there is no {channel} model yet")
+    entry = await log.wait_for_channel(channel, query.after or 0, min(query.wait, MAX_WAIT_SECONDS), query.model)
+    subject = "model" if query.model == DEFAULT_MODEL else f"version of model {query.model!r}"
+    return _answer_model_query(entry, query, f"there is no {channel} {subject} yet")
 
 
 async def get_published_model(call: Call) -> web.Response:
@@ -40,11 +51,16 @@ async def get_latest_model(call: Call) -> web.Response:
 
 
 async def get_model(call: Call) -> web.Response:
-    query: ModelQuery = call.query
+    query: NumberedModelQuery = call.query
     log, version = call.replica.require_log(), call.get_version()
     if query.wait:
-        await log.wait_for_channel(Channel.LATEST, version - 1, min(query.wait, MAX_WAIT_SECONDS))
-    return _answer_model_query(await log.read_version(version), query, f"version {version} does not exist")
+        await log.wait_for_channel(Channel.HEAD, version - 1, min(query.wait, MAX_WAIT_SECONDS))
+    entry = await log.read_version(version)
+    if entry is not None and query.model not in (None, entry.model_name):
+        raise ApiError(
+            ErrorCode.NOT_FOUND, f"version {version} belongs to model {entry.model_name!r}, not {query.model!r}"
+        )
+    return _answer_model_query(entry, query, f"version {version} does not exist")
 
 
 async def get_round(call: Call) -> web.Response:
@@ -62,8 +78,10 @@ async def list_versions(call: Call) -> web.Response:
     log, before = call.replica.require_log(), query.before
     entries: list[Entry] = []
     while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
-        entries += [entry for entry in page if not query.published or entry.published_version == entry.version]
-        before = min(page[-1].version, page[-1].published_version + 1) if query.published else page[-1].version
+        own_entries = [entry for entry in page if entry.model_name == query.model]
+        entries += [entry for entry in own_entries if entry.is_published or not query.published]
+        state = page[-1].get_state(query.model)
+        before = min(page[-1].version, 1 + (state.published_version if query.published else state.get_newest_version()))
     return create_json_response(VersionList([_describe_version(entry) for entry in entries[: query.limit]]))
 
 
@@ -73,14 +91,19 @@ def _describe_version(entry: Entry) -> VersionOverview:
         version=entry.version,
         snapshot=model.snapshot,
         retrain_id=entry.retrain_id,
-        is_published=entry.published_version == entry.version,
+        is_published=entry.is_published,
         converged=model.converged,
         coverage=model.coverage,
         round_count=model.round_count,
         source_version=entry.source_version,
         committed_at=entry.committed_at,
+        is_candidate=entry.is_candidate,
     )
 
 
 async def revert_model(call: Call, term: Term) -> web.Response:
-    return create_model_response(await operations.revert_model(term, call.body.version))
+    return create_model_response(await operations.revert_model(term, call.body.version, call.query.revision))
+
+
+async def promote_candidate(call: Call, term: Term) -> web.Response:
+    return create_model_response(await operations.promote_candidate(term, call.body.version, call.query.revision))

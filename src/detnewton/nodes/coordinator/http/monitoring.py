@@ -7,10 +7,12 @@ from collections import Counter
 from aiohttp import web
 
 from detnewton.api import ErrorCode
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
+from detnewton.nodes.coordinator.records import ControlState
 from detnewton.nodes.coordinator.status import read_cluster_status, read_cluster_view
-from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ReplicaState
+from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaState
 
 
 async def get_status(call: Call) -> web.Response:
@@ -41,6 +43,17 @@ async def get_metrics(call: Call) -> web.Response:
     for reason in list(replica.leader.hub.refusal_counts):
         for _ in range(replica.leader.hub.refusal_counts.pop(reason)):
             replica.metrics.record_rejection(reason)
+    latest, published = stored.latest.get(DEFAULT_MODEL), stored.published.get(DEFAULT_MODEL)
+    control = stored.control or ControlState()
+    models = [
+        ModelMetrics(
+            name=name,
+            published_version=entry.version if entry else None,
+            published_time=entry.committed_at if entry else None,
+            last_outcome=control.get_model(name).last_outcome,
+        )
+        for name, entry in stored.published.items()
+    ]
     state = ReplicaState(
         is_leader=view.health.is_leader,
         is_ready=view.health.is_ready,
@@ -48,10 +61,11 @@ async def get_metrics(call: Call) -> web.Response:
         live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
         worker_counts=Counter(worker.site for worker in replica.leader.hub.get_workers()),
         latest_version=view.health.latest_version,
-        latest_round=stored.latest.decode_summary() if stored.latest else None,
-        published_model=stored.published.decode_model() if stored.published else None,
-        published_time=stored.published.committed_at if stored.published else None,
-        last_outcome=stored.last_finished.state if stored.last_finished else None,
+        latest_round=latest.decode_summary() if latest else None,
+        published_model=published.decode_model() if published else None,
+        published_time=published.committed_at if published else None,
+        last_outcome=control.get_model(DEFAULT_MODEL).last_outcome,
+        models=models,
         progress=view.live.progress if view.live and view.health.is_leader else None,
         retrain_age_seconds=time.time() - stored.current.submitted_at if stored.current else None,
         deadline_seconds=replica.config.timing.deadline_seconds,

@@ -9,7 +9,7 @@ from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, Ret
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.data.names import validate_name
 from detnewton.errors import InputError
-from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
@@ -29,8 +29,16 @@ async def create_retrain(call: Call, term: Term) -> web.Response:
     validate_name("snapshot", body.snapshot)
     _validate_manifest(body.manifest or [])
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
-    spec = RetrainSpec(snapshot=body.snapshot, manifest=body.manifest or [], settings=settings)
-    retrain = RetrainInput(spec=spec, initial_model=body.initial_model, allows_older=body.allow_older)
+    spec = RetrainSpec(
+        snapshot=body.snapshot, manifest=body.manifest or [], settings=settings, model=body.model, publish=body.publish
+    )
+    retrain = RetrainInput(
+        spec=spec,
+        initial_model=body.initial_model,
+        allows_older=body.allow_older,
+        allows_label_change=body.allow_label_change,
+        revision=call.query.revision,
+    )
     retrain_id = await operations.submit_retrain(term, call.replica.config.snapshots, retrain)
     return create_json_response(RetrainCreated(retrain_id))
 
@@ -59,22 +67,29 @@ async def get_retrain(call: Call) -> web.Response:
 
 
 async def list_retrains(call: Call) -> web.Response:
-    return create_json_response(RetrainList(await read_recent_retrains(call.replica, call.query.limit)))
+    return create_json_response(
+        RetrainList(await read_recent_retrains(call.replica, call.query.limit, call.query.model))
+    )
 
 
 async def cancel_retrain(call: Call, term: Term) -> web.Response:
-    record = await operations.cancel_retrain(term, call.get_retrain_id())
+    record = await operations.cancel_retrain(term, call.get_retrain_id(), call.query.revision)
     return create_json_response(describe_retrain(call.replica, record, None))
 
 
 async def override_gate(call: Call, term: Term) -> web.Response:
-    return create_model_response(await operations.override_gate(term, call.get_retrain_id()))
+    return create_model_response(await operations.override_gate(term, call.get_retrain_id(), call.query.revision))
 
 
 async def get_schedule(call: Call) -> web.Response:
+    return await _create_schedule_response(call, call.query.model)
+
+
+async def _create_schedule_response(call: Call, model_name: str) -> web.Response:
     call.replica.require_log()
     control = await read_control(call.replica.consensus.store)
-    return create_json_response(describe_schedule(call.replica.config.schedule, control.schedule, time.time()))
+    configured = call.replica.config.get_schedule(model_name)
+    return create_json_response(describe_schedule(configured, control.get_schedule(model_name), time.time()))
 
 
 async def set_schedule(call: Call, term: Term) -> web.Response:
@@ -82,16 +97,16 @@ async def set_schedule(call: Call, term: Term) -> web.Response:
         call.replica.config.snapshots.validate_schedule(call.body)
     except ValueError as error:
         raise InputError(str(error)) from error
-    await operations.set_schedule(term, call.body)
+    await operations.set_schedule(term, call.query.model, call.body, call.query.revision)
     return await get_schedule(call)
 
 
 async def reset_schedule(call: Call, term: Term) -> web.Response:
-    await operations.set_schedule(term, None)
+    await operations.set_schedule(term, call.query.model, None, call.query.revision)
     return await get_schedule(call)
 
 
 async def preload_snapshot(call: Call, term: Term) -> web.Response:
     validate_name("snapshot", call.body.snapshot)
     await operations.preload_snapshot(term, call.body.snapshot)
-    return await get_schedule(call)
+    return await _create_schedule_response(call, DEFAULT_MODEL)

@@ -21,6 +21,7 @@ export const STATE_COLORS = {
   running: "primary",
   delayed: "warning",
   published: "good",
+  candidate: "good",
   rejected: "bad",
   failed: "bad",
 };

@@ -1,0 +1,41 @@
+import pytest
+
+from detnewton.errors import DetnewtonError
+from detnewton.nodes.coordinator.discovery import find_newest_snapshot
+
+
+@pytest.mark.parametrize(
+    ("complete", "incomplete", "known", "expected"),
+    [
+        ("hour-8 hour-9 hour-10", "hour-11", "", "hour-10"),
+        ("hour-8 hour-9 hour-10", "hour-11", "hour-9", "hour-10"),
+        ("hour-8 hour-9 hour-10", "hour-11", "hour-10", None),
+        ("hour-8 hour-9", "hour-10", "hour-8 hour-10", None),
+        ("2027-01-07T03 backfill", "", "", "2027-01-07T03"),
+        ("2027-01-07T03 backfill 2027-01-07T03-copy", "", "2027-01-07T03", None),
+        ("2027-01-07T03 backfill", "", "backfill", "2027-01-07T03"),
+        ("hour-1 hour-2 rerun-1", "", "", "hour-2"),
+        ("hour-1 hour-2 rerun-1 rerun-2 rerun-3", "", "hour-1 rerun-3", "hour-2"),
+        ("hour-1 hour-2", "", "rerun-1", "hour-2"),
+        ("hour-1 hour-2/part=0", "", "", "hour-1"),
+        ("dt=1/hour=9 dt=1/hour=10 dt=1/tmp", "dt=2/hour=0", "", "dt=1/hour=10"),
+        ("dt=1/hour=9 dt=2/hour=0/part=0", "", "dt=1/hour=9", None),
+        ("2027/12/31 2028/01/01", "2028/01/02", "2027/12/31", "2028/01/01"),
+    ],
+)
+def test_newest_complete_snapshot_of_one_form_is_found(tmp_path, complete, incomplete, known, expected):
+    for name in complete.split() + incomplete.split():
+        (tmp_path / name).mkdir(parents=True)
+    for name in complete.split():
+        (tmp_path / name / "_SUCCESS").touch()
+    assert find_newest_snapshot(str(tmp_path), "_SUCCESS", known.split()) == expected
+
+
+@pytest.mark.parametrize(
+    ("names", "message"), [(["hour-1", "rerun-1"], "'hour-N' and 'rerun-N'"), (["backfill"], "contains a number")]
+)
+def test_names_without_an_order_are_reported(tmp_path, names, message):
+    for name in names:
+        (tmp_path / name).mkdir()
+    with pytest.raises(DetnewtonError, match=message):
+        find_newest_snapshot(str(tmp_path), "_SUCCESS", [])
