@@ -102,7 +102,13 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
             worker_count = self._choose_worker_count(len(labels))
             _write_shards(columns, worker_count, Path(directory))
             try:
-                result = train_model(Path(directory), settings, worker_count=worker_count, memory_limit=self.memory_limit, initial_model=self._get_initial_model(feature_names))
+                result = train_model(
+                    Path(directory),
+                    settings,
+                    worker_count=worker_count,
+                    memory_limit=self.memory_limit,
+                    initial_model=self._get_initial_model(feature_names),
+                )
             except InputError as error:
                 raise ValueError(str(error)) from error
         self.classes_ = classes

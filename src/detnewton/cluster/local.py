@@ -6,6 +6,8 @@ import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from detnewton.client import Client, UnavailableError
 from detnewton.cluster.description import (
     ClusterDescription,
@@ -20,6 +22,7 @@ from detnewton.cluster.processes import NodeGroup, open_node_groups
 from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.config.deployment import DeploymentConfig, write_config
+from detnewton.data.system_memory import find_default_memory_limit
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.binary import find_etcd
 
@@ -70,8 +73,12 @@ class LocalCluster:
         self.client = Client(urls, self._operator_token, ca_file=self._ca_file, timeout_seconds=1.0)
 
     def start_workers(self, workers: Sequence[WorkerNode]) -> None:
+        """Unless the configuration sets a limit, these workers and the earlier ones share the machine's memory."""
         from detnewton.security.authority import issue_credentials
 
+        if workers and self.config.worker.memory_limit is None:
+            memory_limit = find_default_memory_limit(len(self._workers) + len(workers))
+            workers = [replace(worker, memory_limit=memory_limit) for worker in workers]
         issue_credentials(
             self.state.credential_directory,
             workers={worker.name: [worker.shard] for worker in workers if worker.shard is not None},

@@ -88,7 +88,7 @@ def _start_retrain(cluster: LocalCluster, location: str, initial_model: Model | 
 
     def submit_retrain() -> str:
         retrain_id = cluster.client.submit_retrain(
-            source.snapshot, initial_model=initial_model, allow_older=True
+            source.snapshot, initial_model=initial_model, allow_older=True, allow_label_change=True
         )
         # An interrupted run may have left a retrain that these workers cannot serve.
         for other in cluster.client.list_retrains(limit=MAX_LIST_LENGTH):

@@ -4,7 +4,13 @@ import argparse
 import os
 from pathlib import Path
 
-from detnewton.cli.options import add_json_option, add_memory_limit_option, add_optimizer_options, build_settings, parse_positive_integer
+from detnewton.cli.options import (
+    add_json_option,
+    add_memory_limit_option,
+    add_optimizer_options,
+    build_settings,
+    parse_positive_integer,
+)
 from detnewton.cli.output import print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
@@ -17,12 +23,19 @@ from detnewton.model import Model
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
-        "location", metavar="DATA", help="a directory of data files or a single file; a local path or an object store URI"
+        "location",
+        metavar="DATA",
+        help="a directory of data files or a single file; a local path or an object store URI",
     )
     parser.add_argument(
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
     )
-    parser.add_argument("--workers", type=parse_positive_integer, metavar="N", help="worker processes (default: by the data's size and the cores)")
+    parser.add_argument(
+        "--workers",
+        type=parse_positive_integer,
+        metavar="N",
+        help="worker processes (default: by the data's size and the cores)",
+    )
     add_memory_limit_option(parser)
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"

@@ -15,15 +15,15 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
 from detnewton.nodes.coordinator.records import RetrainRecord
-from detnewton.nodes.coordinator.runner import RetrainRunner, create_machine
-from detnewton.nodes.coordinator.schedule import Scheduler
+from detnewton.nodes.coordinator.runner import RetrainRunner
+from detnewton.nodes.coordinator.schedule import run_schedules
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
-from detnewton.nodes.transport.frames import Preload, WorkerMessage
+from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.retrain.messages import Rejection, RejectionReason, Submission, reject_contribution
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerMessage, reject_contribution
 from detnewton.security.tokens import TokenVerifier
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
@@ -71,11 +71,11 @@ class Leader:
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self._runner:
-            self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.shard, worker.worker, now))
+            self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.identity, now))
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self._runner:
-            self._runner.apply_event(lambda machine, now: machine.disconnect_worker(worker.shard, worker.worker, now))
+            self._runner.apply_event(lambda machine, now: machine.disconnect_worker(worker.identity.name, now))
 
     def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
         rejections: list[Rejection] = []
@@ -93,19 +93,22 @@ class Leader:
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def list_workers(self) -> list[WorkerStatus]:
-        return [WorkerStatus(worker=w.worker, shard=w.shard, site=w.site) for w in self.hub.get_workers()]
+        identities = (worker.identity for worker in self.hub.get_workers())
+        return [WorkerStatus(worker=item.name, shard=item.shard, site=item.site) for item in identities]
 
-    def count_connected_shards(self) -> int:
-        return len({worker.shard for worker in self.hub.get_workers()})
+    def count_reachable_workers(self) -> int:
+        """A shard's workers count as one, since a standby adds no data."""
+        return len({worker.identity.shard or worker.identity for worker in self.hub.get_workers()})
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""
         if self.term is None:
             return None
-        record = self._runner.record if self._runner else self.term.queue.get_active()
+        runner = None if self._runner is None or self._runner.is_renewing else self._runner
+        record = runner.record if runner else self.term.queue.get_active()
         return LiveState(
             retrain_id=record.id if record else None,
-            progress=self._runner.get_progress() if self._runner else None,
+            progress=runner.get_progress() if runner else None,
             commit_problem=self.get_commit_problem(),
             workers=self.list_workers() if includes_workers else [],
         )
@@ -140,7 +143,7 @@ class Leader:
                 self._consensus.separate_leaders(term.lock_queue),
                 self._run_queue(term),
                 resolve_waiting_retrains(term, self._config.snapshots),
-                Scheduler(term, self._config).run(),
+                run_schedules(term, self._config),
             )
         finally:
             term.end("this replica is no longer the leader")
@@ -161,14 +164,13 @@ class Leader:
                 await self._run_retrain(term, record)
                 continue
             self._clear_commit_problem()
-            self.hub.set_preload(Preload(snapshot, self._config.training.get_data_settings()) if snapshot else None)
+            self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
             await changed.wait()
 
     async def _run_retrain(self, term: Term, record: RetrainRecord) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
         try:
-            machine = await create_machine(term, record, self._config.timing)
-            self._runner = RetrainRunner(term, record, machine, self.hub, self._clear_commit_problem)
+            self._runner = RetrainRunner(term, self._config, record, self.hub, self._clear_commit_problem)
             await self._runner.run()
         except UNAVAILABLE_ERRORS:
             raise
@@ -185,8 +187,8 @@ class Leader:
 async def _fail_retrain(term: Term, record: RetrainRecord, error: Exception) -> None:
     reason = str(error) if isinstance(error, DetnewtonError) else f"internal error: {error!r}"
     outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
+    logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
     async with term.lock_queue() as queue:
         if term.is_active(record):
-            logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
             queue.finish(record.id, outcome, time.time())
             await term.save_changes()

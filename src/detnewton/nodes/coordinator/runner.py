@@ -3,18 +3,24 @@
 import asyncio
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
-from detnewton.concurrency.tasks import wait_for_event
+from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.data.errors import DataUnavailableError
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Progress, RetrainState
-from detnewton.formats.settings import TimingSettings
-from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
+from detnewton.nodes.coordinator.survey import Survey, survey_window
 from detnewton.nodes.coordinator.term import Term
 from detnewton.nodes.transport.hub import Hub
-from detnewton.retrain.instructions import Broadcast, CloseRound, Finish, Instruction
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction
 from detnewton.retrain.machine import RetrainMachine
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.log import ResumeState
 
 T = TypeVar("T")
 
@@ -22,45 +28,39 @@ TIMER_SECONDS = 0.02
 """Resolution of the machine's grace periods. Events wake the runner at once."""
 YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
-
-
-async def create_machine(term: Term, record: RetrainRecord, timing: TimingSettings) -> RetrainMachine:
-    """Create the machine, from the attempt's last checkpoint if it has one."""
-    # Each read takes a Raft round trip.
-    retrain, resume = await asyncio.gather(
-        read_input(term.store, record.id), term.log.load_resume_state(record.id, after_version=record.after_version)
-    )
-    if retrain is None:
-        raise DetnewtonError(f"the store has no input for retrain {record.id}")
-    return RetrainMachine(
-        retrain.spec,
-        timing,
-        epoch=term.epoch,
-        now=time.monotonic(),
-        age_seconds=max(0.0, time.time() - record.submitted_at),
-        published_model=resume.published_model,
-        initial_model=retrain.initial_model,
-        checkpoint=resume.checkpoint,
-        previous_checkpoint=resume.previous_checkpoint,
-        reference_blob=resume.reference_blob,
-    )
+SURVEY_INTERVAL_SECONDS = 1.0
+"""While a retrain is delayed, its files are listed again at this interval."""
+RENEWAL_YIELD_SECONDS = 1.0
+"""A queued retrain waits at most this long after a publication for the renewal of the reference."""
 
 
 class RetrainRunner:
     def __init__(
-        self, term: Term, record: RetrainRecord, machine: RetrainMachine, hub: Hub, on_commit: Callable[[], None]
+        self, term: Term, config: DeploymentConfig, record: RetrainRecord, hub: Hub, on_commit: Callable[[], None]
     ) -> None:
         self.record = record
         self._term = term
-        self._machine = machine
+        self._config = config
         self._hub = hub
         self._on_commit = on_commit
+        self._machine: RetrainMachine | None = None
+        self._survey_problem = ""
+        self._changed_input: RetrainInput | None = None
+        """Set once the files differ from those that the retrain's id names."""
+        self._publication: tuple[int, float] | None = None
+        """The published version and its monotonic time, once only the renewal remains."""
         self._wakeup = asyncio.Event()
         self._error: Exception | None = None
         self._delayed_since: float | None = None
 
+    @property
+    def is_renewing(self) -> bool:
+        return self._publication is not None
+
     def apply_event(self, event: Callable[[RetrainMachine, float], T]) -> T | None:
         """Call `event(machine, now)`. An exception goes to `run`, which fails the retrain, instead of to the caller."""
+        if self._machine is None:
+            return None
         self._wakeup.set()
         try:
             return event(self._machine, time.monotonic())
@@ -69,32 +69,67 @@ class RetrainRunner:
             return None
 
     def get_progress(self) -> Progress | None:
+        if self._machine is None and self._survey_problem:
+            return Progress(
+                state=RetrainState.DELAYED,
+                reason=f"waiting for the snapshot: {self._survey_problem}",
+                round_number=0,
+                coverage=0.0,
+                awaited_shards=[],
+                shard_errors={},
+                rejections={},
+            )
         return self.apply_event(RetrainMachine.get_progress)
 
     async def run(self) -> None:
-        """Return when the retrain is no longer active: finished, superseded, cancelled or requeued."""
-        for worker in self._hub.get_workers():
-            self._machine.connect_worker(worker.shard, worker.worker, time.monotonic())
-        self._hub.set_assignment(self._machine.assignment)
-        deferred: Instruction | None = None
-        while self._term.is_active(self.record):
-            if self._error is not None:
-                raise self._error
-            instruction, deferred = deferred or self._machine.poll(time.monotonic()), None
-            match instruction:
+        """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued."""
+        term, record = self._term, self.record
+        if (retrain := await read_input(term.store, record.id)) is None:
+            raise DetnewtonError(f"the store has no input for retrain {record.id}")
+        async with run_in_background(self._watch_files(retrain)):
+            deferred: Instruction | None = None
+            while self._is_current():
+                if self._error is not None:
+                    raise self._error
+                if self._changed_input is not None and not self.is_renewing:
+                    return await operations.replace_retrain(term, record, self._changed_input)
+                instruction, deferred = deferred or self._send_instructions(), None
+                match instruction:
+                    case CloseRound():
+                        deferred = await self._commit_round()
+                    case Finish() if self.is_renewing:
+                        return None
+                    case Finish(outcome):
+                        async with term.lock_queue() as queue:
+                            if term.is_active(record):
+                                queue.finish(record.id, outcome, time.time())
+                                await term.save_changes()
+                    case None:
+                        self._wakeup.clear()
+                        await wait_for_event(self._wakeup, TIMER_SECONDS)
+                        await self._yield_if_delayed()
+
+    def _is_current(self) -> bool:
+        if self._publication is None:
+            return self._term.is_active(self.record)
+        version, published_at = self._publication
+        published = self._term.log.get_channel(Channel.PUBLISHED, self.record.model)
+        if published is not None and published.version > version:
+            return False
+        return self._term.queue.get_active() is None or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
+
+    def _send_instructions(self) -> Instruction | None:
+        """Pass on what the machine has for the workers, and return its first other instruction."""
+        while self._machine is not None:
+            match instruction := self._machine.poll(time.monotonic()):
+                case Allocate(allocations):
+                    for allocation in allocations:
+                        self._hub.send_allocation(allocation)
                 case Broadcast(request, reference_blob):
                     self._hub.set_request(request, reference_blob)
-                case CloseRound():
-                    deferred = await self._commit_round()
-                case Finish(outcome):
-                    async with self._term.lock_queue() as queue:
-                        if self._term.is_active(self.record):
-                            queue.finish(self.record.id, outcome, time.time())
-                            await self._term.save_changes()
-                case None:
-                    self._wakeup.clear()
-                    await wait_for_event(self._wakeup, TIMER_SECONDS)
-                    await self._yield_if_delayed()
+                case _:
+                    return instruction
+        return None
 
     async def _commit_round(self) -> Instruction | None:
         """Save the closed round, and return an instruction that had to wait for that.
@@ -103,24 +138,35 @@ class RetrainRunner:
         workers see the unsaved model, the next round cannot commit before this one, and if this one is not saved, the
         term or the retrain ends and the answers are rejected by their tag. See journal/leader-loop.md.
         """
+        assert self._machine is not None
         async with self._term.lock_queue():
-            if not self._term.is_active(self.record):
+            version = await self._term.log.get_next_version()
+            if not self._is_current():
                 return None
             started_at = time.monotonic()
-            commit = await asyncio.to_thread(self._machine.build_commit, await self._term.log.get_next_version())
+            commit = await asyncio.to_thread(self._machine.build_commit, version)
             combined_at = time.monotonic()
+            if self.is_renewing:
+                await self._term.save_renewal(commit, self.record.model, combined_at - started_at)
+                self._machine.confirm_commit(time.monotonic())
+                return None
             self._machine.confirm_commit(combined_at)
-            if isinstance(instruction := self._machine.poll(combined_at), Broadcast):
-                self._hub.set_request(instruction.request, instruction.reference_blob)
-                instruction = None
+            # The renewal's Hessians would compete with the publication for the leader's time and network.
+            instruction = self._send_instructions() if commit.outcome is None else None
             await self._term.save_commit(commit, combine_seconds=combined_at - started_at)
+            if self.record.publish and commit.outcome is not None and commit.outcome.state is RetrainState.PUBLISHED:
+                self._publication = (version, time.monotonic())
         self._on_commit()
         return instruction
 
+    def _find_delay(self) -> str | None:
+        """Return the reason if the retrain is delayed."""
+        progress = None if self.is_renewing else self.get_progress()
+        return progress.reason if progress is not None and progress.state is RetrainState.DELAYED else None
+
     async def _yield_if_delayed(self) -> None:
         now = time.monotonic()
-        has_successor = len(self._term.queue.control.runnable_ids) > 1
-        if not has_successor or (progress := self._machine.get_progress(now)).state != RetrainState.DELAYED:
+        if not self._term.queue.has_successor() or (delay := self._find_delay()) is None:
             self._delayed_since = None
             return
         self._delayed_since = self._delayed_since or now
@@ -128,6 +174,77 @@ class RetrainRunner:
             return
         async with self._term.lock_queue() as queue:
             if self._term.is_active(self.record):
-                reason = f"queued again after a delay: {progress.reason}"
-                queue.requeue_active(reason, await self._term.read_head_version())
+                queue.requeue_active(f"queued again after a delay: {delay}", await self._term.read_head_version())
                 await self._term.save_changes()
+
+    async def _watch_files(self, retrain: RetrainInput) -> None:
+        """Start the machine, then read what it needs from the data root. It writes nothing, so it may be cancelled."""
+        try:
+            record = self.record
+            resume, survey = await asyncio.gather(
+                self._term.log.load_resume_state(record.id, record.after_version, record.model, not record.publish),
+                self._survey_files(retrain),
+            )
+            while survey is None:
+                await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
+                survey = await self._survey_files(retrain)
+            self._start_machine(retrain, resume, survey)
+            await run_until_first_exit(self._measure_splits(survey), self._survey_while_delayed(retrain))
+        except Exception as error:
+            self._error = self._error or error
+
+    async def _survey_files(self, retrain: RetrainInput) -> Survey | None:
+        """Return the survey if it has found the files of the submission."""
+        try:
+            survey = await run_in_daemon_thread(survey_window, self._config.snapshots, retrain.spec, retrain.marker)
+        except DataUnavailableError as error:
+            self._survey_problem = str(error)
+            return None
+        if survey.spec == retrain.spec or not retrain.spec.listing_digest:  # Release 0.1.0 stored no digest.
+            return survey
+        if survey.newest_file_count < retrain.file_count:
+            self._survey_problem = (
+                f"it has {survey.newest_file_count} of the {retrain.file_count} files that it had at the submission; "
+                "restore the others, or submit it again"
+            )
+        else:
+            self._changed_input = operations.attach_survey(retrain, survey)
+        return None
+
+    async def _survey_while_delayed(self, retrain: RetrainInput) -> None:
+        while True:
+            await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
+            if self._find_delay() is not None:
+                with suppress(DetnewtonError):
+                    await self._survey_files(retrain)
+
+    async def _measure_splits(self, survey: Survey) -> None:
+        assert self._machine is not None
+        while True:
+            await asyncio.sleep(TIMER_SECONDS)
+            if splits := self._machine.list_unmeasured_splits(time.monotonic()):
+                self._machine.set_split_sizes(await run_in_daemon_thread(survey.measure_splits, splits))
+                self._wakeup.set()
+
+    def _start_machine(self, retrain: RetrainInput, resume: ResumeState, survey: Survey) -> None:
+        self._machine = RetrainMachine(
+            retrain.spec,
+            self._config.timing,
+            retrain_id=self.record.id,
+            snapshots=survey.snapshots,
+            shards=survey.shards,
+            site_files=survey.site_files,
+            listing_digests=survey.listing_digests,
+            epoch=self._term.epoch,
+            now=time.monotonic(),
+            age_seconds=max(0.0, time.time() - self.record.submitted_at),
+            published_model=resume.published_model,
+            initial_model=retrain.initial_model,
+            checkpoint=resume.checkpoint,
+            previous_checkpoint=resume.previous_checkpoint,
+            reference_blob=resume.reference_blob,
+        )
+        for worker in self._hub.get_workers():
+            self._machine.connect_worker(worker.identity, time.monotonic())
+        self._hub.set_assignment(self._machine.assignment)
+        self._wakeup.set()

@@ -44,8 +44,8 @@ def create_location(config: SnapshotSettings) -> DataLocation:
     return DataLocation(config.root, config.site_roots, config.site_partition)
 
 
-def list_child_names(location: DataLocation, path: str) -> set[str]:
-    """Return the names of the directories in `path` of any root. An empty `path` is the root itself."""
+def list_child_names(location: DataLocation, path: str) -> list[str]:
+    """Return the sorted names of the directories in `path` of any root. An empty `path` is the root itself."""
     names: set[str] = set()
     errors = []
     roots = list(location.site_roots.values()) or [str(location.root)]
@@ -56,7 +56,7 @@ def list_child_names(location: DataLocation, path: str) -> set[str]:
             errors.append(error)
     if len(errors) == len(roots):
         raise errors[0]
-    return names
+    return sorted(names)
 
 
 def iterate_older_snapshots(location: DataLocation, snapshot: str, parent: str = "") -> Iterator[str]:
