@@ -1,5 +1,6 @@
 import pytest
 
+from detnewton.data.listing import DataLocation
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.discovery import find_newest_snapshot
 
@@ -28,7 +29,7 @@ def test_newest_complete_snapshot_of_one_form_is_found(tmp_path, complete, incom
         (tmp_path / name).mkdir(parents=True)
     for name in complete.split():
         (tmp_path / name / "_SUCCESS").touch()
-    assert find_newest_snapshot(str(tmp_path), "_SUCCESS", known.split()) == expected
+    assert find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", known.split()) == expected
 
 
 @pytest.mark.parametrize(
@@ -38,4 +39,4 @@ def test_names_without_an_order_are_reported(tmp_path, names, message):
     for name in names:
         (tmp_path / name).mkdir()
     with pytest.raises(DetnewtonError, match=message):
-        find_newest_snapshot(str(tmp_path), "_SUCCESS", [])
+        find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", [])

@@ -25,7 +25,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "location",
         metavar="DATA",
-        help="a directory of data files or a single file; a local path or an object store URI",
+        help="a directory or a single file; a local path or an object store URI",
     )
     parser.add_argument(
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"

@@ -33,7 +33,7 @@ def attach_survey(retrain: RetrainInput, survey: Survey) -> RetrainInput:
 
 
 async def _survey_retrain(config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
-    """Return `retrain` with the digests of its files; raise `DataUnavailableError` or `InputError` if there are none."""
+    """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`."""
     return attach_survey(retrain, await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker))
 
 

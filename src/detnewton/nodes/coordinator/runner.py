@@ -92,13 +92,14 @@ class RetrainRunner:
                 if self._error is not None:
                     raise self._error
                 if self._changed_input is not None and not self.is_renewing:
-                    return await operations.replace_retrain(term, record, self._changed_input)
+                    await operations.replace_retrain(term, record, self._changed_input)
+                    return
                 instruction, deferred = deferred or self._send_instructions(), None
                 match instruction:
                     case CloseRound():
                         deferred = await self._commit_round()
                     case Finish() if self.is_renewing:
-                        return None
+                        return
                     case Finish(outcome):
                         async with term.lock_queue() as queue:
                             if term.is_active(record):

@@ -1,4 +1,4 @@
-"""What one snapshot consists of, and the evidence that this is all of it. Every function blocks; none opens a data file."""
+"""What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
@@ -19,7 +19,7 @@ from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
 
 COMPARED_SNAPSHOT_COUNT = 24
-"""Without `require_marker`, a snapshot is compared with its predecessors back to a marked one, but at most this many."""
+"""Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -84,7 +84,7 @@ class SnapshotInspector:
         self._listings: dict[str, dict[FileEntry, DataFile]] = {}
 
     def inspect_snapshot(self, name: str, sent_manifest: Sequence[ManifestEntry] = ()) -> Snapshot:
-        """Raise `IncompleteSnapshotError` if it is not evidently complete, and `DataUnavailableError` for a read error."""
+        """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
         config = self._config
         if not config.has_root:
             if not (sent_manifest or config.shards):

@@ -78,7 +78,7 @@ async def list_versions(call: Call) -> web.Response:
     log, before = call.replica.require_log(), query.before
     entries: list[Entry] = []
     while len(entries) < query.limit and (page := await log.read_page(before, query.limit)):
-        own_entries = [entry for entry in page if entry.model_name == query.model]
+        own_entries = [entry for entry in page if entry.model_name == query.model and not entry.is_renewal]
         entries += [entry for entry in own_entries if entry.is_published or not query.published]
         state = page[-1].get_state(query.model)
         before = min(page[-1].version, 1 + (state.published_version if query.published else state.get_newest_version()))

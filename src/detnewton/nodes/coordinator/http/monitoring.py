@@ -76,6 +76,6 @@ async def get_metrics(call: Call) -> web.Response:
 
 
 async def get_worker_count(call: Call) -> web.Response:
-    """Answer with the number of shards that this replica could train on if it led: 0 unless it is ready."""
+    """Answer with the number of workers that this replica could train on if it led: 0 unless it is ready."""
     replica = call.replica
     return create_json_response(replica.leader.count_reachable_workers() if replica.get_health().is_ready else 0)
