@@ -1,18 +1,26 @@
-"""One interface to Parquet, Arrow IPC and CSV files: a schema, and spans of rows that are read column by column."""
+"""Readers of Parquet, Arrow IPC and CSV files."""
 
-import csv
 import itertools
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+import posixpath
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 import pyarrow as pa
-import pyarrow.csv
 import pyarrow.parquet as pq
 
-from detnewton.data.names import FileFormat, parse_file_name
-from detnewton.data.snapshots import DataFile
+from detnewton.data.csv_header import open_text, read_header
+from detnewton.data.csv_rows import read_batches
+from detnewton.data.names import FileFormat
+from detnewton.data.snapshots import DataFile, list_directory_files
+from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
+from detnewton.formats.settings import MAX_FEATURE_COUNT
+from detnewton.vectors import find_length, is_vector
+
+__all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
 
 SOURCE_PATH_KEY = b"detnewton.source_path"
 SOURCE_ROW_KEY = b"detnewton.source_row"
@@ -23,35 +31,42 @@ _SPAN_ROW_COUNT = 32_768
 _LOCAL_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
 _REMOTE_READ_CELL_COUNT = 2**23
-_CSV_BLOCK_BYTES = 8 * 2**20
-_CSV_HEADER_BYTES = 2**20
-_CSV_DELIMITERS = ",;\t|"
+_PROBE_BUFFER_BYTES = 2**20
+_PROBE_ROW_COUNT = 64
+_DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
+"""Schema metadata of a table whose cells are text."""
 
 
-@dataclass(frozen=True)
-class RowSpan:
-    """Consecutive rows of a file. `read_columns(names)` may be called from several threads at once."""
+def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
+    """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
-    first_row: int
-    row_count: int
-    read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
+    A vector column `NAME` becomes the columns `NAME[i]`. Columns are requested by any name that `resolve_name`
+    accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
+    """
+    table = open_stored_table(file, keep_empty_rows)
+    if lengths := _find_vector_lengths(file, table.schema):
+        table = expand_vectors(table, lengths)
+
+    def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
+        return span.read_columns(list(map(table.resolve_name, names)))
+
+    def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        for span in table.read_spans(list(dict.fromkeys(map(table.resolve_name, names)))):
+            yield replace(span, read_columns=partial(read_columns, span))
+
+    return replace(table, read_spans=read_spans)
 
 
-@dataclass(frozen=True)
-class TableFile:
-    """`read_spans(names)` yields the non-empty spans in order. They can read only the columns in `names`."""
-
-    path: str
-    schema: pa.Schema
-    read_spans: Callable[[list[str]], Iterator[RowSpan]]
-    is_text: bool = False
-    """String columns hold numbers that are still to be parsed."""
-
-
-def open_table(file: DataFile) -> TableFile:
-    """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`."""
-    openers = {FileFormat.PARQUET: _open_parquet, FileFormat.ARROW: _open_arrow, FileFormat.CSV: _open_csv}
-    return openers[file.format](file)
+def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFile:
+    """Return the columns exactly as the file names and stores them."""
+    if file.format is FileFormat.UNKNOWN:
+        raise InputError(
+            "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
+            "convert or rename it, with a leading '.' if it is not data"
+        )
+    if file.format is FileFormat.CSV:
+        return _open_csv(file, keep_empty_rows)
+    return _open_parquet(file) if file.format is FileFormat.PARQUET else _open_arrow(file)
 
 
 def count_rows(file: DataFile) -> int:
@@ -60,8 +75,47 @@ def count_rows(file: DataFile) -> int:
         with file.open_input() as source:
             row_count: int = _open_parquet_reader(source).metadata.num_rows
         return row_count
-    table = open_table(file)
-    return sum(span.row_count for span in table.read_spans([name for name in table.schema.names if name][:1]))
+    return sum(span.row_count for span in open_stored_table(file).read_spans([]))
+
+
+def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
+    """Return the length of each vector column that can be expanded.
+
+    Spark writes an empty partition as a file with no rows, which takes its lengths from the files beside it.
+    """
+    lengths = {}
+    for field in schema:
+        if is_vector(field.type) and len(schema.get_all_field_indices(field.name)) == 1:
+            length = getattr(field.type, "list_size", None) or _read_vector_length(file, field)
+            if length is None:
+                siblings = list_directory_files(file.filesystem, posixpath.dirname(file.path))
+                found = (_read_vector_length(sibling, field) for sibling in siblings if sibling.format is file.format)
+                length = next(filter(None, found), None)
+            if length and 0 < length <= MAX_FEATURE_COUNT:
+                lengths[field.name] = length
+    return lengths
+
+
+def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
+    """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
+    with suppress(pa.ArrowInvalid, KeyError):
+        for column in _read_in_batches(file, field.name):
+            if is_vector(column.type) and (length := find_length(column)) is not None:
+                return length
+    return None
+
+
+def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
+    """Yield a column so that its first rows cost one Parquet page, not a row group."""
+    if file.format is not FileFormat.PARQUET:
+        for span in open_stored_table(file).read_spans([name]):
+            yield from span.read_columns([name])
+        return
+    with file.open_input() as source:
+        reader = _open_parquet_reader(source, buffer_size=_PROBE_BUFFER_BYTES)
+        indexes = [index for index, path in enumerate(reader.column_paths) if path[0] == name]
+        for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
+            yield batch.column(name)
 
 
 def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.ParquetReader:
@@ -119,55 +173,31 @@ def _open_arrow(file: DataFile) -> TableFile:
     with open_source() as source:
         schema, _ = open_batches(source)
     metadata = schema.metadata or {}
+    separator = metadata.get(_DECIMAL_SEPARATOR_KEY)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with open_source() as source:
             batches = (batch.select(names) for batch in open_batches(source)[1])
-            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
+            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)), separator == b",")
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
-    return TableFile(path, schema, read_spans, is_text=parse_file_name(path)[1] is FileFormat.CSV)
+    return TableFile(path, schema, read_spans, is_text=separator is not None)
 
 
-def _open_csv(file: DataFile) -> TableFile:
+def _open_csv(file: DataFile, keep_empty_rows: bool) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
-    with file.filesystem.open_input_stream(file.path) as source:
-        header, *later_lines = source.read(_CSV_HEADER_BYTES).splitlines() or [b""]
-    delimiter, all_names = _parse_header(header)
-    schema = pa.schema([(name, pa.string()) for name in all_names])
+    header = read_header(file)
+    metadata = {_DECIMAL_SEPARATOR_KEY: "," if header.has_decimal_comma else "."}
+    schema = pa.schema([(name, pa.string()) for name in header.names], metadata)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
-        if not later_lines:
-            return
-        with file.filesystem.open_input_stream(file.path) as source:
-            batches = pyarrow.csv.open_csv(
-                source,
-                pyarrow.csv.ReadOptions(
-                    use_threads=False, block_size=_CSV_BLOCK_BYTES, column_names=all_names, skip_rows=1
-                ),
-                pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True),
-                pyarrow.csv.ConvertOptions(column_types=schema, include_columns=names),
-            )
-            yield from _merge_batches(batches, 0)
+        with open_text(file) as source:
+            yield from _merge_batches(read_batches(source, header, names, keep_empty_rows), 0, header.has_decimal_comma)
 
     return TableFile(file.path, schema, read_spans, is_text=True)
 
 
-def _parse_header(line: bytes) -> tuple[str, list[str]]:
-    """Return the delimiter and the column names."""
-    if not line:
-        raise InputError("the first line is empty, expected a header with the column names")
-    try:
-        header = line.decode("utf-8-sig")
-        delimiter = max(_CSV_DELIMITERS, key=header.count)
-        return delimiter, [name.strip() for name in next(csv.reader([header], delimiter=delimiter))]
-    except (UnicodeDecodeError, csv.Error) as error:
-        raise InputError(
-            f"the header is not UTF-8 CSV text, uncompressed or in a .gz, .bz2, .zst or .lz4 file: {error}"
-        ) from error
-
-
-def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int, has_decimal_comma: bool) -> Iterator[RowSpan]:
     pending: list[pa.RecordBatch] = []
     row_count = 0
     for batch in itertools.chain(batches, [None]):
@@ -176,5 +206,5 @@ def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterato
             pending.append(batch)
             row_count += batch.num_rows
         if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and batch is None):
-            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
+            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column), has_decimal_comma)
             first_row, row_count, pending = first_row + row_count, 0, []

@@ -125,7 +125,10 @@ class Allocator:
         for worker in (self._workers[index] for index in np.flatnonzero(earliest_times > even_time + min_gain)):
             groups = map(filter_readers.get_readers, self._list_movable_splits(worker.index))
             distinct_groups = {id(group): group for group in groups if len(group)}.values()
-            if any(np.quantile(finish_times[g], 0.25, method="lower") < earliest_times[worker.index] - min_gain for g in distinct_groups):
+            if any(
+                np.quantile(finish_times[g], 0.25, method="lower") < earliest_times[worker.index] - min_gain
+                for g in distinct_groups
+            ):
                 stragglers.append(worker.index)
         if not stragglers:
             return []
@@ -158,7 +161,9 @@ class Allocator:
 
     def _has_shard_worker(self, index: int) -> bool:
         shard_index = self._table.records[index].shard_index
-        return any(self._readers.can_read_shard(w, shard_index) for w in self._readers.shard_workers.get(shard_index, ()))
+        return any(
+            self._readers.can_read_shard(w, shard_index) for w in self._readers.shard_workers.get(shard_index, ())
+        )
 
     def _refresh_caches(self, workers: Iterable[Worker]) -> None:
         if self._indexed_count != len(self._table):
@@ -179,20 +184,29 @@ class Allocator:
             return
         self._refresh_caches(workers)
         shard_splits, readers = self._table.shard_splits, self._readers
-        peers = {peer: None for w in workers for i in readers.worker_shards.get(w, ()) for peer in readers.shard_workers[i]}
+        peers = {
+            peer: None for w in workers for i in readers.worker_shards.get(w, ()) for peer in readers.shard_workers[i]
+        }
         for worker in peers:
             indices = [
                 index
                 for shard_index in readers.worker_shards[worker]
-                if readers.can_read_shard(worker, shard_index) and self._owners.keys().isdisjoint(shard_splits[shard_index])
+                if readers.can_read_shard(worker, shard_index)
+                and self._owners.keys().isdisjoint(shard_splits[shard_index])
                 for index in shard_splits[shard_index]
                 if index in self._included
             ]
             if worker.inventory is not None:
                 self._changed_splits[worker] = indices
         for shard_index in {index for worker in peers for index in readers.worker_shards[worker]}:
-            unowned = [index for index in shard_splits[shard_index] if index in self._included and index not in self._owners]
-            if unowned and self._has_shard_worker(unowned[0]) and self._owners.keys().isdisjoint(shard_splits[shard_index]):
+            unowned = [
+                index for index in shard_splits[shard_index] if index in self._included and index not in self._owners
+            ]
+            if (
+                unowned
+                and self._has_shard_worker(unowned[0])
+                and self._owners.keys().isdisjoint(shard_splits[shard_index])
+            ):
                 self._unowned.difference_update(unowned)
             else:
                 self._unowned.update(unowned)
@@ -230,7 +244,10 @@ class Allocator:
 
     def _compute_even_time(self, finish_times: np.ndarray, projection: Projection) -> float:
         """Return the finish time if the pool's remaining work could be spread in proportion to the speeds."""
-        speeds = np.array([w.is_pool_member and w.is_usable and not w.is_silent for w in self._workers]) / projection.slowness
+        speeds = (
+            np.array([w.is_pool_member and w.is_usable and not w.is_silent for w in self._workers])
+            / projection.slowness
+        )
         return float(finish_times @ speeds / speeds.sum()) if speeds.any() else 0.0
 
     def _list_movable_splits(self, worker_index: int) -> list[int]:

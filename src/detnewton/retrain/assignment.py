@@ -171,7 +171,9 @@ class _Planner:
             rooms[worker] -= byte_count
             worker_splits[int(worker)].append(index)
         ratios = (shares - rooms) * slowness
-        balancer = Balancer(ratios, slowness, groups.__getitem__, lambda _: (), worker_splits.__getitem__, byte_counts, 0, 1)
+        balancer = Balancer(
+            ratios, slowness, groups.__getitem__, lambda _: (), worker_splits.__getitem__, byte_counts, 0, 1
+        )
         balancer.relieve_workers(list(worker_splits), target_time=1.02)
         chosen = {index: worker for worker, indices in worker_splits.items() for index in indices} | balancer.owners
         owners.update((split, chosen[index]) for index, split in enumerate(splits))

@@ -54,7 +54,9 @@ class Balancer:
                 saving = min(finish_time, self.slowness[owner] * cost)
                 is_economical = recipient_time - self.finish_times[recipient] <= _MAX_COST_RATIO * saving
                 if recipient_time < finish_time - 0.1 * saving and saving > 0 and is_economical:
-                    options.append((max(recipient_time, finish_time - saving), recipient_time, recipient, saving, stack))
+                    options.append(
+                        (max(recipient_time, finish_time - saving), recipient_time, recipient, saving, stack)
+                    )
         if not options:
             return None
         _, recipient_time, recipient, saving, stack = min(options)

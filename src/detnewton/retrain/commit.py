@@ -107,7 +107,9 @@ class ClosedRound:
             if update.failure is None:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
-        report, baseline = evaluate_gate(self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline)
+        report, baseline = evaluate_gate(
+            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline
+        )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
         if report and report.violations and update.state.settings.gate:
             state, reason = RetrainState.REJECTED, "; ".join(report.violations)
@@ -116,7 +118,10 @@ class ClosedRound:
 
     def _build_model(self, update: Update, version: int) -> Model:
         checkpoint, settings, table = self.round.parent.checkpoint, update.state.settings, self.frozen.table
-        file_order, is_included = find_file_order(checkpoint.feature_names), table.build_mask(self.round.included_splits)
+        file_order, is_included = (
+            find_file_order(checkpoint.feature_names),
+            table.build_mask(self.round.included_splits),
+        )
         model = Model(
             version=version,
             snapshot=checkpoint.snapshots[0],

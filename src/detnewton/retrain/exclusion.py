@@ -69,7 +69,9 @@ class ExclusionPolicy:
         self._unavailable_since = np.where(is_unavailable, np.minimum(since, now), math.inf)
         is_lost = is_unavailable | (is_active & ~is_included)
         minimum = self._table.settings.minimum_coverage
-        self.has_shortage = bool(is_lost.any()) and coverage.compute_attainable_share(self._expand_mask(is_lost)) < minimum
+        self.has_shortage = (
+            bool(is_lost.any()) and coverage.compute_attainable_share(self._expand_mask(is_lost)) < minimum
+        )
         if self.has_shortage:
             # Every split is needed. Workers often return together, so the grace period starts when the shortage ends.
             self._lost_splits, self._overdue_splits = set(), set()
@@ -122,5 +124,7 @@ class ExclusionPolicy:
         is_whole = table.find_shards(mask & columns.is_placeholder)
         is_whole[list(self._readers.shard_workers)] = True
         has_excluded_split = np.bincount(columns.file_indices[mask], minlength=len(mask)) > 0
-        is_excluded = has_excluded_split[columns.file_indices] | (is_whole & table.find_shards(mask))[columns.shard_indices]
+        is_excluded = (
+            has_excluded_split[columns.file_indices] | (is_whole & table.find_shards(mask))[columns.shard_indices]
+        )
         return np.asarray(is_excluded & columns.is_active)

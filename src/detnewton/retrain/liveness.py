@@ -72,14 +72,18 @@ class LivenessMonitor:
         finish_times, is_slow = projection.finish_times.tolist(), (projection.least_slowness > MAX_SLOWNESS).tolist()
         for worker in readers.workers:
             if worker.is_connected and worker.inventory is None:
-                is_overdue = now > min(self._deadline, worker.connection_changed_at + self._timing.straggler_timeout_seconds)
+                is_overdue = now > min(
+                    self._deadline, worker.connection_changed_at + self._timing.straggler_timeout_seconds
+                )
                 status = SplitStatus.OVERDUE if is_overdue else SplitStatus.LATE
                 groups[status] += [table.shard_splits[index] for index in readers.worker_shards.get(worker, ())]
                 groups[status].append(worker.splits)
                 unlisted_statuses += [status] * worker.is_pool_member
             elif worker.is_usable and worker.splits:
                 status = self._classify_worker(worker, is_slow[worker.index], finish_times[worker.index], now)
-                groups[status].append([i for i in worker.splits if i not in worker.failures] if worker.failures else worker.splits)
+                groups[status].append(
+                    [i for i in worker.splits if i not in worker.failures] if worker.failures else worker.splits
+                )
         statuses = np.zeros(len(table), np.int8)
         for status, lists in sorted(groups.items()):
             statuses[np.fromiter(chain.from_iterable(lists), np.intp)] = status
@@ -98,7 +102,9 @@ class LivenessMonitor:
         is_advancing = workload.has_report and silence <= SILENCE_SECONDS and not worker.has_completed
         if is_advancing and not (is_slow or worker.is_blocked):
             return SplitStatus.EXPECTED
-        has_evidence = is_advancing and workload.done_bytes > 0 and workload.busy_seconds >= self._timing.disconnect_grace_seconds
+        has_evidence = (
+            is_advancing and workload.done_bytes > 0 and workload.busy_seconds >= self._timing.disconnect_grace_seconds
+        )
         if now + remaining_seconds * has_evidence > self._deadline:
             return SplitStatus.OVERDUE
         is_timed_out = silence > self._timing.straggler_timeout_seconds and not worker.has_completed

@@ -39,4 +39,8 @@ class MeasurementQueue:
         table = self._table
         indices = np.flatnonzero(mask & np.isnan(table.columns.sizes).any(axis=0)).tolist()
         shard_indices = (table.records[index].shard_index for index in indices)
-        return [i for i, s in zip(indices, shard_indices, strict=True) if table.shards[s].is_listed and not table.is_exact[s]]
+        return [
+            i
+            for i, s in zip(indices, shard_indices, strict=True)
+            if table.shards[s].is_listed and not table.is_exact[s]
+        ]

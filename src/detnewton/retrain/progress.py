@@ -19,7 +19,9 @@ def list_names(names: list[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + ", ..." * (len(names) > _LISTED_NAME_COUNT)
 
 
-def explain_delay(table: SplitTable, statuses: np.ndarray, is_awaited: np.ndarray, is_unbounded: np.ndarray) -> list[str]:
+def explain_delay(
+    table: SplitTable, statuses: np.ndarray, is_awaited: np.ndarray, is_unbounded: np.ndarray
+) -> list[str]:
     """`is_awaited` is by split, and `is_unbounded` by shard."""
     masks = {text: table.find_shards(is_awaited & (statuses == status)) for status, text in _STATUS_TEXTS.items()}
     masks["have an unknown size and no upper bound"] = is_unbounded

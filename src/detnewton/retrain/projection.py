@@ -44,7 +44,12 @@ class CostModel:
     def project_workers(self, workers: list[Worker]) -> Projection:
         """Also store each measured slowness in its worker, for the rounds in which it has not reported yet."""
         rows = [
-            (*w.workload.measure_progress(), *w.workload.total, w.workload.busy_seconds * w.workload.has_report, w.slowness)
+            (
+                *w.workload.measure_progress(),
+                *w.workload.total,
+                w.workload.busy_seconds * w.workload.has_report,
+                w.slowness,
+            )
             for w in workers
         ]
         values = np.array(rows, float).reshape(-1, 8).T

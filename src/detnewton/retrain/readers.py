@@ -72,7 +72,9 @@ class Readers:
     def has_reader(self, index: int) -> bool:
         """Return whether a usable worker can read the split and has not failed to."""
         shard_index, failures = self.table.records[index].shard_index, self.failures.get(index, {})
-        if any(self.can_read_shard(w, shard_index) and w not in failures for w in self.shard_workers.get(shard_index, ())):
+        if any(
+            self.can_read_shard(w, shard_index) and w not in failures for w in self.shard_workers.get(shard_index, ())
+        ):
             return True
         pool = (self.workers[reader] for reader in self.get_pool_readers(index))
         return len(failures) < MAX_ATTEMPT_COUNT and any(w.is_usable and w not in failures for w in pool)
@@ -124,7 +126,9 @@ class Readers:
                 files = self.table.get_files(shard_indices[0])
                 shares[worker.index] = sum(f.byte_count for f in files) / len(self.shard_workers[shard_indices[0]])
             if shares.get(worker.index):
-                byte_counts[tuple(inventory.feature_names)] += round(shares[worker.index]) * bool(inventory.feature_names)
+                byte_counts[tuple(inventory.feature_names)] += round(shares[worker.index]) * bool(
+                    inventory.feature_names
+                )
         set_byte_counts: Counter[frozenset[str]] = Counter()
         for names, byte_count in byte_counts.items():
             set_byte_counts[frozenset(names)] += byte_count
@@ -210,7 +214,10 @@ class Readers:
         if inventory.error and (shard.age == 0 or not files):
             return SplitFailure(message=inventory.error, is_input_error=inventory.is_input_error)
         if not files or files < expected:
-            cause, is_final = f"worker {worker.name!r} has {len(files)} of its {len(expected) or 'unknown'} files", False
+            cause, is_final = (
+                f"worker {worker.name!r} has {len(files)} of its {len(expected) or 'unknown'} files",
+                False,
+            )
         elif self._has_other_fingerprint(inventory, shard_index):
             fingerprint = inventory.fingerprints[shard.shard]
             cause, is_final = f"the files have changed: fingerprint {fingerprint}, expected {shard.fingerprint}", True
@@ -248,7 +255,9 @@ class Readers:
             self.table.set_summary(index, summary, worker.name, worker.identity.site)
         elif record.summary.content_hash != summary.content_hash:
             self.table.set_size(index, SplitSize(summary.row_count, summary.weight_sum))
-            self.split_errors[index] = f"file {path}: workers {record.worker!r} and {worker.name!r} loaded different rows"
+            self.split_errors[index] = (
+                f"file {path}: workers {record.worker!r} and {worker.name!r} loaded different rows"
+            )
             return
         worker.announced_splits.add(index)
         worker.resident_splits.add(index)

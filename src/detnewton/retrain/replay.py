@@ -142,4 +142,7 @@ def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, re
     is_verified = is_accepted and model.gap_bound is not None and model.gap_bound <= GAP_TOLERANCE
     _require(model.converged == is_verified, "P5: the model is converged without a bound at an accepted point")
     is_released = record.outcome is not None and record.outcome.state is not RetrainState.FAILED
-    _require(model.converged == (is_released or record.summary.kind is RoundKind.RENEWAL), "P5: the outcome is not the model's")
+    _require(
+        model.converged == (is_released or record.summary.kind is RoundKind.RENEWAL),
+        "P5: the outcome is not the model's",
+    )

@@ -54,7 +54,9 @@ class SplitTable:
         shards, records = [], []
         for index, item in enumerate(sorted(expectations, key=lambda item: (item.age, item.shard))):
             is_listed = item.files is not None
-            shards.append(ShardRecord(item.age, item.shard, item.size, item.is_upper_bound, item.fingerprint, is_listed))
+            shards.append(
+                ShardRecord(item.age, item.shard, item.size, item.is_upper_bound, item.fingerprint, is_listed)
+            )
             splits = [None] if item.files is None else map(Split, sorted(item.files))
             records += [SplitRecord(index, split) for split in splits]
         return cls(shards, records, snapshots, settings)

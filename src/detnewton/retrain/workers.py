@@ -35,7 +35,7 @@ class Workload:
 
     @property
     def completed_share(self) -> float:
-        return self.done_bytes / self._bounds[-1]  if self._bounds[-1] else 0.0
+        return self.done_bytes / self._bounds[-1] if self._bounds[-1] else 0.0
 
     def set_splits(self, splits: list[int], byte_counts: list[float]) -> None:
         # An empty file takes time too, and its completion must be visible.
@@ -51,7 +51,12 @@ class Workload:
         if count == len(bounds) - 1:
             return bounds[-1], load_bounds[-1], 0.0, 0.0
         size, load_size = bounds[count + 1] - bounds[count], load_bounds[count + 1] - load_bounds[count]
-        return self.done_bytes, load_bounds[count] + load_size * (self.done_bytes - bounds[count]) / size, size, load_size
+        return (
+            self.done_bytes,
+            load_bounds[count] + load_size * (self.done_bytes - bounds[count]) / size,
+            size,
+            load_size,
+        )
 
 
 class Worker:
@@ -129,7 +134,12 @@ class Worker:
         self.read_byte_count += report.read_byte_count - previous_count
         self._reported_byte_count = report.read_byte_count
         is_current = report.round_number == round_number and report.allocation_number in (None, len(self.allocations))
-        if is_current and not self.has_answered and 0 <= report.completed_share <= 1 + 1e-9 and report.busy_seconds >= 0:
+        if (
+            is_current
+            and not self.has_answered
+            and 0 <= report.completed_share <= 1 + 1e-9
+            and report.busy_seconds >= 0
+        ):
             self.workload.done_bytes = min(report.completed_share, 1.0) * self.workload.total[0]
             self.workload.busy_seconds, self.workload.has_report = report.busy_seconds, True
 
