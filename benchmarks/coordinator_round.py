@@ -38,7 +38,7 @@ from detnewton.retrain.messages import Announcement
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
-from tests.protocol.simulation import MemoryState
+from tests.retrain.simulation import MemoryState
 from tests.support.models import build_model
 from tests.support.waiting import wait_until
 

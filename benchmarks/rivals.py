@@ -16,7 +16,7 @@ from matplotlib.figure import Figure
 from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import Layout, SyntheticSpec
 from detnewton.formats.settings import Curvature
-from tests.protocol.delayed_workers import replace_workers, set_reply_delays
+from tests.retrain.delayed_workers import replace_workers, set_reply_delays
 from tests.support.cluster import RunningCluster
 from tests.support.reference import compute_objective, read_dataset, solve_reference
 

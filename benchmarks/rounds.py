@@ -12,7 +12,7 @@ import numpy as np
 from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.formats.settings import Curvature
-from tests.protocol.simulation import Simulation, generate_shards
+from tests.retrain.simulation import Simulation, generate_shards
 
 UNLIKE_SPLITS = [
     (Layout.REGIONAL, ShardSizes.EVEN),

@@ -17,9 +17,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.data.synthetic_spec import Layout, SyntheticSpec
-from tests.protocol.delayed_workers import replace_workers, set_reply_delays
-from tests.protocol.networks import make_unusual
-from tests.protocol.simulation import compute_model_gap, generate_shards
+from tests.retrain.delayed_workers import replace_workers, set_reply_delays
+from tests.retrain.faults import make_unusual
+from tests.retrain.simulation import compute_model_gap, generate_shards
 from tests.support.cluster import RunningCluster
 from tests.support.waiting import wait_until
 

@@ -12,8 +12,8 @@ from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
 from detnewton import Model
-from tests.protocol.datasets import generate_rows
-from tests.protocol.simulation import split_rows
+from tests.retrain.datasets import generate_rows
+from tests.retrain.simulation import split_rows
 from tests.support.commands import COMMAND, is_running, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards

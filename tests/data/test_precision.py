@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from detnewton import Model
-from tests.protocol.datasets import generate_rows
+from tests.retrain.datasets import generate_rows
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_columns

@@ -15,7 +15,7 @@ from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import EncodedEntry, build_republish_entry, build_round_entry
 from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import FENCE, flip_byte
-from tests.protocol.simulation import Simulation, split_rows
+from tests.retrain.simulation import Simulation, split_rows
 
 
 @pytest.fixture(scope="module")

@@ -12,8 +12,8 @@ from detnewton.numerics.incremental_hessian import CURVATURE_TOLERANCE, Incremen
 from detnewton.retrain.records import RoundRecord
 from detnewton.retrain.task import Scalar
 from tests.numerics.test_dense_shard import compute_expected, generate_arguments, generate_rows
-from tests.protocol.datasets import assert_optimal, generate_hour
-from tests.protocol.simulation import Simulation
+from tests.retrain.datasets import assert_optimal, generate_hour
+from tests.retrain.simulation import Simulation
 
 
 def compute_true_hessian(rows, centers, scales, point):

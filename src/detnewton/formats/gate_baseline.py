@@ -1,4 +1,4 @@
-"""What the release gate remembers of the last published hour. It is part of each checkpoint, of every format version."""
+"""What the release gate remembers of the last published hour. Checkpoints of every format version have it."""
 
 import msgspec
 from msgspec.structs import replace

@@ -197,7 +197,7 @@ def _hash_texts(texts: list[str]) -> np.ndarray:
 
 
 def _mix_bits(values: np.ndarray) -> np.ndarray:
-    values = values * np.uint32(0x9E3779B1)
-    values ^= values >> 15
-    values *= np.uint32(0x85EBCA6B)
-    return values
+    mixed: np.ndarray = values * np.uint32(0x9E3779B1)
+    mixed ^= mixed >> 15
+    mixed *= np.uint32(0x85EBCA6B)
+    return mixed

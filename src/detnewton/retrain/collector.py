@@ -58,8 +58,8 @@ class Collector:
         accepted: list[Response] = []
         rejections = []
         for contribution in submission.contributions:
-            claim = common_reason or (RejectionReason.DUPLICATE_WORKER if contribution.worker in self.workers else None)
-            claim = claim or find_claim(contribution)
+            is_repeated = contribution.worker in self.workers
+            claim = common_reason or (RejectionReason.DUPLICATE_WORKER if is_repeated else find_claim(contribution))
             reason = self._check_contribution(contribution, claim, submission) if isinstance(claim, Claim) else claim
             if reason is not None:
                 rejections.append(reject_contribution(contribution, submission.tag, reason))

@@ -85,7 +85,7 @@ class ExclusionPolicy:
             self._overdue_splits.update(np.flatnonzero(is_overdue).tolist())
 
     def readmit_splits(self, is_needed: bool) -> None:
-        """Include the lost splits that have a reader again: once each, unless the round `is_needed` for its coverage."""
+        """Include the lost splits that have a reader again: once each, or whenever the coverage `is_needed`."""
         candidates = self._lost_splits if is_needed else self._lost_splits - self._readmitted_splits
         returned = {index for index in candidates if self._has_returned(index)}
         self._lost_splits -= returned

@@ -143,8 +143,8 @@ def _check_loss(
 ) -> tuple[float, str | None]:
     """Return the candidate's expected log-loss on new rows, and the violation if the model in service has a lower one.
 
-    A model's loss on new rows exceeds that on its training rows by `optimism` (Akaike), half of which is its excess over
-    the best possible loss. The candidate has the benefit of the doubt in proportion to its `volume_ratio`.
+    A model's loss on new rows exceeds that on its training rows by `optimism` (Akaike), half of which is its excess
+    over the best possible loss. The candidate has the benefit of the doubt in proportion to its `volume_ratio`.
     """
     is_held_out, measured_loss = settings.holdout_fraction > 0, comparison.candidate.log_loss
     expected_loss = measured_loss if is_held_out else measured_loss + optimism

@@ -188,7 +188,9 @@ class RetrainMachine:
                 self._advance_retrain(now)
             except InputError as error:
                 errors = error.shard_errors if isinstance(error, InvalidDataError) else {}
-                self._finish(Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True, shard_errors=errors))
+                self._finish(
+                    Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True, shard_errors=errors)
+                )
         return self._instructions.popleft() if self._instructions else None
 
     def list_unmeasured_splits(self, now: float) -> dict[int, Split]:
@@ -204,7 +206,8 @@ class RetrainMachine:
         Raise InputError if the data has no unique optimum; the retrain has then failed.
         """
         assert self._phase is _Phase.CLOSED and self._closed is not None, f"no closed round in phase {self._phase}"
-        self._built = self._closed.build_commit(self._spec, version, self._final_commit and self._final_commit.model)
+        published = self._final_commit.model if self._final_commit else None
+        self._built = self._closed.build_commit(self._spec, version, published)
         return self._built[0]
 
     def confirm_commit(self, now: float) -> None:
@@ -218,7 +221,7 @@ class RetrainMachine:
         is_last = self._final_commit is not None
         if commit.outcome is not None:
             self._final_commit = commit
-            is_published = commit.outcome.state is RetrainState.PUBLISHED
+            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._spec.publish
             is_last = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
         self._phase, self._check_time = _Phase.FINISHED if is_last else _Phase.READY, now
         self._progress = None
@@ -285,7 +288,10 @@ class RetrainMachine:
             elif rejection.reason in _INVALID_CONTENT_REASONS:
                 worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {rejection.reason}"
                 self._allocator.refresh_worker(worker)
-        if len(collector.responses) > accepted_count and len(collector.covered_splits) >= self._allocator.get_split_count():
+        if (
+            len(collector.responses) > accepted_count
+            and len(collector.covered_splits) >= self._allocator.get_split_count()
+        ):
             self._check_time = now
         return rejections
 
@@ -369,7 +375,9 @@ class RetrainMachine:
             self._send_allocations(now)
         self._statuses = np.where(self._is_included, SplitStatus.EXPECTED, SplitStatus.UNAVAILABLE).astype(np.int8)
         request = current.collector.request
-        self._instructions.append(Broadcast(request, current.parent.reference_blob if request.reference_digest else None))
+        self._instructions.append(
+            Broadcast(request, current.parent.reference_blob if request.reference_digest else None)
+        )
 
     def _check_round(self, current: Round, now: float) -> None:
         if not current.is_renewal and self._apply_exclusions(current, now):
@@ -412,7 +420,9 @@ class RetrainMachine:
         assert self._final_commit is not None and self._final_commit.outcome is not None
         is_pending = np.isin(statuses, (SplitStatus.LATE, SplitStatus.EXPECTED)).any()
         is_over = not is_pending or now >= current.start_time + _RENEWAL_SECONDS
-        if self._round_wait.choose_verdict(statuses, has_quorum, False, 0.0, now) is Verdict.CLOSE or (is_over and has_quorum):
+        if self._round_wait.choose_verdict(statuses, has_quorum, False, 0.0, now) is Verdict.CLOSE or (
+            is_over and has_quorum
+        ):
             self._close_round(current, now)
         elif is_over:
             self._finish(self._final_commit.outcome)
@@ -488,7 +498,9 @@ class RetrainMachine:
             inputs=current.build_inputs(self._allocator.get_owner),
             frozen=self._frozen,
             split_errors=self._exclusion.invalid_splits,
-            shard_errors={} if current.is_renewal else self._exclusion.explain_splits(table.columns.is_active & ~self._is_included),
+            shard_errors={}
+            if current.is_renewal
+            else self._exclusion.explain_splits(table.columns.is_active & ~self._is_included),
             worker_count=sum(worker.is_usable for worker in workers),
             timings={"quorum": quorum_time - current.start_time, "gather": now - current.start_time},
             rejection_counts=dict(self._rejection_counts - self._reported_rejection_counts),
@@ -529,7 +541,9 @@ class RetrainMachine:
         if is_delayed:
             if share < (minimum := self._spec.settings.minimum_coverage):
                 reason = f"coverage is {share:.1%}, below {minimum:.0%}: {reason}"
-            causes = explain_delay(table, statuses, is_awaited, coverage.find_unbounded_shards() & (current is not None))
+            causes = explain_delay(
+                table, statuses, is_awaited, coverage.find_unbounded_shards() & (current is not None)
+            )
             worker_errors = (worker.inventory.error for worker in self._readers.workers if worker.inventory)
             reason = "; ".join([reason, *causes, *list(filter(None, [*errors.values(), *worker_errors]))[:1]])
         return Progress(
@@ -546,7 +560,10 @@ class RetrainMachine:
 
     def _find_errors(self, mask: np.ndarray) -> dict[str, str]:
         readers, table = self._readers, self._table
-        shard_indices = {*readers.shard_problems, *(i for w, ids in readers.worker_shards.items() if w.error for i in ids)}
+        shard_indices = {
+            *readers.shard_problems,
+            *(i for w, ids in readers.worker_shards.items() if w.error for i in ids),
+        }
         indices = {*readers.failures, *readers.split_errors, *(i for s in shard_indices for i in table.shard_splits[s])}
         return {
             table.shard_names[table.records[index].shard_index]: error

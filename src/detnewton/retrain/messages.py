@@ -49,7 +49,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     marked_ages: list[int] = []
     """The snapshots whose completion marker the worker found."""
     fingerprints: dict[str, str] = {}
-    """If the assignment asks: for each shard of the newest snapshot, the manifest's kind of fingerprint of its files."""
+    """If the assignment asks: the manifest's kind of fingerprint of each shard of the newest snapshot."""
     feature_names: list[str] = []
     """Of its first readable file of the newest snapshot, in file order."""
     cached_splits: list[Split] = []

@@ -1,4 +1,4 @@
-"""Offline verification of one round record against P1, P3 and P5. It does not use the collector, whose work it checks."""
+"""Offline verification of one round record against P1, P3 and P5, independently of the collector."""
 
 import math
 from collections.abc import Callable

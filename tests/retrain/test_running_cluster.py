@@ -2,7 +2,7 @@
 
 from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import Layout, SyntheticSpec
-from tests.protocol.delayed_workers import replace_workers, set_reply_delays
+from tests.retrain.delayed_workers import replace_workers, set_reply_delays
 from tests.support.reference import compute_model_gap
 
 

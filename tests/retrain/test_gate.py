@@ -3,8 +3,8 @@ import pytest
 from sklearn.metrics import log_loss, roc_auc_score
 
 from detnewton.formats.reports import RetrainState
-from tests.protocol.datasets import assert_optimal, generate_hour
-from tests.protocol.simulation import Rows, Simulation, build_dataset
+from tests.retrain.datasets import assert_optimal, generate_hour
+from tests.retrain.simulation import Rows, Simulation, build_dataset
 
 
 @pytest.fixture

@@ -11,9 +11,9 @@ from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import Curvature, TimingSettings
 from detnewton.retrain.evaluation import Evaluator
 from detnewton.retrain.messages import RejectionReason
-from tests.protocol.datasets import assert_optimal, generate_hour
-from tests.protocol.networks import DELAY_SECONDS, DeadWorkers, RandomStragglers, SlowWorkers, make_unusual
-from tests.protocol.simulation import Simulation, build_dataset, compute_model_gap
+from tests.retrain.datasets import assert_optimal, generate_hour
+from tests.retrain.networks import DELAY_SECONDS, DeadWorkers, RandomStragglers, SlowWorkers, make_unusual
+from tests.retrain.simulation import Simulation, build_dataset, compute_model_gap
 from tests.support.reference import compute_gap
 
 SHARD_NAMES = [f"shard-{index:04}" for index in range(100)]

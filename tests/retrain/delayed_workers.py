@@ -1,6 +1,6 @@
 """Replaces a running cluster's workers with real ones whose replies are delayed on a schedule.
 
-python -m tests.protocol.delayed_workers STATE_DIRECTORY
+python -m tests.retrain.delayed_workers STATE_DIRECTORY
 """
 
 import contextlib

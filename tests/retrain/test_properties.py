@@ -10,8 +10,8 @@ from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.messages import RejectionReason
 from detnewton.retrain.records import RoundRecord
-from tests.protocol.datasets import assert_optimal, generate_hour
-from tests.protocol.simulation import Network, Simulation
+from tests.retrain.datasets import assert_optimal, generate_hour
+from tests.retrain.simulation import Network, Simulation
 
 SMALL_HOUR = {"shard_count": 30, "rows_per_shard": 400, "feature_count": 5, "sizes": ShardSizes.ZIPF}
 

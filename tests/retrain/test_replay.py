@@ -12,8 +12,8 @@ from detnewton.retrain.messages import RejectionReason, Submission
 from detnewton.retrain.records import RoundRecord
 from detnewton.retrain.replay import verify_record
 from detnewton.retrain.task import RoundTask
-from tests.protocol.datasets import generate_hour
-from tests.protocol.simulation import Simulation
+from tests.retrain.datasets import generate_hour
+from tests.retrain.simulation import Simulation
 
 ROWS_PER_SHARD = 1000
 

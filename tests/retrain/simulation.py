@@ -1,0 +1,383 @@
+"""The real state machine and the real `WorkerStep`, wired in memory with a virtual clock and programmable faults."""
+
+import heapq
+import itertools
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from detnewton.data.synthetic import generate_shard
+from detnewton.errors import InputError
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.reports import Outcome, RetrainState, RoundKind
+from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
+from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish
+from detnewton.retrain.machine import RetrainMachine
+from detnewton.retrain.messages import Submission, WorkerMessage
+from detnewton.retrain.replay import verify_record
+from tests.retrain.simulated_worker import Rows, SimulatedWorker, WorkerSpec
+from tests.support.reference import Dataset, compute_gap
+
+__all__ = ["Faults", "Result", "Rows", "Simulation", "WorkerSpec"]
+
+LATENCY_SECONDS = 0.08
+"""One way."""
+COMMIT_SECONDS = 0.1
+POLL_SECONDS = 0.02
+IDLE_POLL_SECONDS = 0.25
+"""Used once no message has been in transit for a few seconds, so that long waits are cheap to simulate."""
+
+
+def generate_shards(spec):
+    shards = {}
+    for index in range(spec.shard_count):
+        rows = generate_shard(spec, index)
+        name, site = spec.get_shard_name(index), spec.get_site_name(index)
+        shards[name] = Rows(rows.features, rows.labels, rows.weights, rows.offsets, site)
+    return shards
+
+
+def split_rows(features, labels, shard_count, weights=None):
+    parts = np.array_split(np.arange(len(labels)), shard_count)
+    return {
+        f"shard-{index:04}": Rows(features[part], labels[part], None if weights is None else weights[part])
+        for index, part in enumerate(parts)
+    }
+
+
+def get_shard_name(path):
+    return path.partition("/")[0]
+
+
+def build_dataset(files, missing_shards=(), older=(), half_life=None):
+    """`older` holds the files of a window's older snapshots."""
+    included = [(rows, 1.0) for path, rows in files.items() if not {path, get_shard_name(path)} & set(missing_shards)]
+    included += [(rows, compute_decay(age, half_life)) for age, item in enumerate(older, 1) for rows in item.values()]
+    weights = [
+        decay * (np.ones(len(rows.labels)) if rows.weights is None else rows.weights) for rows, decay in included
+    ]
+    features, labels, offsets = (
+        [getattr(rows, name) for rows, _ in included] for name in ("features", "labels", "offsets")
+    )
+    columns = features, labels, weights, offsets
+    return Dataset(*(None if parts[0] is None else np.concatenate(parts).astype(np.float64) for parts in columns))
+
+
+def compute_model_gap(model, files, older=()):
+    """Return the gap on the files that `model` declares, against the independent solver."""
+    dataset = build_dataset(files, model.missing_shards, older, model.half_life)
+    return compute_gap(dataset, model.l2, model.coefficients, model.intercept)
+
+
+class Faults:
+    """Nothing fails. Subclasses override what does. Workers are names, and `now` is the retrain's age."""
+
+    def get_delays(self, worker, round_number):
+        """Return the extra delay of each copy of the worker's submission."""
+        return [0.0]
+
+    def is_alive(self, worker, now):
+        """A worker that returns is a new process."""
+        return True
+
+    def is_reachable(self, worker, now):
+        """An unreachable worker stays connected, and its messages in both directions are held until it returns."""
+        return True
+
+    def get_slowness(self, worker, now):
+        """Return the factors on the times of its disk and of its CPU."""
+        return 1.0, 1.0
+
+    def get_load_failure(self, worker, path, now):
+        return None
+
+    def get_copy(self, worker, path, rows):
+        """Return the worker's copy of the file, or None if it lacks it."""
+        return rows
+
+    def finds_marker(self, worker):
+        return True
+
+    def should_fail_over(self, now):
+        return False
+
+    def observe_instruction(self, instruction, now):
+        """Lets a fault be timed by the retrain's progress."""
+
+
+@dataclass
+class Result:
+    commits: list = field(default_factory=list)
+    renewal: object = None
+    rejections: list = field(default_factory=list)
+    moves: set = field(default_factory=set)
+    delays: list = field(default_factory=list)
+    """(time, reason) for each change of the reason for a delay."""
+    progress: object = None
+    outcome: object = None
+    seconds: float = 0.0
+    """Until the outcome is saved."""
+
+    @property
+    def model(self):
+        return self.commits[-1].model
+
+    @property
+    def summaries(self):
+        return [commit.summary for commit in self.commits]
+
+    def count_read_bytes(self):
+        byte_counts = defaultdict(int)
+        for worker, byte_count in (item for summary in self.summaries for item in summary.read_byte_counts.items()):
+            byte_counts[worker] += byte_count
+        return byte_counts
+
+
+class Simulation:
+    """A cluster that outlives retrains: its saved blobs, its published model and its workers' caches."""
+
+    def __init__(self, *, timing=None, should_verify=True):
+        self.timing = timing or TimingSettings()
+        self.blobs = {}
+        self.published = None
+        """The commit that holds the published model and its checkpoint."""
+        self.version = 0
+        self.now = 0.0
+        self._epoch = 0
+        self._should_verify = should_verify
+        self._processes = {}
+        self._snapshot_names = {}
+
+    def run_retrain(
+        self,
+        files,
+        *,
+        faults=None,
+        workers=None,
+        standby_shards=(),
+        older=(),
+        is_listed=True,
+        sizes=None,
+        is_upper_bound=False,
+        initial_model=None,
+        timeout=3600,
+        **settings,
+    ):
+        """Return when the retrain and its renewal have ended, or with no outcome after `timeout` virtual seconds.
+
+        `files` maps paths to `Rows`, and a path's first component is its shard. `older` holds the same for each older
+        snapshot of a window. Without `workers`, each shard has one of its own. `sizes` maps the newest snapshot's
+        shards to their declared `SplitSize`. Without `is_listed`, the leader knows only the shards' names.
+        """
+        self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
+        self._window = [files, *older]
+        self._snapshots = [self._name_snapshot(item) for item in self._window]
+        self._entries = [
+            self._build_entry(age, *item) for age, part in enumerate(self._window) for item in part.items()
+        ]
+        shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
+        shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
+        self._specs = workers or [WorkerSpec(name, shard_sites[shard], shard) for name, shard in shard_workers]
+        self._processes = {spec: self._processes[spec] for spec in self._specs if spec in self._processes}
+        self._site_files, shard_files = defaultdict(list), defaultdict(list)
+        for entry in self._entries:
+            self._site_files[self._window[entry.age][entry.path].site].append(entry)
+            shard_files[entry.age, entry.shard].append(entry)
+        self._shards = [
+            ShardExpectation(
+                age=age,
+                shard=shard,
+                files=entries if is_listed else None,
+                size=sizes[shard] if (is_declared := age == 0 and shard in (sizes or ())) else SplitSize(),
+                is_upper_bound=is_upper_bound or not is_declared,
+            )
+            for (age, shard), entries in shard_files.items()
+        ]
+        if any(rows.weights is not None for rows in files.values()):
+            settings.setdefault("weight", "weight")
+        settings = TrainingSettings(window=len(self._window), **settings)
+        self._spec = RetrainSpec(snapshot=self._snapshots[0], manifest=[], settings=settings)
+        self._result, self.now, self._events, self._sequence = Result(), 0.0, [], itertools.count()
+        self._retrain_id, self._active_time = f"retrain-{self._epoch}", 0.0
+        self._elect_leader()
+        while not self._is_finished() and self.now < timeout:
+            self._process_due_events()
+        self._result.seconds = self._result.seconds or self.now
+        return self._result
+
+    def list_files(self, spec):
+        """Return the worker's files, and whether they are the ones that the leader expects in its site."""
+        site_files = self._site_files[spec.site]
+        entries = [
+            self._build_entry(entry.age, entry.path, rows)
+            for entry in site_files
+            if spec.shard in (None, entry.shard) and (spec.paths is None or entry.path in spec.paths)
+            if (rows := self.get_rows(spec, entry)) is not None
+        ]
+        return entries, self._is_listed and spec.shard is None and entries == site_files
+
+    def get_rows(self, spec, file):
+        return self.faults.get_copy(spec.name, file.path, self._window[file.age][file.path])
+
+    def build_split(self, age, path, part, part_count):
+        return Split(self._build_entry(age, path, self._window[age][path]), part, part_count)
+
+    def schedule_event(self, delay, action):
+        heapq.heappush(self._events, (self.now + delay, next(self._sequence), action))
+
+    def send_to_leader(self, process, message):
+        name, frame, connection = process.spec.name, encode_value(message), self._connections.get(process.spec.name)
+        delays = self.faults.get_delays(name, message.tag.round_number) if isinstance(message, Submission) else [0.0]
+
+        def deliver():
+            for rejection in self._machine.handle_message(decode_value(frame, WorkerMessage), self.now):
+                self._result.rejections.append(rejection)
+                self._send_to_worker(name, rejection)
+
+        for delay in delays:
+            self.schedule_event(LATENCY_SECONDS + delay, lambda: self._transmit(name, connection, deliver))
+
+    def _name_snapshot(self, files):
+        """The same object is the same snapshot, whose splits the workers may have cached."""
+        return self._snapshot_names.setdefault(id(files), (f"hour-{len(self._snapshot_names)}", files))[0]
+
+    def _build_entry(self, age, path, rows):
+        return FileEntry(age, get_shard_name(path), path, rows.byte_count or 4 * rows.features.size, True)
+
+    def _is_finished(self):
+        result = self._result
+        return result.outcome is not None and (self._machine is None or self._machine.is_finished)
+
+    def _elect_leader(self):
+        self._epoch += 1
+        resumed = self._result.commits[-1] if self._result.commits else None
+        source = resumed or self.published
+        self._machine = RetrainMachine(
+            self._spec,
+            self.timing,
+            retrain_id=self._retrain_id,
+            snapshots=self._snapshots,
+            shards=self._shards,
+            site_files=dict(self._site_files),
+            listing_digests={},
+            epoch=self._epoch,
+            now=self.now,
+            age_seconds=self.now,
+            published_model=self.published and self.published.model,
+            initial_model=self._initial_model,
+            checkpoint=resumed and self.blobs[resumed.checkpoint_digest],
+            previous_checkpoint=self.published and self.blobs[self.published.checkpoint_digest],
+            reference_blob=source and self.blobs.get(source.reference_digest),
+        )
+        self._connections, self._allocations, self._request, self._poll_time = {}, {}, None, self.now
+
+    def _transmit(self, name, connection, deliver):
+        if connection is not None and self._connections.get(name) is connection:
+            connection.held.append(deliver)
+            self._flush_connection(name, connection)
+
+    def _flush_connection(self, name, connection):
+        while connection.held and self.faults.is_reachable(name, self.now):
+            self._active_time = self.now
+            connection.held.pop(0)()
+
+    def _send_to_worker(self, name, message):
+        if (connection := self._connections.get(name)) is not None:
+            deliver = lambda: connection.process.handle_message(message)  # noqa: E731
+            self.schedule_event(LATENCY_SECONDS, lambda: self._transmit(name, connection, deliver))
+
+    def _update_connections(self):
+        for spec in self._specs:
+            is_alive, connection = self.faults.is_alive(spec.name, self.now), self._connections.get(spec.name)
+            if not is_alive:
+                if process := self._processes.pop(spec, None):
+                    process.stop()
+                if self._connections.pop(spec.name, None):
+                    self._machine.disconnect_worker(spec.name, self.now)
+            elif connection is not None:
+                self._flush_connection(spec.name, connection)
+            else:
+                process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(spec, self)
+                process.stop()
+                self._connections[spec.name] = _Connection(process)
+                self._machine.connect_worker(process.identity, self.now)
+                for message in filter(
+                    None, (self._machine.assignment, self._allocations.get(spec.name), self._request)
+                ):
+                    self._send_to_worker(spec.name, message)
+
+    def _process_due_events(self):
+        if self.now >= self._poll_time:
+            if self.faults.should_fail_over(self.now):
+                if self._result.outcome is not None:
+                    self._machine = None  # The new leader does not resume a renewal.
+                    return
+                self._elect_leader()
+            self._poll_time = self.now + (POLL_SECONDS if self.now < self._active_time + 3 else IDLE_POLL_SECONDS)
+            self._update_connections()
+            self._record_progress()
+        while self._events and self._events[0][0] <= self.now:
+            heapq.heappop(self._events)[2]()
+        while self._machine and (instruction := self._machine.poll(self.now)):
+            self.faults.observe_instruction(instruction, self.now)
+            self._execute_instruction(instruction)
+        if self._machine and (splits := self._machine.list_unmeasured_splits(self.now)):
+            sizes = {i: self._window[s.file.age][s.file.path].measure_split(s) for i, s in splits.items()}
+            self._machine.set_split_sizes(sizes)
+        self.now = max(self.now, min(self._poll_time, self._events[0][0] if self._events else np.inf))
+
+    def _record_progress(self):
+        result = self._result
+        if result.outcome is None and (progress := self._machine.get_progress(self.now)) is not result.progress:
+            result.progress = progress
+            result.moves.update(progress.moves)
+            if progress.state is RetrainState.DELAYED and progress.reason not in (
+                item[1] for item in result.delays[-1:]
+            ):
+                result.delays.append((self.now, progress.reason))
+
+    def _execute_instruction(self, instruction):
+        match instruction:
+            case Allocate(allocations):
+                for allocation in allocations:
+                    self._allocations[allocation.worker] = allocation
+                    self._send_to_worker(allocation.worker, allocation)
+            case Broadcast(request, reference_blob):
+                self._request = request, reference_blob
+                for name in self._connections:
+                    self._send_to_worker(name, self._request)
+            case CloseRound():
+                self._save_commit()
+            case Finish(outcome):
+                self._result.outcome = outcome
+
+    def _save_commit(self):
+        self._record_progress()
+        self.version += 1
+        try:
+            commit = self._machine.build_commit(self.version)
+        except InputError as error:
+            self._result.outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
+            self._machine = None
+            return
+        self.blobs.update(commit.blobs)
+        if self._should_verify:
+            dependencies = {digest: self.blobs[digest] for digest in commit.dependency_digests}
+            verify_record(commit.record_digest, dependencies.__getitem__)
+        self._machine.confirm_commit(self.now)
+        if commit.summary.kind is RoundKind.RENEWAL:
+            self._result.renewal = self.published = commit
+            return
+        self._result.commits.append(commit)
+        if commit.outcome is not None:
+            self._result.outcome, self._result.seconds = commit.outcome, self.now + COMMIT_SECONDS
+            if commit.outcome.state is RetrainState.PUBLISHED:
+                self.published = commit
+
+
+@dataclass
+class _Connection:
+    process: SimulatedWorker
+    held: list = field(default_factory=list)
