@@ -171,3 +171,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: detnewton, instance: a, severity: warning}
             exp_annotations: {summary: Replica a has less than 15% of its disk free.}
+
+  - name: a certificate expires 30 days and 10 minutes after the start
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_certificate_expiry_timestamp_seconds{job="detnewton", instance="a"}', values: 2592600x20}
+    alert_rule_test:
+      - {alertname: DetnewtonCertificateExpiring, eval_time: 9m, exp_alerts: []}
+      - alertname: DetnewtonCertificateExpiring
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {job: detnewton, instance: a, severity: warning}
+            exp_annotations: {summary: "The certificate of replica a, or the CA's, expires within 30 days."}

@@ -111,3 +111,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Replica {{ $labels.instance }} has less than 15% of its disk free.
+      - alert: DetnewtonCertificateExpiring
+        expr: detnewton_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 60 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: The certificate of replica {{ $labels.instance }}, or the CA's, expires within 30 days.

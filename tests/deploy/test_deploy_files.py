@@ -35,7 +35,7 @@ def test_every_alert_has_a_unit_test_and_a_runbook_section():
     assert alerts == find_names(r"alertname: (\w+)", "alerts.test.yml") == find_names(r"## (\w+)", "../docs/runbook.md")
 
 
-@pytest.mark.parametrize("role", ["coordinator", "relay", "worker"])
+@pytest.mark.parametrize("role", ["coordinator", "pool", "relay", "worker"])
 def test_systemd_accepts_the_unit(tmp_path, role):
     text = (DEPLOY_DIRECTORY / "systemd" / f"detnewton-{role}@.service").read_text()
     path = tmp_path / f"detnewton-{role}@.service"

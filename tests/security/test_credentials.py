@@ -1,17 +1,20 @@
 import asyncio
 import base64
+import datetime
 import json
 import os
 import shutil
 import socket
 import ssl
 import stat
+import time
 
 import pytest
 
 from detnewton.config.security import SecurityConfig
 from detnewton.errors import InputError
 from detnewton.retrain.messages import WorkerIdentity
+from detnewton.security import certificates
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import (
     load_relay_credentials,
@@ -178,6 +181,14 @@ def test_token_is_sent_in_plaintext_only_on_loopback():
     for url in ("http://a.example:1", "http://127.0.0.1.example:1", "http://127.0.0.1@a.example", "ws://localhost"):
         with pytest.raises(InputError):
             validate_token_destination(url)
+
+
+@pytest.mark.parametrize(("node_days", "expected_days"), [(20, 20), (9000, 3650)])
+def test_expiry_time_is_the_earlier_of_the_node_and_the_ca(config, monkeypatch, node_days, expected_days):
+    monkeypatch.setattr(certificates, "_VALIDITY", datetime.timedelta(days=node_days))
+    issue_credentials(config.directory, replicas={"a": []})
+    expiry_time = certificates.read_expiry_time(load_replica_credentials(config, "a").tls)
+    assert round((expiry_time - time.time()) / 86400) == expected_days
 
 
 def create_mutual_context(tls):

@@ -1,6 +1,7 @@
 """Options shared by several commands."""
 
 import argparse
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -31,7 +32,12 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
 
 def add_node_options(parser: argparse.ArgumentParser, name_help: str) -> None:
     parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
-    parser.add_argument("--name", required=True, help=name_help)
+    parser.add_argument("--name", type=_decode_unit_instance, required=True, help=name_help)
+
+
+def _decode_unit_instance(text: str) -> str:
+    r"""Decode systemd's `%i`, such as `shard\x3d0`. Its own `%I` would also turn every "-" into "/"."""
+    return re.sub(r"\\x([0-7][0-9a-f])", lambda match: chr(int(match[1], 16)), text)
 
 
 def parse_existing_directory(text: str) -> Path:

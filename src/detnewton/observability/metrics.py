@@ -7,7 +7,7 @@ former leader exports no stale values. Labels never hold shard or worker names, 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
 from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
@@ -140,6 +140,11 @@ class CoordinatorMetrics:
 
     def record_rejection(self, reason: RejectionReason) -> None:
         self._rejections.labels(reason).inc()
+
+    def record_certificate_expiry(self, expiry_time: float) -> None:
+        """Call it once, with the Unix time for the certificates that this process has loaded."""
+        description = "Unix time at which this replica's certificate or the CA's expires."
+        Gauge("detnewton_certificate_expiry_timestamp_seconds", description, registry=self._registry).set(expiry_time)
 
     def record_election(self) -> None:
         self._elections.inc()

@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from detnewton.errors import InputError
+from detnewton.security.tls import TlsFiles
 
 _VALIDITY = datetime.timedelta(days=3650)
 _CLOCK_SKEW_ALLOWANCE = datetime.timedelta(days=2)
@@ -41,6 +42,17 @@ def create_node_certificate(ca: KeyPair, name: str, hosts: Sequence[str], *, is_
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
     return _sign_certificate(builder, key, ca_key)
+
+
+def read_expiry_time(tls: TlsFiles) -> float:
+    """Return the Unix time at which the node's certificate or the CA's expires, whichever is first."""
+    expiry_times = []
+    for path in (tls.certificate_path, tls.ca_certificate_path):
+        try:
+            expiry_times.append(x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc.timestamp())
+        except (OSError, ValueError) as error:
+            raise InputError(f"cannot load certificate {path}: {error}") from error
+    return min(expiry_times)
 
 
 def _parse_host(host: str) -> x509.GeneralName:

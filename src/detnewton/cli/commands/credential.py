@@ -5,16 +5,31 @@ import argparse
 from detnewton.cli.options import add_action, add_node_options
 from detnewton.cli.output import print_progress
 from detnewton.config.deployment import load_config
+from detnewton.errors import InputError
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.epilog = "Run it where authority.json is kept. An existing credential of the same name is replaced."
     actions = parser.add_subparsers(required=True, metavar="ROLE")
+    pool = add_action(actions, "pool", "Issue a credential that any number of one site's workers share", issue_for_pool)
+    add_node_options(pool, "the credential's name")
+    pool.add_argument("--site", required=True, help="the only site for which the credential is valid")
     worker = add_action(actions, "worker", "Issue a credential that is valid only for its shards", issue_for_worker)
     add_node_options(worker, "the credential's name; a standby worker needs its own")
     worker.add_argument("--shard", action="append", required=True, help="repeat it for a machine with several shards")
     relay = add_action(actions, "relay", "Issue a relay's certificate and token", issue_for_relay)
     add_node_options(relay, "the relay's name in the configuration")
+
+
+def issue_for_pool(arguments: argparse.Namespace) -> None:
+    from detnewton.security.authority import issue_credentials
+    from detnewton.security.credentials import CredentialLayout
+
+    config = load_config(arguments.config)
+    if (site_roots := config.snapshots.site_roots) and arguments.site not in site_roots:
+        raise InputError(f"snapshots.site_roots has no root for site {arguments.site!r}, only for {sorted(site_roots)}")
+    issue_credentials(config.security.directory, pools={arguments.name: arguments.site})
+    print_progress(f"wrote {CredentialLayout(config.security.directory).get_worker_path(arguments.name)}")
 
 
 def issue_for_worker(arguments: argparse.Namespace) -> None:

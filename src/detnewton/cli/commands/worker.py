@@ -2,19 +2,24 @@
 
 import argparse
 
-from detnewton.cli.options import add_node_options, parse_positive_integer
+from detnewton.cli.options import add_memory_limit_option, add_node_options, parse_positive_integer
 from detnewton.cluster.nodes import WorkerNode
 from detnewton.config.deployment import load_config
-from detnewton.config.worker import DEFAULT_SITE
 
 
 def configure_parser(parser: argparse.ArgumentParser) -> None:
-    add_node_options(parser, "the name of the worker's credential")
-    parser.add_argument("--shard", help="the shard to serve, if the credential is valid for several")
-    parser.add_argument("--site", default=DEFAULT_SITE, help="the worker connects through this site's relays")
+    add_node_options(parser, "the name of the credential: a pool's, or a shard's")
     parser.add_argument(
-        "--data-directory", metavar="DIR_OR_URI", help="holds <snapshot>/<shard>.parquet (default: snapshots.root)"
+        "--worker-name", metavar="NAME", help="its name in the pool (default: host name and process id)"
     )
+    parser.add_argument("--shard", help="the shard to serve, if the credential is valid for several")
+    parser.add_argument(
+        "--site", help="the site of a shard's worker (default: default); a pool's credential has its own"
+    )
+    parser.add_argument(
+        "--data-directory", metavar="DIR_OR_URI", help="holds the snapshots (default: the root in [snapshots])"
+    )
+    add_memory_limit_option(parser)
     parser.add_argument("--preload", metavar="SNAPSHOT", help="load this snapshot at once")
     parser.add_argument(
         "--threads", type=parse_positive_integer, metavar="N", help="default: worker.thread_count, or every core"
@@ -24,6 +29,13 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 def run_worker(arguments: argparse.Namespace) -> None:
     node = WorkerNode(
-        arguments.name, arguments.shard, arguments.site, arguments.data_directory, arguments.preload, arguments.threads
+        name=arguments.name,
+        shard=arguments.shard,
+        site=arguments.site,
+        data_directory=arguments.data_directory,
+        preload_snapshot=arguments.preload,
+        thread_count=arguments.threads,
+        worker_name=arguments.worker_name,
+        memory_limit=arguments.memory_limit,
     )
     node.run(load_config(arguments.config))

@@ -16,6 +16,7 @@ from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.observability.logs import LogFormat, configure_logging
 from detnewton.observability.metrics import CoordinatorMetrics
+from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session
 from detnewton.security.tls import create_server_context
@@ -77,6 +78,7 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
         history = History(identity.data_directory, consensus.peer_urls, session, config.history)
         opened_history.set_result(history)
         metrics = CoordinatorMetrics()
+        metrics.record_certificate_expiry(read_expiry_time(credentials.etcd_tls))
         replica = Replica(
             config=config,
             identity=identity,
