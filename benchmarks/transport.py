@@ -1,7 +1,7 @@
 """Times the hub's share of a round: broadcast, gather, decoding and identity checks, with TLS.
 
 The hub, the relays and the connections are the product's. Workers are simulated, many to a process, and answer with
-constant arrays of the real sizes. Every round is checked for one contribution from each shard, and a pooled round for
+constant arrays of the real sizes. Every round is checked for one contribution from each worker, and a pooled round for
 the exact Hessian sum.
 
     python benchmarks/transport.py --workers 1000
@@ -25,28 +25,33 @@ from aiohttp import web
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
+from detnewton.formats.codec import encode_value
+from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.relay.process import run_relay
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.transport.uplink import Uplink
+from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
 from detnewton.retrain.messages import (
-    Announcement,
+    PROGRESS_INTERVAL_SECONDS,
+    Allocation,
     Assignment,
-    Contribution,
+    Inventory,
     RoundRequest,
     RoundTag,
-    ShardSummary,
     Submission,
-    count_hessian_values,
+    WorkerProgress,
 )
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
 from detnewton.security.tls import create_server_context
 
-TASK_BYTES = 16_000
+CANDIDATE_COUNT = 4
+SPLITS_PER_WORKER = 20
 IDLE_SECONDS = 5
 
 
@@ -58,27 +63,26 @@ class SimulatedWorker:
 
     def handle_assignment(self, assignment):
         if assignment:
-            summary = ShardSummary(
-                fingerprint="",
-                feature_names=[f"x{index:03}" for index in range(self._options.features)],
-                **dict.fromkeys(["row_count", "training_row_count"], 1),
-                **dict.fromkeys(["weight_sum", "training_weight_sum", "click_weight_sum", "offset_mean"], 1.0),
-                **dict.fromkeys(
-                    ["means", "variances", "click_means", "minima", "maxima"], np.ones(self._options.features)
-                ),
-            )
-            self.uplink.send_message(
-                Announcement(retrain_id="", shard=self._name, worker=self._name, site="", summary=summary)
-            )
+            self.uplink.send_message(Inventory(retrain_id="", worker=self._name, files=None))
+
+    def handle_allocation(self, _allocation):
+        self._report_progress()
+
+    def _report_progress(self):
+        self.uplink.send_message(WorkerProgress(retrain_id="", epoch=1, worker=self._name))
 
     def handle_request(self, request, _reference_blob):
         if request:
             steps = np.ones(2 * request.dimension, np.float32)
             contribution = Contribution(
-                self._name, self._name, np.ones(10), np.ones(request.dimension), steps, steps[:140]
+                self._name, 1, np.ones(request.dimension), np.ones(0), np.ones(3), steps, steps[:140]
             )
             submission = Submission(tag=request.tag, contributions=[contribution], hessian=self._hessian)
             delay = self._options.compute_seconds * self._generator.lognormvariate(0, 0.1)
+            for report_delay in np.arange(
+                self._generator.uniform(0, PROGRESS_INTERVAL_SECONDS), delay, PROGRESS_INTERVAL_SECONDS
+            ):
+                asyncio.get_running_loop().call_later(float(report_delay), self._report_progress)
             asyncio.get_running_loop().call_later(delay, self.uplink.send_message, submission)
 
     def ignore_event(self, *_arguments):
@@ -91,10 +95,12 @@ async def serve_workers(security, urls_by_name, options):
     hessian = np.ones(count_hessian_values(options.features + 1), np.float32) if options.pooled else None
     async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
         for name, url in urls_by_name:
-            credentials = load_worker_credentials(security, name)
+            credentials = load_worker_credentials(security, "pool", worker_name=name)
             session = create_session(credentials.token, credentials.ca_certificate_path, [url])
             dialer = Dialer(
-                await stack.enter_async_context(session), SimulatedWorker(name, hessian, options).uplink, ""
+                await stack.enter_async_context(session),
+                SimulatedWorker(credentials.identity.name, hessian, options).uplink,
+                credentials.identity,
             )
             tasks.create_task(dialer.connect_relays([url], []) if options.relays else dialer.connect_replicas([url]))
 
@@ -108,34 +114,48 @@ class Gatherer:
         self._worker_count = worker_count
         self.start_phase()
 
-    def start_phase(self):
-        self.shards, self.hessians, self.is_complete = [], [], asyncio.Event()
+    def start_phase(self, message_type=Submission):
+        self._message_type = message_type
+        self.workers, self.hessians, self.is_complete = [], [], asyncio.Event()
 
     def handle_connect(self, worker):
-        self._add_shards([worker.shard])
+        self._add_workers([worker.identity.name])
 
     def handle_disconnect(self, worker):
-        self.shards.append(None)
+        self.workers.append(None)
 
     def handle_message(self, message):
         if isinstance(message, Submission) and message.hessian is not None:
             self.hessians.append(message.hessian)
-        self._add_shards([entry.shard for entry in getattr(message, "contributions", [message])])
+        if isinstance(message, self._message_type):
+            self._add_workers([entry.worker for entry in getattr(message, "contributions", [message])])
         return []
 
-    def _add_shards(self, shards):
-        self.shards += shards
-        if len(self.shards) >= self._worker_count:
+    def _add_workers(self, workers):
+        self.workers += workers
+        if len(self.workers) >= self._worker_count:
             self.is_complete.set()
 
     async def time_phase(self):
-        """Return wall and CPU milliseconds until every shard has been heard."""
+        """Return wall and CPU milliseconds until every worker has been heard."""
         start_time, start_cpu_time = time.perf_counter(), time.process_time()
         await self.is_complete.wait()
         result = 1000 * (time.perf_counter() - start_time), 1000 * (time.process_time() - start_cpu_time)
-        assert len(set(self.shards)) == len(self.shards) == self._worker_count and None not in self.shards
+        assert len(set(self.workers)) == len(self.workers) == self._worker_count and None not in self.workers
         assert not self.hessians or (sum(self.hessians) == self._worker_count).all()
         return result
+
+
+def send_allocations(hub, feature_count):
+    names = [f"x{index:03}" for index in range(feature_count)]
+    split = Split(FileEntry(0, "region=east", f"region=east/part-00000-{'0' * 36}.c000.snappy.parquet", 1, True))
+    for index, worker in enumerate(hub.get_workers()):
+        splits = dict.fromkeys(range(index * SPLITS_PER_WORKER, (index + 1) * SPLITS_PER_WORKER), split)
+        hub.send_allocation(
+            Allocation(
+                retrain_id="", epoch=1, worker=worker.identity.name, number=1, feature_names=names, splits=splits
+            )
+        )
 
 
 async def measure_hub(security, port, options):
@@ -148,18 +168,23 @@ async def measure_hub(security, port, options):
         runner, HOST, port, ssl_context=create_server_context(credentials.tls, HOST), backlog=4096
     ).start()
     print("connect: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
-    gatherer.start_phase()
-    hub.set_assignment(Assignment(retrain_id="", epoch=1, snapshot="", data_settings=DataSettings()))
-    print("announce: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
+    gatherer.start_phase(Inventory)
+    hub.set_assignment(Assignment(retrain_id="", epoch=1, snapshots=[""], data_settings=DataSettings()))
+    print("inventories: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
+    gatherer.start_phase(WorkerProgress)
+    asyncio.get_running_loop().call_soon(send_allocations, hub, options.features)
+    print("allocations: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
+    kind = RoundKind.POOLED if options.pooled else RoundKind.DETERMINANTAL
+    point = np.ones(options.features + 1)
+    task = encode_value(RoundTask(kind=kind, candidates=[point] * CANDIDATE_COUNT, base=point))
     rounds = []
     for round_number in range(options.rounds):
         gatherer.start_phase()
         request = RoundRequest(
             tag=RoundTag("", round_number, 1, ""),
-            is_pooled=options.pooled,
             dimension=options.features + 1,
             reference_digest=None,
-            task=bytes(TASK_BYTES),
+            task=task,
         )
         asyncio.get_running_loop().call_soon(hub.set_request, request)
         rounds.append((*await gatherer.time_phase(), len(gatherer.hessians)))
@@ -196,18 +221,16 @@ def main():
             stack.callback(process.terminate)
 
         security, port = SecurityConfig(directory=directory), ports.reserve_free_port()
-        names = [f"shard-{index:04}" for index in range(options.workers)]
+        names = [f"worker-{index:04}" for index in range(options.workers)]
         relays = [
             RelayConfig(name=f"relay-{i}", site="", port=ports.reserve_free_port()) for i in range(options.relays)
         ]
-        start_time = time.perf_counter()
         create_credentials(
             directory,
             replicas={"replica": [HOST]},
             relays={relay.name: [HOST] for relay in relays},
-            workers={name: [name] for name in names},
+            pools={"pool": "site"},
         )
-        print(f"credentials: {1000 * (time.perf_counter() - start_time):.0f} ms")
         replica_urls = [f"https://{HOST}:{port}"]
         for relay in relays:
             start_process(run_relay, relay, security, replica_urls=replica_urls)
