@@ -48,6 +48,7 @@ class Dialer:
         process_id = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
         self._query = {"worker": identity.name, "site": identity.site, "process": process_id} if identity else {}
         self._failure_start_times: dict[str, float] = {}
+        self._logged_refusals: dict[str, str | None] = {}
 
     async def connect_replicas(self, urls: Sequence[str], delay_seconds: float = 0.0) -> None:
         """Stay connected to every replica until cancelled, so that a failover needs no handshake."""
@@ -86,13 +87,16 @@ class Dialer:
             self._report_failure(url, error)
             return None
         self._failure_start_times.pop(url, None)
+        self._logged_refusals.pop(url, None)
         return Link(url, channel)
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each refusal, and for each outage that outlasts a normal restart."""
         now = time.monotonic()
         refusal = _REFUSAL_CAUSES.get(error.status) if isinstance(error, aiohttp.WSServerHandshakeError) else None
-        if now - self._failure_start_times.setdefault(url, now) >= (0.0 if refusal else _WARNING_DELAY_SECONDS):
+        is_new_refusal = refusal is not None and refusal != self._logged_refusals.get(url)
+        self._logged_refusals[url] = refusal
+        if is_new_refusal or now - self._failure_start_times.setdefault(url, now) > _WARNING_DELAY_SECONDS:
             self._failure_start_times[url] = float("inf")
             cause = refusal or str(error) or type(error).__name__
             logger.warning("cannot connect to %s, retrying: %s", url, cause)
