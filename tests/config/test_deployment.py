@@ -33,6 +33,10 @@ def test_relative_paths_start_at_the_file(tmp_path):
     assert config.snapshots.root == str(tmp_path / "data")
 
 
+def test_byte_order_mark_is_accepted(tmp_path):
+    assert load_text(tmp_path, "\ufeff" + MINIMAL) == load_text(tmp_path, MINIMAL)
+
+
 def test_documented_example_survives_writing(tmp_path):
     config = load_text(tmp_path, re.search(r"```toml\n(.*?)```", REFERENCE, re.DOTALL)[1])
     assert config.snapshots.root.startswith("s3://")
@@ -57,7 +61,9 @@ def test_every_key_is_documented():
         (MINIMAL + "[training]\nl2 = inf", "l2 must be finite"),
         (MINIMAL + "[schedule]\ninterval_seconds = inf", "interval_seconds must be at most"),
         (MINIMAL + "[schedule]\nenabled = true", "needs snapshots.root"),
-        (MINIMAL + '[schedule]\nsnapshot_pattern = "%Y/%m"', "without '/'"),
+        (MINIMAL + '[schedule]\nsnapshot_pattern = "../%Y"', "invalid snapshot name"),
+        (MINIMAL + "[models.small.training]\nl3 = 1", "models.small: .*unknown field `l3`"),
+        (MINIMAL + "[models.default]", "models.default is not allowed"),
         (MINIMAL + '[snapshots]\nshards = ["a", "a"]', "'a' is repeated"),
         (MINIMAL + "tls = false", "must use http://"),
         (MINIMAL + "= 1", "line 9"),

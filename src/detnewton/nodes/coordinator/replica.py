@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.records import KEY_PREFIX
+from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.storage.archive.log import VersionLog
@@ -23,7 +24,7 @@ from detnewton.storage.consensus.service import Consensus
 
 LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
-SHARD_COUNT_PATH = "/peer/v1/coordinator/shard-count"
+WORKER_COUNT_PATH = "/peer/v1/coordinator/worker-count"
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
 
 
@@ -48,7 +49,7 @@ class Replica:
             self.log = log
             tasks.create_task(self._watch_state())
             tasks.create_task(self.leader.run(log))
-            tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_shard_count))
+            tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_worker_count))
 
     async def _watch_state(self) -> None:
         async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
@@ -77,10 +78,10 @@ class Replica:
         if not health.is_ready:
             return health
         try:
-            head = await self.require_log().confirm_head()
+            head, control = await asyncio.gather(self.require_log().confirm_head(), read_control(self.consensus.store))
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
-        return msgspec.structs.replace(health, latest_version=head.version if head else None)
+        return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=control.revision)
 
     async def fetch_peer_health(self, name: str) -> Health | None:
         """Return None if the peer does not answer."""
@@ -95,8 +96,8 @@ class Replica:
         body = await self._fetch_from_peer(leader.name, LIVE_STATE_PATH + ("?workers=1" if includes_workers else ""))
         return None if body is None else msgspec.json.decode(body, type=LiveState)
 
-    async def _fetch_best_peer_shard_count(self) -> int:
-        requests = (self._fetch_from_peer(name, SHARD_COUNT_PATH) for name in self.consensus.peer_urls)
+    async def _fetch_best_peer_worker_count(self) -> int:
+        requests = (self._fetch_from_peer(name, WORKER_COUNT_PATH) for name in self.consensus.peer_urls)
         return max((int(body) for body in await asyncio.gather(*requests) if body is not None), default=0)
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:

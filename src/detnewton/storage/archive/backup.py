@@ -35,11 +35,12 @@ def create_backup(directory: Path, output_directory: Path) -> BackupReport:
         return _build_report(target)
 
 
-def restore_backup(backup_directory: Path, data_directory: Path, minimum_version: int = 0) -> BackupReport:
+def restore_backup(backup_directory: Path, data_directory: Path, minimum_version: int) -> BackupReport:
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
     Readers refuse to go back, so if they have seen `minimum_version` and the backup ends before it, the published
     model is republished up to `minimum_version + 1`. The result is the same on every replica.
+    `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
     sources = _open_sources(backup_directory)
     newest_version = max(source.state.version for source in sources)
@@ -116,12 +117,14 @@ def _append_in_batches(target: VersionIndex, batch: list[EncodedEntry], encoded:
 
 def _republish_until(target: VersionIndex, last_version: int) -> None:
     parent = target.read_entry(target.state.version)
-    if parent.entry.published_version == 0:
+    published_versions = [state.published_version for state in parent.entry.models.values()]
+    sources = [target.read_entry(version).entry for version in published_versions if version > 0]
+    if not sources:
         raise InputError(f"the backup has no published model to republish up to version {last_version}")
-    source = target.read_entry(parent.entry.published_version).entry
     batch: list[EncodedEntry] = []
-    while parent.entry.version < last_version:
-        parent = build_republish_entry(source, parent, parent.entry.published_checkpoint, parent.entry.committed_at)
+    # The first model fills the gap. Every published model ends at or above `last_version`.
+    for source in [sources[0]] * (last_version - 1 - parent.entry.version) + sources:
+        parent = build_republish_entry(source, parent, None, parent.entry.committed_at)
         _append_in_batches(target, batch, parent)
     target.append_entries(batch)
 

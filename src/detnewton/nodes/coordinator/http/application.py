@@ -13,7 +13,7 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http import models, monitoring, retrains
 from detnewton.nodes.coordinator.http.call import Call, create_error_response, create_json_response, decode_call
 from detnewton.nodes.coordinator.http.forwarding import WriteHandler, run_on_leader
-from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, SHARD_COUNT_PATH, Replica
+from detnewton.nodes.coordinator.replica import HEALTH_PATH, LIVE_STATE_PATH, WORKER_COUNT_PATH, Replica
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.dashboard.routes import get_dashboard_routes
 from detnewton.openapi import build_openapi_document
@@ -51,6 +51,7 @@ _READ_HANDLERS: Iterable[ReadHandler] = (
 )
 _WRITE_HANDLERS: Iterable[WriteHandler] = (
     models.revert_model,
+    models.promote_candidate,
     retrains.create_retrain,
     retrains.cancel_retrain,
     retrains.override_gate,
@@ -70,7 +71,7 @@ def create_application(replica: Replica, credentials: ReplicaCredentials) -> web
     application.add_routes(web.route(r.method, r.path, _bind_route(replica, credentials, r)) for r in ROUTES)
     application.router.add_get(LIVE_STATE_PATH, _bind_peer_route(replica, monitoring.get_live_state))
     application.router.add_get(HEALTH_PATH, _bind_peer_route(replica, monitoring.get_liveness))
-    application.router.add_get(SHARD_COUNT_PATH, _bind_peer_route(replica, monitoring.get_shard_count))
+    application.router.add_get(WORKER_COUNT_PATH, _bind_peer_route(replica, monitoring.get_worker_count))
     application.add_routes([*replica.consensus.routes, *replica.history.get_routes(), *get_dashboard_routes()])
     replica.leader.hub.add_routes(application)
     return application
