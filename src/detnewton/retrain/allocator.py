@@ -103,9 +103,15 @@ class Allocator:
     def update_owners(self, projection: Projection, now: float) -> list[Move]:
         """Find an owner for each split that has none, or whose owner is lost, is silent or has failed to read it."""
         self._refresh_stale_workers()
-        filter_readers = _ReaderFilter(self._readers)
         causes = self._find_stranded_splits(now)
+        if not (self._unowned or causes):
+            return []
+        filter_readers = _ReaderFilter(self._readers)
         orphans = [index for index in self._unowned | causes.keys() if len(filter_readers.get_readers(index))]
+        if not orphans:
+            filter_readers = _ReaderFilter(self._readers, tries_silent=True)
+            lost = (index for index, cause in causes.items() if cause is not MoveCause.SILENT)
+            orphans = [index for index in self._unowned.union(lost) if len(filter_readers.get_readers(index))]
         if not orphans:
             return []
         balancer = self._create_balancer(projection, filter_readers)
@@ -296,9 +302,11 @@ class Allocator:
 class _ReaderFilter:
     """The pool's readers of each split that could take it at one moment."""
 
-    def __init__(self, readers: Readers) -> None:
+    def __init__(self, readers: Readers, tries_silent: bool = False) -> None:
         self._readers = readers
-        self._is_eligible = np.array([w.is_usable and not w.is_silent for w in readers.workers], bool)
+        # A silent worker without splits owes no message, so only a new allocation can show that it has returned.
+        flags = [w.is_usable and (not w.is_silent or (tries_silent and not w.splits)) for w in readers.workers]
+        self._is_eligible = np.array(flags, bool)
         self._groups: dict[tuple[int, ...], np.ndarray] = {}
 
     def get_readers(self, index: int) -> np.ndarray:

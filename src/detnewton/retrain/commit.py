@@ -136,7 +136,7 @@ class ClosedRound:
             pooled_round_count=update.state.pooled_round_count,
             retrain_id=checkpoint.retrain_id,
             offset_column=settings.offset,
-            gap_bound=update.gap_bound,
+            gap_bound=_convert_scalar(update.gap_bound),
             label=settings.label,
             row_count=count_training_rows(table, self.round.included_splits),
             l1=settings.l1,
@@ -164,8 +164,8 @@ class ClosedRound:
             shards=table.get_shard_names(~is_absent),
             absent_shards=table.get_shard_names(is_absent),
             coverage=self.frozen.coverage.compute_share(is_covered),
-            loss=update.loss,
-            gap_estimate=update.gap_estimate,
+            loss=_convert_scalar(update.loss),
+            gap_estimate=_convert_scalar(update.gap_estimate),
             weights=update.weights,
             rejections=self.rejection_counts,
             contribution_bytes=collector.byte_count,
@@ -176,3 +176,8 @@ class ClosedRound:
             moved_split_count=self.round.moved_split_count,
             reopen_count=self.round.reopen_count,
         )
+
+
+def _convert_scalar(value: float | None) -> float | None:
+    """JSON can encode neither a NumPy scalar nor an infinite value."""
+    return float(value) if value is not None and math.isfinite(value) else None
