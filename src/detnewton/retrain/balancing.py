@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-_MAX_COST_RATIO = 3.0
+_MAX_COST_RATIO = 4.0
 """A move may cost the recipient at most this multiple of what it saves the owner, so cached splits stay."""
 
 

@@ -406,8 +406,8 @@ class RetrainMachine:
                 self._exclusion.readmit_splits(is_needed=True)
         if self._apply_exclusions(current, now):
             return
-        has_shortage, max_wait = self._exclusion.has_shortage, self._exclusion.compute_max_wait()
-        match self._round_wait.choose_verdict(statuses[self._is_included], has_quorum, has_shortage, max_wait, now):
+        max_wait = self._exclusion.compute_max_wait()
+        match self._round_wait.choose_verdict(statuses[self._is_included], has_quorum, max_wait, now):
             case Verdict.CLOSE:
                 self._close_round(current, now)
             case Verdict.REOPEN:
@@ -420,7 +420,7 @@ class RetrainMachine:
         assert self._final_commit is not None and self._final_commit.outcome is not None
         is_pending = np.isin(statuses, (SplitStatus.LATE, SplitStatus.EXPECTED)).any()
         is_over = not is_pending or now >= current.start_time + _RENEWAL_SECONDS
-        if self._round_wait.choose_verdict(statuses, has_quorum, False, 0.0, now) is Verdict.CLOSE or (
+        if self._round_wait.choose_verdict(statuses, has_quorum, 0.0, now) is Verdict.CLOSE or (
             is_over and has_quorum
         ):
             self._close_round(current, now)

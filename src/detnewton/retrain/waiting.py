@@ -9,9 +9,6 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.liveness import SplitStatus
 from detnewton.retrain.readers import Readers
 
-_GRACE_RATIO = 0.5
-"""Time allowed to late workers after the minimum coverage, as a multiple of the time taken to reach it."""
-
 
 class Verdict(enum.Enum):
     WAIT = enum.auto()
@@ -63,21 +60,22 @@ class InventoryWait:
 
 
 class RoundWait:
-    """Times one request."""
+    """Times one request. Late workers get a grace period after the last one that was on schedule has answered."""
 
     def __init__(self, timing: TimingSettings, is_awaited: bool, now: float) -> None:
         self.quorum_time: float | None = None
         self._timing = timing
         self._is_awaited = is_awaited
-        self._start_time = now
+        self._activity_time = now
+        self._covered_count = 0
 
     def choose_verdict(
-        self, statuses: np.ndarray, has_quorum: bool, has_shortage: bool, max_wait: float, now: float
+        self, statuses: np.ndarray, has_quorum: bool, max_wait: float, now: float
     ) -> Verdict:
         """`statuses` are those of the included splits."""
         counts = np.bincount(statuses, minlength=len(SplitStatus))
-        if has_shortage:
-            self._start_time = now
+        if counts[SplitStatus.EXPECTED] or counts[SplitStatus.COVERED] > self._covered_count:
+            self._activity_time, self._covered_count = now, counts[SplitStatus.COVERED]
         if not has_quorum:
             self.quorum_time = None
         elif self.quorum_time is None:
@@ -88,8 +86,8 @@ class RoundWait:
             return Verdict.REOPEN
         if self.quorum_time is None:
             return Verdict.WAIT
-        grace = max(self._timing.straggler_grace_seconds, _GRACE_RATIO * (self.quorum_time - self._start_time))
-        if (counts[SplitStatus.LATE] or counts[SplitStatus.OVERDUE]) and now < self.quorum_time + grace:
+        is_in_grace = now < max(self.quorum_time, self._activity_time) + self._timing.straggler_grace_seconds
+        if (counts[SplitStatus.LATE] or counts[SplitStatus.OVERDUE]) and is_in_grace:
             return Verdict.WAIT
         if self._is_awaited and counts[SplitStatus.COVERED] < len(statuses):
             return Verdict.EXCLUDE_OVERDUE if counts[SplitStatus.OVERDUE] else Verdict.WAIT

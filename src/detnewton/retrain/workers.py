@@ -119,6 +119,8 @@ class Worker:
         self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
 
     def start_request(self, now: float) -> None:
+        if self.has_completed:
+            self.silent_since = math.inf  # A late reply is no sign of a slow machine.
         self.has_answered, self.workload = False, Workload()
         self.workload.splits_to_load = set(self.splits) - self.resident_splits
         self.workload.set_splits(self.splits, self._byte_counts)
