@@ -12,6 +12,7 @@ from detnewton.api import Health
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
+from detnewton.data.listing import DataLocation
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
@@ -20,6 +21,8 @@ from detnewton.nodes.relay.process import serve_relay
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.uplink import Uplink
+from detnewton.nodes.worker.inventory import Storage
+from detnewton.nodes.worker.service import Worker
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.retrain.messages import (
     Allocation,
@@ -218,6 +221,13 @@ class Network(contextlib.AsyncExitStack):
 
     def start_scripted_worker(self, name, replica_urls, relay_urls=(), shard=None, site="site", **uplink_options):
         worker, credentials = ScriptedWorker(name, **uplink_options), self.issue_worker_credentials(name, shard, site)
+        worker.stop = self.connect_uplink(worker.uplink, credentials, replica_urls, relay_urls)
+        return worker
+
+    def start_worker(self, name, data_directory, replica_urls, relay_urls=(), shard=None):
+        credentials = self.issue_worker_credentials(name, shard)
+        worker = Worker(Storage(DataLocation(str(data_directory)), credentials.identity, "_SUCCESS"), 10**9, 1)
+        self.start_task(worker.run())
         worker.stop = self.connect_uplink(worker.uplink, credentials, replica_urls, relay_urls)
         return worker
 

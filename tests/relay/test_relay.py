@@ -1,13 +1,19 @@
 """A real relay between real connections, with and without faults."""
 
+import asyncio
 import gc
 
 import numpy as np
 import pytest
 
+from detnewton.formats.settings import Curvature
 from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerProgress
+from detnewton.retrain.replay import verify_record
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
+from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy
+from tests.support.reference import compute_model_gap
+from tests.support.shards import write_shards
 from tests.support.waiting import wait_until_async
 
 
@@ -235,3 +241,32 @@ async def test_starting_round_does_not_wait_for_the_reference(network):
     await worker.wait_for_request(request)
     assert worker.reference_blob == blob
     assert replica.hub.get_byte_counts()[0] // len(blob) == 1
+
+
+@pytest.mark.parametrize("is_pool", [False, True])
+@pytest.mark.parametrize("curvature", [Curvature.POOLED, Curvature.AUTO])
+async def test_each_split_counts_once_with_a_connection_cut_in_every_round(network, tmp_path, curvature, is_pool):
+    """The workers are a pool, or else serve one shard each and three have standbys."""
+    paths = write_shards(tmp_path / "hour-0", shard_count=6)
+    leader = await network.start_replica(InMemoryLeader)
+    upstream = [await network.enter_async_context(TcpProxy(leader.url)) for _ in range(2)]
+    relay_urls = [network.start_relay(f"relay-{index}", [proxy.url])[0] for index, proxy in enumerate(upstream)]
+    downstream = [await network.enter_async_context(TcpProxy(url)) for url in relay_urls]
+    for index, path in enumerate(paths):
+        urls = [proxy.url for proxy in (downstream if index % 2 else downstream[::-1])]
+        network.start_worker(f"pool:{index}" if is_pool else path.stem, tmp_path, [leader.url], urls)
+        if index < 3 and not is_pool:
+            network.start_worker(f"standby-{index}", tmp_path, [leader.url], urls[::-1] if index else urls, path.stem)
+
+    async def cut_one_proxy(request):
+        await asyncio.sleep(0.002 * (request.tag.round_number % 3))
+        proxy = [*upstream, *downstream][request.tag.round_number % 4]
+        proxy.cut_connections()
+        proxy.restore_traffic()
+
+    commits = await leader.run_retrain(tmp_path / "hour-0", cut_one_proxy, curvature=curvature)
+
+    blobs = {digest: blob for commit in commits for digest, blob in commit.blobs.items()}
+    for commit in commits:
+        assert verify_record(commit.record_digest, blobs.__getitem__).summary.shards == [path.stem for path in paths]
+    assert compute_model_gap(commits[-1].model, paths) <= 1e-8
