@@ -41,7 +41,7 @@ def _format_round(overview: RoundOverview, submitted_at: float) -> str:
         "-" if overview.loss is None else f"{overview.loss:.12f}",
         "-" if overview.gap_estimate is None else f"{overview.gap_estimate:.1e}",
         f"{overview.coverage:.1%}",
-        f"{weights.effective_sample_size:.1f} of {overview.shard_count}" if weights else "-",
+        f"{weights.effective_sample_size:.1f}" if weights else "-",
         f"{weights.exponent:.2f}" if weights else "-",
         f"{overview.committed_at - submitted_at:.2f}",
     )

@@ -32,9 +32,10 @@ def attach_survey(retrain: RetrainInput, survey: Survey) -> RetrainInput:
     )
 
 
-async def _survey_retrain(config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
+async def _survey_retrain(term: Term, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
     """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`."""
-    return attach_survey(retrain, await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker))
+    survey = term.last_survey = await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker)
+    return attach_survey(retrain, survey)
 
 
 async def submit_retrain(
@@ -53,7 +54,7 @@ async def submit_retrain(
     """
     waiting_reason = ""
     try:
-        retrain = await _survey_retrain(config, retrain)
+        retrain = await _survey_retrain(term, config, retrain)
     except waits_on as error:
         waiting_reason = f"waiting for the snapshot: {error}"
         if isinstance(error, FirstSnapshotAbsentError):
@@ -99,7 +100,7 @@ async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None
 async def _resolve_retrain(term: Term, config: SnapshotSettings, waiting_id: str, retrain: RetrainInput) -> None:
     problem = None
     try:
-        retrain = await _survey_retrain(config, retrain)
+        retrain = await _survey_retrain(term, config, retrain)
     except Exception as error:  # Whatever the files contain, it must not end the term.
         problem = f"waiting for the snapshot: {error}"
     async with term.lock_queue() as queue:

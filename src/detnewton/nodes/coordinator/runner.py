@@ -29,7 +29,7 @@ TIMER_SECONDS = 0.02
 YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
 SURVEY_INTERVAL_SECONDS = 1.0
-"""While a retrain is delayed, its files are listed again at this interval."""
+"""A retrain that starts or is delayed lists its files again, unless the last listing is younger than this."""
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -196,6 +196,9 @@ class RetrainRunner:
 
     async def _survey_files(self, retrain: RetrainInput) -> Survey | None:
         """Return the survey if it has found the files of the submission."""
+        last = self._term.last_survey
+        if last and last.spec == retrain.spec and time.monotonic() - last.finished_at < SURVEY_INTERVAL_SECONDS:
+            return last
         try:
             survey = await run_in_daemon_thread(survey_window, self._config.snapshots, retrain.spec, retrain.marker)
         except DataUnavailableError as error:

@@ -1,5 +1,6 @@
 """The survey of a retrain's window: its snapshots, their shards, and digests of their files. Every function blocks."""
 
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -36,6 +37,8 @@ class Survey:
     site_files: dict[str, list[FileEntry]]
     listing_digests: dict[str, str]
     newest_file_count: int
+    finished_at: float
+    """Monotonic time."""
 
     def measure_splits(self, splits: Mapping[int, Split]) -> dict[int, SplitSize]:
         """Read the sizes of splits that no worker has loaded. This is the only step that opens data files."""
@@ -76,6 +79,7 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
         site_files=site_files,
         listing_digests={site: compute_listing_digest(entries) for site, entries in site_files.items()},
         newest_file_count=len(newest.files),
+        finished_at=time.monotonic(),
     )
 
 

@@ -14,6 +14,7 @@ from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.nodes.coordinator.survey import Survey
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.entry import Entry
@@ -49,6 +50,8 @@ class Term:
         self.queue = queue
         self.changes = ChangeNotifier()
         """Notified after each saved change."""
+        self.last_survey: Survey | None = None
+        """Spares a retrain that starts right after its submission a second listing."""
         self._fence = leadership.fence
         self._metrics = metrics
         self._lock = asyncio.Lock()

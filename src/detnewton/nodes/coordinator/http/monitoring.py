@@ -59,7 +59,7 @@ async def get_metrics(call: Call) -> web.Response:
         is_ready=view.health.is_ready,
         replica_count=len(replica.config.coordinators),
         live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
-        worker_counts=Counter(worker.site for worker in replica.leader.hub.get_workers()),
+        worker_counts=Counter(worker.identity.site for worker in replica.leader.hub.get_workers()),
         latest_version=view.health.latest_version,
         latest_round=latest.decode_summary() if latest else None,
         published_model=published.decode_model() if published else None,
