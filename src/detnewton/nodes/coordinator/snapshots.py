@@ -93,8 +93,6 @@ class SnapshotInspector:
                     "or configure snapshots.root or snapshots.shards"
                 )
             return Snapshot(name, {}, [], self._build_expectations({}, sent_manifest, not sent_manifest))
-        if config.trust_listing:
-            return Snapshot(name, self._list_files(name), [], self._build_expectations(self._list_files(name), []))
         # The marker is read first: files that were listed before it appeared may be incomplete.
         is_marked = self._has_marker(name)
         if self._marker and not is_marked:
@@ -113,6 +111,10 @@ class SnapshotInspector:
         complete_files = files if is_marked else self._select_complete_files(name, files, manifest, bool(sent_manifest))
         shards = self._build_expectations(complete_files, manifest, not sent_manifest)
         return Snapshot(name, files, stored_manifest, shards)
+
+    def list_snapshot(self, name: str) -> Snapshot:
+        """Take the files present for the whole snapshot."""
+        return Snapshot(name, self._list_files(name), [], self._build_expectations(self._list_files(name), []))
 
     def _has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)

@@ -55,7 +55,10 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
     if spec.settings.window > 1 and not config.has_root:
         raise InputError(f"window={spec.settings.window} needs snapshots.root, in which to find the older snapshots")
     inspector = SnapshotInspector(config, spec.settings.get_data_settings(), marker)
-    newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    if config.trust_listing:
+        newest = inspector.list_snapshot(spec.snapshot)
+    else:
+        newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
     older = _find_older_snapshots(inspector, spec.snapshot, spec.settings.window - 1)
     files: dict[FileEntry, DataFile] = dict(newest.files)
     shards = list(newest.shards)
