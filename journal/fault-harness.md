@@ -78,3 +78,15 @@ for those it judged the present code against the journal. The restored and added
 
 With these changes, `python -m acceptance --seeds 1 --scenarios faults-3 faults-5 shards schedule` had 272 faults, 910
 versions and no violation, in one run while the load average fell from 23 to 15.
+
+## The test of the fence had two races
+
+`test_checker_catches_broken_build[remove_fence]` failed in 1 of 12 runs here, and in 2 of 10 elsewhere.
+
+| Race | Evidence | Change | Runs passed |
+|---|---|---|---|
+| The resumed leader learns of its successor, and cancels the commit before the request is sent | The log shows "leadership lost", and a later leader commits the round 2 s afterwards | The harness shields that one transaction from cancellation, and waits for etcd's answer instead of 2 s. It also pauses the third replica, which could take over | 19 of 20 |
+| The leader is stopped in a revert, which also stores blobs but has no round for the checker to compare | The version that the deposed leader committed lies between two retrains | Stop at `STEP_COMPUTED` first, which only a round reaches | 40 of 40 |
+
+I took the first race for the only one, until one of 20 runs failed. The unmodified product runs the same scenario, and so
+now always has its fence tested.

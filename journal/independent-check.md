@@ -45,6 +45,9 @@ or a converged model away from the optimum, except where the run itself was inva
 `absent_shards_not_counted` first assumed that a request follows the previous commit. It can overlap that commit, so the
 rule now starts from the commit before. That was corrected before it reported anything.
 
+The excuse for a stalled read was later removed. It let a run pass in which the scheduler itself might have stalled. An
+"inconclusive" result was the alternative, but needs a third exit status and still the load threshold; a failure needs neither.
+
 ## Invalid runs
 
 - Three paused workers in two clusters died in the same second, without a log line. First guess: a kernel cache file

@@ -28,7 +28,7 @@ removal to keep that interval short.
 
 Only the smallest quorum with the greatest logs starts. We expected to need an agreement protocol on that set, but do not:
 logs are totally ordered, so the lowest of the members that lack a write is last in every view and never starts.
-`tests/consensus/test_planning.py` checks this for all placements with three and five replicas.
+That argument was wrong, and the rule has been replaced: see [the start rule](start-rule.md).
 
 Membership matters because every restart changes a member's identifier. An old disk often belongs to a removed member, and
 would start, be refused and leave the quorum one short. Such a disk counts as empty.
@@ -76,5 +76,7 @@ The seeds differ, and the load average was about 35 before and about 100 after.
 - `--strict-reconfig-check` is off. Admission removes only stopped members and adds only learners.
 - The option that skips matching a peer's certificate with its source address is renamed in 3.6 (etcd pull request 19362).
   It is passed as a variable, which a release that does not know it ignores.
+
+That was wrong for 3.7: see [mixed releases](mixed-releases.md).
 
 The tests pass with 3.4.23 and 3.5.30. 3.6 was not available, and real power loss was not tested here.
