@@ -115,7 +115,7 @@ class RetrainRunner:
             return self._term.is_active(self.record)
         version, published_at = self._publication
         published = self._term.log.get_channel(Channel.PUBLISHED, self.record.model)
-        if published is not None and published.version > version:
+        if (self._machine and self._machine.is_finished) or (published and published.version > version):
             return False
         return self._term.queue.get_active() is None or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
 
