@@ -86,8 +86,8 @@ class Allocator:
             self._owners[index] = self._workers[owners[table.get_split(index)]]
             worker_splits[self._owners[index]].append(index)
         for worker, indices in worker_splits.items():
-            # Reading starts at once, and the splits that are cheapest to move come last among those to load.
-            indices.sort(key=lambda index: (index in worker.resident_splits, -table.get_split(index).byte_count))
+            # The order in which the worker will finish them. Splits are moved from the end, where the smallest are.
+            indices.sort(key=lambda index: (index not in worker.resident_splits, -table.get_split(index).byte_count))
             self._changed_splits[worker] = indices
         self._included = set(readers)
 
@@ -189,38 +189,39 @@ class Allocator:
         if not workers:
             return
         self._refresh_caches(workers)
-        shard_splits, readers = self._table.shard_splits, self._readers
-        peers = {
-            peer: None for w in workers for i in readers.worker_shards.get(w, ()) for peer in readers.shard_workers[i]
-        }
-        for worker in peers:
-            indices = [
-                index
-                for shard_index in readers.worker_shards[worker]
-                if readers.can_read_shard(worker, shard_index)
-                and self._owners.keys().isdisjoint(shard_splits[shard_index])
-                for index in shard_splits[shard_index]
-                if index in self._included
-            ]
-            if worker.inventory is not None:
-                self._changed_splits[worker] = indices
-        for shard_index in {index for worker in peers for index in readers.worker_shards[worker]}:
-            unowned = [
-                index for index in shard_splits[shard_index] if index in self._included and index not in self._owners
-            ]
-            if (
-                unowned
-                and self._has_shard_worker(unowned[0])
-                and self._owners.keys().isdisjoint(shard_splits[shard_index])
-            ):
-                self._unowned.difference_update(unowned)
-            else:
-                self._unowned.update(unowned)
+        readers = self._readers
+        shard_lists = {tuple(readers.worker_shards.get(worker, ())) for worker in workers}
+        for shard_indices in filter(None, shard_lists):
+            self._allocate_shards(shard_indices)
         for worker in (worker for worker in workers if worker.is_pool_member and worker.inventory):
-            for index in [index for index in worker.splits if worker.index not in readers.get_pool_readers(index)]:
-                if self._owners.get(index) is worker:
+            for index in (index for index in worker.splits if self._owners.get(index) is worker):
+                if worker.index not in readers.get_pool_readers(index):
                     self._take_split(index)
                     self._unowned.add(index)
+
+    def _allocate_shards(self, shard_indices: tuple[int, ...]) -> None:
+        """Give one shard, in each snapshot of the window, to the workers with its credential, unless the pool has it.
+
+        A contribution counts whole or not at all, so any two of the allocations are equal or disjoint.
+        """
+        readers, shard_splits = self._readers, self._table.shard_splits
+        free_shards = [index for index in shard_indices if self._owners.keys().isdisjoint(shard_splits[index])]
+        readable = {
+            worker: [index for index in free_shards if readers.can_read_shard(worker, index)]
+            for worker in readers.shard_workers[shard_indices[0]]
+        }
+        allocations: list[list[int]] = []
+        for worker in sorted(readable, key=lambda worker: -len(readable[worker])):
+            splits = [index for shard in readable[worker] for index in shard_splits[shard] if index in self._included]
+            if splits not in allocations:
+                taken = set().union(*allocations)
+                allocations.append(splits := [index for index in splits if index not in taken])
+            if worker.inventory is not None:
+                self._changed_splits[worker] = list(splits)
+        self._unowned.update(
+            i for shard in shard_indices for i in shard_splits[shard] if i in self._included and i not in self._owners
+        )
+        self._unowned.difference_update(*allocations)
 
     def _find_stranded_splits(self, now: float) -> dict[int, MoveCause]:
         causes: dict[int, MoveCause] = {}

@@ -13,6 +13,8 @@ from detnewton.retrain.balancing import Balancer
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
+_SPLIT_BUDGET = 25_000
+"""A larger pool gets fewer splits for each worker, since the leader's work grows with their number."""
 _ROW_GROUP_BYTES = 64 * 2**20
 """Smaller parts are cut only for balance, because each decodes every row group that it overlaps."""
 _MIN_SPLIT_BYTES = 64 * 2**10
@@ -73,6 +75,7 @@ class _Planner:
         self._readers, self._pool = readers, pool
         self._groups = {id(group): group for group in readers.values()}
         members = np.unique(np.concatenate(list(self._groups.values())))
+        self._splits_per_worker = min(_SPLITS_PER_WORKER, max(4, _SPLIT_BUDGET // len(members)))
         self._capacities = np.zeros(len(pool.names))
         self._capacities[members] = compute_capacities(pool, members, sum(file.byte_count for file in readers))
         self._worker_hashes = _hash_texts(pool.names)
@@ -93,7 +96,7 @@ class _Planner:
         for file, readers in self._readers.items():
             if (key := (file.age, id(readers))) not in limits:
                 share = self._shares[readers].mean()
-                limit = max(share / _SPLITS_PER_WORKER, _ROW_GROUP_BYTES)
+                limit = max(share / self._splits_per_worker, _ROW_GROUP_BYTES)
                 if len(readers) > 1:
                     limit = min(limit, _MAX_LOAD_RATIO * self._age_shares[file.age][readers].mean() / fineness)
                 limits[key] = max(limit, _MIN_SPLIT_BYTES), share

@@ -43,12 +43,13 @@ class ExclusionPolicy:
             return self._table.columns.is_active.copy()
         return np.asarray(self._table.columns.is_active & ~self._expand_mask(self._table.build_mask(excluded)))
 
-    def check_invalid_splits(self, coverage: Coverage, measurements: MeasurementQueue) -> None:
+    def check_invalid_splits(self, coverage: Coverage, measurements: MeasurementQueue, now: float) -> None:
         """Raise `InvalidDataError`, unless a measurement may still show that the invalid splits are few enough."""
         self.invalid_splits = self._readers.find_invalid_splits()
         if not self.invalid_splits:
             return
         is_invalid = self._expand_mask(self._table.build_mask(self.invalid_splits))
+        measurements.add_splits(is_invalid, now)
         minimum, is_unbounded = self._table.settings.minimum_coverage, coverage.find_unbounded_shards()
         has_valid_splits = (self._table.columns.is_active & ~is_invalid).any()
         if minimum < 1 and has_valid_splits:

@@ -20,7 +20,7 @@ class Projection:
     load_cost: float
     slowness: np.ndarray
     least_slowness: np.ndarray
-    """If the split in progress were about to finish. Only this is evidence against a worker."""
+    """If the row group in progress were about to finish. Only this is evidence against a worker."""
     remaining_work: np.ndarray
     """In seconds at a slowness of 1."""
 
@@ -55,7 +55,7 @@ class CostModel:
         values = np.array(rows, float).reshape(-1, 8).T
         done, current, total, (busy_seconds, slowness) = values[:2], values[2:4], values[4:6], values[6:]
         is_measured = (busy_seconds > 0) & (total[0] > 0)
-        # A worker that reports no completed bytes is assumed to be halfway through its first split.
+        # A worker that reports no completed bytes is assumed to be halfway through its first row group.
         estimate = np.where(done[0] > 0, done, current / 2)
         if is_measured.any():
             self._update_costs(busy_seconds[is_measured], *estimate[:, is_measured])

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from detnewton.errors import InputError
 from detnewton.formats.splits import FileEntry, SplitSize, SplitSummary
 from detnewton.retrain.messages import Inventory, RejectionReason, SplitFailure, WorkerIdentity, WorkerProgress
 from detnewton.retrain.split_table import SplitTable
@@ -82,7 +83,8 @@ class Readers:
     def add_inventory(self, worker: Worker, inventory: Inventory) -> RejectionReason | None:
         site_listing = self._site_listings.get(worker.identity.site, self._site_listings.get("", frozenset()))
         if worker.is_pool_member:
-            self._set_listing(worker, site_listing if inventory.files is None else frozenset(inventory.files))
+            listing = site_listing if inventory.files is None else frozenset(inventory.files)
+            self._set_listing(worker, self._filter_listing(worker, inventory, listing))
             worker.inventory = inventory
             return None
         name = worker.identity.shard
@@ -92,7 +94,8 @@ class Readers:
         for shard_index in self.worker_shards[worker]:
             self._adopt_files(worker, inventory, shard_index)
             for peer in self.shard_workers[shard_index]:
-                self._update_shard_problem(peer, shard_index)
+                problem = self._find_shard_problem(peer, peer.inventory, shard_index) if peer.inventory else None
+                self._set_shard_problem(peer, shard_index, problem)
         return None
 
     def add_report(self, worker: Worker, report: WorkerProgress) -> None:
@@ -108,6 +111,15 @@ class Readers:
         for shard_index in {self.table.records[index].shard_index for index in loaded_indices}:
             if cause := self.table.check_exact_size(shard_index):
                 self._invalidate_shard(shard_index, cause)
+
+    def check_pool_errors(self) -> None:
+        """Raise InputError if the connected workers are a pool, and all of them have refused the snapshot."""
+        inventories = [
+            worker.inventory if worker.is_pool_member else None for worker in self.workers if worker.is_connected
+        ]
+        errors = [inventory.error for inventory in inventories if inventory and inventory.is_input_error]
+        if errors and len(errors) == len(inventories):
+            raise InputError(errors[0])
 
     def choose_feature_names(self) -> list[str] | None:
         """Return the names that most bytes have, in their most common order. None if no inventory has a schema."""
@@ -157,7 +169,33 @@ class Readers:
 
     def _may_be_read(self, index: int) -> bool:
         workers = self.shard_workers.get(self.table.records[index].shard_index, ())
-        return self.has_reader(index) or any(worker.is_connected and worker.inventory is None for worker in workers)
+        # A copy that was loaded before is valid, and its worker may return.
+        is_valid = self.table.records[index].summary is not None and not self._has_failed_loader(index)
+        return (
+            is_valid
+            or self.has_reader(index)
+            or any(worker.is_connected and worker.inventory is None for worker in workers)
+        )
+
+    def _has_failed_loader(self, index: int) -> bool:
+        record = self.table.records[index]
+        loader = self.workers_by_name.get(record.worker)
+        return loader in self.failures.get(index, ()) or loader in self.shard_problems.get(record.shard_index, ())
+
+    def _filter_listing(
+        self, worker: Worker, inventory: Inventory, listing: frozenset[FileEntry]
+    ) -> frozenset[FileEntry]:
+        """Omit the shards of which a pool's worker has every file, but not the manifest's fingerprint."""
+        for name in inventory.fingerprints:
+            index = self.table.shard_indices.get((0, name))
+            if index is not None and self.table.shards[index].is_listed:
+                files = self.table.get_files(index)
+                is_changed = self._has_other_fingerprint(inventory, index) and files <= listing
+                self._set_shard_problem(
+                    worker, index, self._find_shard_problem(worker, inventory, index) if is_changed else None
+                )
+                listing = listing - files if is_changed else listing
+        return listing
 
     def _set_listing(self, worker: Worker, listing: frozenset[FileEntry]) -> None:
         if listing not in self._listing_indices:
@@ -201,8 +239,7 @@ class Readers:
         elif is_marked and shard.lister and not shard.fingerprint and files != table.get_files(shard_index):
             self._invalidate_shard(shard_index, f"workers {shard.lister!r} and {worker.name!r} have different files")
 
-    def _update_shard_problem(self, worker: Worker, shard_index: int) -> None:
-        problem = self._find_shard_problem(worker, worker.inventory, shard_index) if worker.inventory else None
+    def _set_shard_problem(self, worker: Worker, shard_index: int, problem: SplitFailure | None) -> None:
         problems = self.shard_problems.pop(shard_index, {})
         problems.pop(worker, None)
         if problems := problems | ({worker: problem} if problem else {}):
@@ -236,7 +273,8 @@ class Readers:
         worker.announced_splits.discard(index)
         worker.resident_splits.discard(index)
         worker.failures[index] = self.failures.setdefault(index, {})[worker] = failure
-        self.table.set_size(index, failure.size)
+        if self.table.records[index].summary is None:
+            self.table.set_size(index, failure.size)
 
     def _clear_failure(self, worker: Worker, index: int) -> None:
         if worker.failures.pop(index, None):

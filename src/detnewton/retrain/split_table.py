@@ -173,6 +173,8 @@ class SplitTable:
 
     def divide_file(self, index: int, part_count: int) -> list[int]:
         """Replace the whole file at `index`, of which no worker has been told, by its parts. Return their indices."""
+        if part_count == 1:
+            return [index]
         record, file, first_new_index = self.records[index], self.get_split(index).file, len(self)
         for part in range(1, part_count):
             self._append_record(SplitRecord(record.shard_index, Split(file, part, part_count)))

@@ -8,6 +8,7 @@ import numpy as np
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.liveness import SplitStatus
 from detnewton.retrain.readers import Readers
+from detnewton.retrain.workers import Worker
 
 
 class Verdict(enum.Enum):
@@ -15,22 +16,32 @@ class Verdict(enum.Enum):
     CLOSE = enum.auto()
     REOPEN = enum.auto()
     EXCLUDE_OVERDUE = enum.auto()
+    ABANDON = enum.auto()
 
 
 class InventoryWait:
     """The first assignment is the only one that costs nothing to get right, so it waits briefly for every worker."""
 
     def __init__(self, readers: Readers, timing: TimingSettings, expected_worker_count: int, now: float) -> None:
+        self.awaited_workers: set[Worker] = set()
         self._readers = readers
         self._timing = timing
         self._expected_worker_count = expected_worker_count
-        self._start_time = self._last_arrival_time = now
+        self._last_arrival_time = now
         self._majority_time = math.inf
         self._are_workers_arriving = False
 
-    def record_connection(self, now: float) -> None:
-        """A worker has connected after the start, as all do after a change of leader."""
-        self._are_workers_arriving, self._last_arrival_time = True, now
+    def record_connection(self, worker: Worker, is_late: bool, now: float) -> None:
+        """`is_late` if the retrain had started, as it has for most workers after a change of leader."""
+        self.awaited_workers.add(worker)
+        if is_late:
+            self._are_workers_arriving, self._last_arrival_time = True, now
+
+    def record_inventory(self, worker: Worker) -> bool:
+        """Return True if it was the last that was outstanding."""
+        is_last = len(self.awaited_workers) == 1 and worker in self.awaited_workers
+        self.awaited_workers.discard(worker)
+        return is_last
 
     def is_over(self, now: float) -> bool:
         connected = [worker for worker in self._readers.workers if worker.is_connected]
@@ -69,9 +80,7 @@ class RoundWait:
         self._activity_time = now
         self._covered_count = 0
 
-    def choose_verdict(
-        self, statuses: np.ndarray, has_quorum: bool, max_wait: float, now: float
-    ) -> Verdict:
+    def choose_verdict(self, statuses: np.ndarray, has_quorum: bool, max_wait: float, now: float) -> Verdict:
         """`statuses` are those of the included splits."""
         counts = np.bincount(statuses, minlength=len(SplitStatus))
         if counts[SplitStatus.EXPECTED] or counts[SplitStatus.COVERED] > self._covered_count:

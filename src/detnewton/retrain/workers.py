@@ -12,6 +12,9 @@ from detnewton.retrain.messages import (
     WorkerProgress,
 )
 
+_MAX_UNREPORTED_SHARE = 0.125
+"""Progress is reported in steps of a row group, which is assumed to be at most this share of an allocation."""
+
 
 class Workload:
     """One worker's work on one request, in bytes along its allocation. A pair is (evaluated, loaded) bytes."""
@@ -46,17 +49,14 @@ class Workload:
         self.done_bytes = min(self.done_bytes, self._bounds[-1])
 
     def measure_progress(self) -> tuple[float, float, float, float]:
-        """Return the pair that is done, then the pair of the whole split that is in progress."""
+        """Return the pair that is done, then the pair that may be done without having been reported yet."""
         count, bounds, load_bounds = self.done_count, self._bounds, self._load_bounds
         if count == len(bounds) - 1:
             return bounds[-1], load_bounds[-1], 0.0, 0.0
-        size, load_size = bounds[count + 1] - bounds[count], load_bounds[count + 1] - load_bounds[count]
-        return (
-            self.done_bytes,
-            load_bounds[count] + load_size * (self.done_bytes - bounds[count]) / size,
-            size,
-            load_size,
-        )
+        load_share = (load_bounds[count + 1] - load_bounds[count]) / (bounds[count + 1] - bounds[count])
+        loaded_bytes = load_bounds[count] + load_share * (self.done_bytes - bounds[count])
+        unreported_bytes = min(bounds[count + 1] - self.done_bytes, _MAX_UNREPORTED_SHARE * bounds[-1])
+        return self.done_bytes, loaded_bytes, unreported_bytes, load_share * unreported_bytes
 
 
 class Worker:

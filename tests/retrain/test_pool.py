@@ -1,0 +1,195 @@
+"""A pool under faults, on the virtual clock: 24 workers in 3 sites, each with the times of 2.5M x 400."""
+
+import copy
+from dataclasses import replace
+from functools import cache
+
+import pytest
+
+from detnewton.formats.reports import MoveCause, RetrainState, WorkerState
+from detnewton.retrain.instructions import Allocate
+from detnewton.retrain.messages import RejectionReason, SplitFailure
+from tests.retrain.datasets import assert_optimal, create_pool, generate_large_hour
+from tests.retrain.faults import (
+    DELAY_SECONDS,
+    DeadWorkers,
+    LateReplies,
+    LoadFailures,
+    RandomStragglers,
+    SlowMachines,
+    UnreachableWorkers,
+    make_unusual,
+)
+from tests.retrain.simulated_worker import FULL_SHARE_BYTES
+from tests.retrain.simulation import Simulation, compute_model_gap
+
+HOURS = [generate_large_hour(hour) for hour in range(2)]
+PATHS = list(HOURS[0])
+NAMES = [worker.name for worker in create_pool(HOURS[0])]
+VICTIM = NAMES[3]
+
+
+@cache
+def run_first_hour():
+    simulation = Simulation(should_verify=False)
+    simulation.run_retrain(HOURS[0], workers=create_pool(HOURS[0]))
+    return simulation
+
+
+def run_warm(faults=None, reader_count=None, files=HOURS[1], **options):
+    simulation, first = Simulation(), run_first_hour()
+    simulation.blobs, simulation.published = copy.copy(first.blobs), first.published
+    options.setdefault("workers", create_pool(files, reader_count))
+    return simulation.run_retrain(files, faults=faults, **options)
+
+
+run_undisturbed = cache(lambda reader_count=None: run_warm(reader_count=reader_count))
+
+
+def assert_complete(result, files=HOURS[1]):
+    assert_optimal(result, files)
+    assert (result.model.coverage, result.model.missing_shards) == (1.0, [])
+
+
+def test_an_undisturbed_pool_reads_each_byte_once_and_moves_nothing():
+    result = run_undisturbed()
+    assert_complete(result)
+    assert not result.moves and not result.delays and not result.rejections
+    assert sum(result.count_read_bytes().values()) == pytest.approx(24 * FULL_SHARE_BYTES)
+    assert (result.model.label, result.model.row_count) == ("label", sum(len(r.labels) for r in HOURS[1].values()))
+
+
+@pytest.mark.parametrize(("reader_count", "limit"), [(None, 1.25), (2, 1.5)])
+@pytest.mark.parametrize(
+    ("create_faults", "cause"),
+    [
+        (lambda _: SlowMachines([VICTIM], disk=6), MoveCause.SLOW),
+        (lambda _: SlowMachines([VICTIM], cpu=20), MoveCause.SLOW),
+        (lambda _: UnreachableWorkers([VICTIM], start=1.5), MoveCause.SILENT),
+        (lambda _: UnreachableWorkers([VICTIM], start=3.3), MoveCause.SILENT),
+        (lambda last_round: DeadWorkers([VICTIM], start=0.1, round_number=last_round), MoveCause.DISCONNECTED),
+    ],
+    ids=["disk", "cpu", "cut-off", "cut-off-late", "killed"],
+)
+def test_one_faulty_machine_costs_no_data_and_little_time(reader_count, limit, create_faults, cause):
+    undisturbed = run_undisturbed(reader_count)
+    result = run_warm(create_faults(undisturbed.model.round_count), reader_count)
+    assert_complete(result)
+    assert result.seconds <= limit * undisturbed.seconds
+    assert cause in {move.cause for move in result.moves if move.worker == VICTIM}
+    assert sum(summary.moved_split_count for summary in result.summaries) == sum(m.split_count for m in result.moves)
+
+
+def test_slow_workers_with_unusual_data_cost_little_time():
+    files, slow_workers = make_unusual(HOURS[1], PATHS[:2]), [NAMES[0], NAMES[8]]
+    result = run_warm(SlowMachines(slow_workers, disk=20, cpu=20), 2, files, gate=False)
+    assert_complete(result, files)
+    assert result.seconds <= 1.5 * run_warm(None, 2, files, gate=False).seconds
+
+
+def test_a_late_reply_moves_nothing():
+    result = run_warm(RandomStragglers(NAMES, 0.02, seed=0))
+    assert_complete(result)
+    assert not result.moves
+    assert result.seconds < DELAY_SECONDS / 4
+
+
+def test_a_worker_whose_replies_are_always_late_loses_its_splits_once_they_are_awaited():
+    result = run_warm(LateReplies([VICTIM]))
+    assert_complete(result)
+    assert result.seconds < DELAY_SECONDS / 2
+
+
+def test_the_time_follows_the_capacity():
+    pool = create_pool(HOURS[1])
+    reduced = run_warm(DeadWorkers(NAMES[::3]))
+    doubled = run_warm(workers=[*pool, *(replace(worker, name=f"{worker.name}-new") for worker in pool)])
+    assert_complete(reduced)
+    assert_complete(doubled)
+    assert 1.3 < reduced.seconds / run_undisturbed().seconds < 1.7
+    assert doubled.seconds / run_undisturbed().seconds < 0.65
+
+
+def test_workers_that_join_during_the_load_take_a_share():
+    result = run_warm(DeadWorkers([name for index, name in enumerate(NAMES) if index % 8 >= 2], end=1.0))
+    assert_complete(result)
+    assert result.seconds < 1.5 * run_undisturbed().seconds
+
+
+def test_a_site_that_reconnects_keeps_its_splits():
+    result = run_warm(DeadWorkers(NAMES[:7], start=1.0, end=2.0))
+    assert_complete(result)
+    assert MoveCause.DISCONNECTED not in {move.cause for move in result.moves}
+
+
+def test_a_window_reads_only_its_new_hour_and_decays_the_others():
+    hours = [generate_large_hour(hour, worker_count=6, hour_bytes=FULL_SHARE_BYTES // 4) for hour in range(5)]
+    simulation, options = Simulation(), {"workers": create_pool(hours[0]), "half_life": 2.0}
+    simulation.run_retrain(hours[3], older=hours[2::-1], **options)
+    result = simulation.run_retrain(hours[4], older=hours[3:0:-1], **options)
+    assert result.outcome.state is RetrainState.PUBLISHED
+    assert compute_model_gap(result.model, hours[4], hours[3:0:-1]) <= 1e-8
+    assert max(result.count_read_bytes().values()) <= 1.2 * FULL_SHARE_BYTES / 4
+    assert (result.model.window, len(result.summaries[-1].shards)) == (4, 24)
+
+
+def test_an_old_owner_that_answers_after_a_move_is_not_counted():
+    result = run_warm(UnreachableWorkers([VICTIM], start=3.0, end=4.5))
+    assert_complete(result)
+    assert RejectionReason.STALE_ALLOCATION in {item.reason for item in result.rejections if item.worker == VICTIM}
+
+
+def test_a_leader_failure_in_the_middle_of_a_move_loses_nothing():
+    class FailoverAfterMove(DeadWorkers):
+        move_count = 0
+
+        def observe_instruction(self, instruction, now):
+            super().observe_instruction(instruction, now)
+            self.move_count += isinstance(instruction, Allocate) and now > self._start
+
+        def should_fail_over(self, now):
+            self.move_count += (is_due := self.move_count == 1)
+            return is_due
+
+    result = run_warm(FailoverAfterMove([VICTIM], start=0.1, round_number=2))
+    assert_complete(result)
+    assert len({summary.epoch for summary in result.summaries}) == 2
+    assert sum(result.count_read_bytes().values()) < 26 * FULL_SHARE_BYTES
+
+
+def test_a_corrupt_copy_is_replaced_by_the_other():
+    failure = SplitFailure(message="checksum mismatch", is_input_error=True)
+    result = run_warm(LoadFailures(PATHS, failure, workers=[VICTIM]), reader_count=2)
+    assert_complete(result)
+    assert MoveCause.FAILED in {move.cause for move in result.moves}
+
+
+def test_a_file_that_no_worker_can_read_is_declared_with_its_cause():
+    files = {f"{rows.site}/{path}": rows for path, rows in HOURS[1].items()}
+    path = next(iter(files))
+    result = run_warm(
+        LoadFailures([path], SplitFailure(message="column 'x1' has a null", is_input_error=True)), None, files
+    )
+    assert_optimal(result, files)
+    assert (result.model.missing_shards, result.outcome.shard_errors) == ([path], {path: "column 'x1' has a null"})
+    assert result.model.coverage == pytest.approx(23 / 24)
+
+
+def test_data_whose_readers_are_all_lost_follows_the_coverage_rule():
+    one_file = run_warm(DeadWorkers(NAMES[3:5]), reader_count=2)
+    assert_optimal(one_file, HOURS[1])
+    assert one_file.model.coverage == pytest.approx(23 / 24)
+    one_site = run_warm(DeadWorkers(NAMES[:8], end=100))
+    assert_complete(one_site)
+    assert one_site.seconds > 100
+    delay_time, reason = one_site.delays[0]
+    assert delay_time < 6 and "8 shards have no usable worker" in reason
+
+
+def test_progress_shows_each_workers_state():
+    progress = run_warm(UnreachableWorkers([VICTIM], start=0.5), timeout=2.5).progress
+    states = {activity.worker: activity.state for activity in progress.workers}
+    assert states == dict.fromkeys(NAMES, WorkerState.WORKING) | {VICTIM: WorkerState.SILENT}
+    assert all(0.4 < item.completed_share < 0.7 for item in progress.workers if item.worker != VICTIM)
+    (move,) = progress.moves
+    assert (move.worker, move.byte_count, move.recipient_count) == (VICTIM, FULL_SHARE_BYTES, 7)
