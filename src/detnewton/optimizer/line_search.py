@@ -1,9 +1,13 @@
 """Step control: the lengths that a round evaluates in one pass, and the comparison of two points."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from detnewton.numerics.summation import compute_dot
 from detnewton.optimizer.missing_splits import Value
+from detnewton.optimizer.result import MIN_OBJECTIVE
+from detnewton.optimizer.step import QuadraticModel
 from detnewton.optimizer.task import Frame
 
 LONG_STEP_GAP = 5e-3
@@ -12,6 +16,18 @@ _LONG_LENGTHS = (1.0, 0.75, 1.4, 0.4, 2.5, 0.1)
 _SLOW_LENGTHS = (1.0, 2.0, 4.0, 16.0, 0.5, 0.125)
 """Where a few extreme rows hold a column's curvature, a Newton step moves their margins by only about 1."""
 _BACKTRACKING_LENGTHS = (1.0, 0.25, 0.06, 0.015, 0.004, 0.001)
+
+
+class Outlook(NamedTuple):
+    """The leader's view at the newest point."""
+
+    quadratic: QuadraticModel
+    loss_gradient: np.ndarray
+    objective: float
+    step: np.ndarray
+    gap_estimate: float
+    best_length: float
+    """Below 1 if the quadratic model shows that the whole step is clearly too long."""
 
 
 def compute_objective(frame: Frame, point: np.ndarray, value: Value) -> float:
@@ -32,13 +48,29 @@ def compute_change(frame: Frame, point: np.ndarray, value: Value, other: np.ndar
     return compute_dot(slopes, frame.basis.subtract_points(point, other)) + l1_change
 
 
-def choose_lengths(gap_estimate: float, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:
+def assess_step(
+    quadratic: QuadraticModel, point: np.ndarray, value: Value, step: np.ndarray, is_averaged: bool
+) -> Outlook:
+    model, penalty = quadratic.model, quadratic.model.frame.penalty
+    gradient, objective = value.gradient + penalty.l2 * point, compute_objective(model.frame, point, value)
+    decrement = compute_dot(gradient, step) + compute_dot(penalty.l1, np.abs(point) - np.abs(point - step))
+    best_length = 1.0
+    if is_averaged:
+        # The workers' targets are noisy in proportion to the last step, which may be far longer than this one.
+        move, basis_gradient = model.convert_step(step), model.transform @ gradient
+        best_length = decrement / max(compute_dot(move, quadratic.solver.matrix @ move), 1e-300)
+        decrement = compute_dot(basis_gradient, quadratic.solver.solve(basis_gradient))
+    gap_estimate = abs(decrement) / (2 * max(objective, MIN_OBJECTIVE))
+    return Outlook(quadratic, value.gradient, objective, step, gap_estimate, min(1.0, max(0.0, best_length) / 0.8))
+
+
+def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:
     """Return the multiples of the step to evaluate. The Hessian belongs to the first."""
     if was_rejected:
         factors: tuple[float, ...] = _BACKTRACKING_LENGTHS
-    elif gap_estimate > LONG_STEP_GAP:
+    elif outlook.gap_estimate > LONG_STEP_GAP:
         factors = _LONG_LENGTHS
     else:
         factors = _SLOW_LENGTHS if is_slow or max_length < 1 else (1.0,)
     # Beyond an estimated gap of 1, the quadratic model predicts a negative objective.
-    return [factor * min(max_length, 1 / max(1.0, gap_estimate)) for factor in factors]
+    return [factor * min(max_length, outlook.best_length, 1 / max(1.0, outlook.gap_estimate)) for factor in factors]

@@ -1,7 +1,6 @@
 """The next round: its candidates, whether it needs new Hessians, and whether they are pooled."""
 
 import math
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,10 +9,9 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
-from detnewton.optimizer.line_search import LONG_STEP_GAP, choose_lengths
+from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, choose_lengths
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
-from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.request import EXACT_SETBACK_COUNT
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.start import compute_click_rate
@@ -27,18 +25,6 @@ _MAX_MOVEMENT = 0.7
 _MIN_FLOOR = 0.01
 _MIN_CONTRACTION = 10.0
 """Of the estimated gap: over two rounds, less is a setback; over one, less calls for a line search."""
-
-
-class Outlook(NamedTuple):
-    """The leader's view at the newest point."""
-
-    model: CurvatureModel
-    hessians: dict[str, np.ndarray]
-    """The reference, updated by the secant pairs."""
-    loss_gradient: np.ndarray
-    objective: float
-    step: np.ndarray
-    gap_estimate: float
 
 
 def is_cold_start_better(moments: ColumnMoments, point: np.ndarray, objective: float) -> bool:
@@ -68,7 +54,7 @@ def plan_step(
     state: OptimizerState, outlook: Outlook, responses: Responses, was_rejected: bool, needs_hessian: bool
 ) -> tuple[OptimizerState, float]:
     """Return the state with its next plan, and the intercept shift of the first candidate."""
-    model, point = outlook.model, state.points[-1]
+    model, point = outlook.quadratic.model, state.points[-1]
     estimates = [*state.gap_estimates, outlook.gap_estimate]
     state = replace(state, gap_estimates=estimates)
     if setback := "the step raised the objective" if was_rejected else _find_setback(state, responses):
@@ -84,13 +70,15 @@ def plan_step(
         tried_lengths = [length for length in state.plan.lengths if length > 0] or [state.max_length]
         state = replace(state, max_length=min(tried_lengths) / 4 if is_newton else 0.5)
     lengths = choose_lengths(
-        outlook.gap_estimate, state.max_length, is_slow and bool(state.pooling_reason), was_rejected
+        outlook, state.max_length, is_slow and bool(state.pooling_reason), was_rejected
     )
     if not get_method(state.settings).uses_reference:
         is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
     else:
         is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, outlook, is_slow)
-        if not has_reference or outlook.gap_estimate <= 0:
+        if not has_reference or outlook.best_length == 0:
+            lengths = [0.0]
+        elif state.setback_count and state.pooling_reason and responses.task.kind is RoundKind.POOLED and not is_newton:
             lengths = [0.0]
         elif was_rejected and not is_newton:
             # The direction is in doubt, so the Hessian is taken at the point itself.
@@ -112,7 +100,7 @@ def _find_setback(state: OptimizerState, responses: Responses) -> str:
     point, estimates = state.points[-1], state.gap_estimates
     if not point.is_complete and estimates[-1] < GAP_TOLERANCE:
         return ""
-    if len(estimates) > 2 and abs(estimates[-1]) > abs(estimates[-3]) / _MIN_CONTRACTION:
+    if len(estimates) > 2 and estimates[-1] > estimates[-3] / _MIN_CONTRACTION:
         return "the estimated gap falls slowly: " + ", ".join(f"{estimate:.2g}" for estimate in estimates[-3:])
     if state.pooling_reason or point.certificate is None or not responses.task.is_hessian_new:
         return ""
@@ -146,10 +134,10 @@ def _needs_hessian(state: OptimizerState, outlook: Outlook, is_slow: bool) -> bo
     if state.setback_count >= EXACT_SETBACK_COUNT or (is_slow and state.pooling_reason) or state.certificate is None:
         return True
     terms = sum_terms(point)
-    movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * abs(gap_estimate) * outlook.objective)
+    movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * gap_estimate * outlook.objective)
     if gap_estimate > _STALE_HESSIAN_GAP or movement > _MAX_MOVEMENT:
         return True
-    floor = compute_floor(outlook.model.frame, point, terms[Term.WEIGHT])
+    floor = compute_floor(outlook.quadratic.model.frame, point, terms[Term.WEIGHT])
     return floor < _MIN_FLOOR / 2 or (point.is_complete and gap_estimate < floor * GAP_TOLERANCE / 10)
 
 
@@ -190,16 +178,16 @@ def _compute_intercept_shift(state: OptimizerState, outlook: Outlook, length: fl
     assert state.moments is not None
     if state.points[-1].coefficients[:-1].any():
         return 0.0
-    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.model.frame.mean_curvature
+    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.quadratic.model.frame.mean_curvature
     return -(length**2) * min(2.0, variance / 2) * (1 - 2 * compute_click_rate(state.moments))
 
 
 def _predict_targets(outlook: Outlook, point: np.ndarray, candidates: list[np.ndarray]) -> dict[str, list[np.ndarray]]:
-    model, frame = outlook.model, outlook.model.frame
+    model, frame = outlook.quadratic.model, outlook.quadratic.model.frame
     targets: dict[str, list[np.ndarray]] = {group: [] for group in frame.group_shares}
     for candidate in candidates:
         move = model.convert_step(frame.basis.subtract_points(candidate, point))
-        changes = {g: share * outlook.hessians[g] @ move for g, share in frame.group_shares.items()}
+        changes = {g: share * outlook.quadratic.hessians[g] @ move for g, share in frame.group_shares.items()}
         for group, group_targets in targets.items():
             other_change = sum((change for g, change in changes.items() if g != group), np.zeros_like(move))
             group_targets.append(

@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
+from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.state import OptimizerState
@@ -19,7 +19,8 @@ _MAX_RAW_INFLATION = 1e22
 def is_ill_conditioned(model: CurvatureModel) -> bool:
     diagonal = np.diag(model.solver.matrix) / model.frame.mean_curvature
     is_out_of_range = not model.is_precise and max(diagonal.max(), 1 / diagonal.min()) > _MAX_DIAGONAL_RATIO
-    return is_out_of_range or model.solver.damping > 1e-14 or model.solver.compute_inflations().max() > _MAX_INFLATION
+    is_singular = model.solver.damping > MIN_DAMPING or model.solver.compute_inflations().max() > _MAX_INFLATION
+    return bool(is_out_of_range or is_singular)
 
 
 def improve_basis(model: CurvatureModel) -> CurvatureModel:

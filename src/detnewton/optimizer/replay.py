@@ -9,7 +9,7 @@ from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.step import LocalSteps, StepRecord, apply_step, compute_step, update_hessians
+from detnewton.optimizer.step import LocalSteps, QuadraticModel, StepRecord, apply_step, compute_step
 
 STEP_TOLERANCE = 1e-9
 
@@ -41,10 +41,9 @@ def verify_step(
         raise AuditError(f"P5: the decisions do not fit the round: {error}") from error
     origin, expected_step = points[-1].coefficients, np.zeros(model.dimension)
     if decision.length:
-        pairs = pairs[len(pairs) - decision.pair_count :]
-        hessians = update_hessians(model, pairs if decision.initial_scale is None else [])
+        quadratic = QuadraticModel(model, pairs[len(pairs) - decision.pair_count :], decision)
         gradient = missing_splits.estimate_value(frame, points).gradient
-        expected_step = compute_step(model, hessians, origin, gradient, pairs, local_steps, decision)
+        expected_step = compute_step(quadratic, origin, gradient, local_steps, decision)
     error_norm, norm = (np.linalg.norm(model.convert_step(s)) for s in (step.step - expected_step, expected_step))
     if not error_norm <= STEP_TOLERANCE * norm:
         raise AuditError(f"P5: the step differs from its recomputation by {error_norm:.3g} (norm {norm:.3g})")

@@ -75,7 +75,8 @@ class Responses:
 
     def collect_owed_terms(self, frame: Frame) -> list[dict[str, list[np.ndarray]]]:
         """Return, for each pending point and group, the terms of the reporters that owed it."""
-        layout, owed_terms = ContributionLayout(self.task), [defaultdict(list) for _ in self.task.pending]
+        layout = ContributionLayout(self.task)
+        owed_terms: list[dict[str, list[np.ndarray]]] = [defaultdict(list) for _ in self.task.pending]
         for response in self._responses if self.task.pending else ():
             rows = response.contribution.terms.reshape(-1, Term.GRADIENT + self.task.dimension)[len(self.task.points) :]
             for index, row in zip(layout.find_owed_points(response.splits), rows, strict=True):

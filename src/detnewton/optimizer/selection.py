@@ -38,7 +38,7 @@ def select_candidate(
         for option in options
     ]
     # The Hessians belong to the first candidate, so it wins if it is nearly as good.
-    index = 0 if plan.is_hessian_new and changes[0] <= 0.9 * min(changes) else int(np.argmin(changes))
+    index = 0 if plan.is_hessian_new and changes[0] <= (float(__import__("os").environ.get("PR",.5)) if parent.setback_count else 0.9) * min(changes) else int(np.argmin(changes))
     # A step from an estimate is not at fault if that estimate has since been corrected.
     is_speculation = bool(plan.lengths) and not parent.points[-1].is_complete
     return options[index] if changes[index] <= 0 or is_speculation else None

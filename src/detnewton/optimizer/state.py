@@ -29,7 +29,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The `Term` values of each group."""
     missing_splits: list[int]
     change: np.ndarray | None = None
-    """The reporters' estimate of the change since the point before: the loss less its linear term, then the gradient."""
+    """The reporters' estimate of the change since the last point: the loss less its linear term, then the gradient."""
     certificate: Certificate | None = None
     scores: dict[str, np.ndarray] = {}
     """Validation statistics by site."""

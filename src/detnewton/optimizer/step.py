@@ -59,33 +59,34 @@ class LocalSteps(NamedTuple):
     candidate: int
 
 
-def update_hessians(model: CurvatureModel, pairs: list[SecantPair]) -> dict[str, np.ndarray]:
-    """Return each group's reference after the BFGS update by its own gradient changes."""
-    hessians = dict(model.hessians)
-    for pair in pairs:
-        step = model.convert_step(pair.step)
-        for group, change in pair.changes.items():
-            hessians[group] = update_bfgs(hessians[group], step, model.transform @ change)
-    return hessians
+class QuadraticModel:
+    """Each group's reference after the BFGS updates by its own gradient changes, and the solver of their sum."""
+
+    def __init__(self, model: CurvatureModel, pairs: list[SecantPair], decision: Decision) -> None:
+        self.model, self.pairs, self.hessians = model, pairs, dict(model.hessians)
+        for pair in pairs if decision.initial_scale is None else ():
+            step = model.convert_step(pair.step)
+            for group, change in pair.changes.items():
+                self.hessians[group] = update_bfgs(self.hessians[group], step, model.transform @ change)
+        is_unchanged = not pairs and decision.damping == MIN_DAMPING
+        self.solver = model.solver if is_unchanged else CholeskySolver(model.sum_hessians(self.hessians), decision.damping)
 
 
 def compute_step(
-    model: CurvatureModel,
-    hessians: dict[str, np.ndarray],
+    quadratic: QuadraticModel,
     point: np.ndarray,
     loss_gradient: np.ndarray,
-    pairs: list[SecantPair],
     local_steps: LocalSteps | None,
     decision: Decision,
 ) -> np.ndarray:
-    """Return the step to subtract from `point`. `hessians` are `update_hessians` of `pairs`."""
+    """Return the step to subtract from `point`."""
+    model, pairs, hessians, solver = quadratic.model, quadratic.pairs, quadratic.hessians, quadratic.solver
     penalty = model.frame.penalty
     smooth_gradient = loss_gradient + penalty.l2 * point
     gradient = model.transform @ smooth_gradient
     if decision.initial_scale is not None:
         total_pairs = [_convert_pair(model, pair) for pair in pairs]
         return np.asarray(apply_inverse_bfgs(gradient, total_pairs, decision.initial_scale) @ model.transform)
-    solver = CholeskySolver(model.sum_hessians(hessians), decision.damping)
     if penalty.l1.any():
         matrix = model.restore_gradient(model.restore_gradient(solver.matrix).T)
         return -solve_lasso(matrix, smooth_gradient, point, penalty.l1)

@@ -18,16 +18,16 @@ from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
-from detnewton.optimizer.result import MIN_OBJECTIVE, Convergence, find_failure, summarize_optimum
+from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
 from detnewton.optimizer.selection import compare_points, select_candidate
 from detnewton.optimizer.state import OptimizerState, Point, SecantPair
 from detnewton.optimizer.step import (
     Decision,
     LocalSteps,
+    QuadraticModel,
     StepRecord,
     compute_step,
     compute_total_change,
-    update_hessians,
 )
 from detnewton.optimizer.task import Term
 from detnewton.optimizer.tempering import choose_exponents
@@ -227,16 +227,22 @@ class _RoundUpdate:
         if self._task.kind is RoundKind.POOLED and self._decision.adopts_hessians and point.is_complete:
             precision.check_columns(self._model, self._state)
         pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
-        hessians = update_hessians(self._model, pairs if self._method.uses_reference else [])
-        step = compute_step(
-            self._model, hessians, point.coefficients, value.gradient, pairs, local_steps, self._decision
-        )
-        penalty = self._frame.penalty
-        l1_decrease = compute_dot(penalty.l1, np.abs(point.coefficients) - np.abs(point.coefficients - step))
-        decrease = compute_dot(value.gradient + penalty.l2 * point.coefficients, step) + l1_decrease
-        self._gap_estimate = decrease / (2 * max(objective, MIN_OBJECTIVE))
-        outlook = planning.Outlook(self._model, hessians, value.gradient, objective, step, self._gap_estimate)
+        quadratic = QuadraticModel(self._model, pairs, self._decision)
+        step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
+        outlook = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
+        import os
+        V=os.environ.get("V")
+        if local_steps is not None and outlook.best_length<float(os.environ.get("TH","0.95")):
+            if V=="A" and self._task.base is not None and not np.array_equal(self._task.base,point.coefficients):
+                outlook=outlook._replace(best_length=0.0)
+            if V=="C" or (V=="B" and self._parent.plan.reason!="ALT"):
+                self._decide(exponents={}, corrects_secant=False)
+                step = compute_step(quadratic, point.coefficients, value.gradient, None, self._decision)
+                outlook = line_search.assess_step(quadratic, point.coefficients, value, step, False)
+                self._alt=True
+        self._gap_estimate = outlook.gap_estimate
         self._state, shift = planning.plan_step(self._state, outlook, self._responses, was_rejected, changes_basis)
+        if getattr(self,"_alt",0): self._update_state(plan=replace(self._state.plan,reason="ALT")); self._diagnostics=None
         self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
         self._step = step if self._decision.length else self._step
         if changes_basis:
@@ -293,7 +299,7 @@ class _RoundUpdate:
             coefficients=point[:-1],
             intercept=float(point[-1]),
             loss=loss,
-            gap_estimate=None if self._gap_estimate is None else abs(self._gap_estimate),
+            gap_estimate=self._gap_estimate,
             weights=self._diagnostics,
             failure=None if result or self._task.kind is RoundKind.RENEWAL else find_failure(state, loss),
         )

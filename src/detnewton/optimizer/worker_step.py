@@ -26,7 +26,8 @@ from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_momen
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
 
 
-class WeightedRows(NamedTuple):
+@dataclasses.dataclass(frozen=True)
+class WeightedRows:
     index: int
     rows: SplitRows
     decay: float
@@ -105,7 +106,7 @@ class WorkerStep:
         moment_parts: list[ColumnMoments] = []
 
         def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int]]]:
-            for index, rows, decay in splits:
+            for index, rows, decay in ((item.index, item.rows, item.decay) for item in splits):
                 owed = [position for position, missing in enumerate(missing_splits) if index in missing]
                 owed_indices.update(owed)
                 if task.base is None or any(task.pending[position].is_start for position in owed):
@@ -148,7 +149,7 @@ class WorkerStep:
         assert self._hessian is not None
         # Sample weights can be in any unit, so float32 is safe only within its exponent range.
         fits_float32 = not model.is_precise and 1e-6 < weight_sum < 1e18
-        packed = weight_sum * pack_symmetric(self._hessian.mean)
+        packed: np.ndarray = weight_sum * pack_symmetric(self._hessian.mean)
         return packed.astype(np.float32) if fits_float32 else packed
 
 
