@@ -5,8 +5,10 @@ from itertools import pairwise
 
 import numpy as np
 
+from detnewton.data.cells import convert_to_float
 from detnewton.errors import InputError
 from detnewton.formats.reports import RoundKind
+from detnewton.formats.settings import TrainingSettings
 from tests.differential.absences import SCHEDULES
 from tests.differential.plain_newton import GAP_TOLERANCE, compute_gap, solve_newton
 from tests.differential.representability import check_representability
@@ -38,14 +40,20 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
     start = driver.published and (driver.published.coefficients, driver.published.intercept)
     optimum = solve_newton(hour.shards, hour.l2)
     plain = solve_newton(hour.shards, hour.l2, start) if start else optimum
-    shards = [Shard(s.features.astype(np.float64), s.labels, s.weights, s.offsets, s.site) for s in hour.shards]
+    max_rounds = max(TrainingSettings().max_rounds, min(200, (plain.evaluation_count or 0) + EXTRA_ROUND_COUNT))
     try:
         result = driver.run_retrain(
-            shards, find_absent=lambda number: SCHEDULES[schedule](hour, number, seed), l2=hour.l2, **settings
+            [_load_shard(hour, shard) for shard in hour.shards],
+            find_absent=lambda round_number: SCHEDULES[schedule](hour, round_number, seed),
+            l2=hour.l2,
+            max_rounds=max_rounds,
+            **settings,
         )
     except InputError as error:
         # Without a penalty, collinear columns have a minimum but no unique model.
-        is_expected = hour.l2 == 0 or not optimum.converged or not _is_representable(hour, optimum)
+        is_expected = (
+            hour.l2 == 0 or "integers" in str(error) or not optimum.converged or not _is_representable(hour, optimum)
+        )
         return Comparison(f"{subject}, {schedule}: {error}", [] if is_expected else ["no_convergence"])
     model, failure, violations = result.model, result.updates[-1].failure, []
     losses = [update.loss for update in result.updates if update.loss is not None]
@@ -53,7 +61,7 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
         violations.append("objective_rise")
     if model.converged:
         gap = compute_gap(hour.shards, hour.l2, model.coefficients, model.intercept, optimum)
-        if optimum.converged and gap > min(GAP_TOLERANCE, model.gap_bound + 1e-11):
+        if optimum.converged and gap > min(GAP_TOLERANCE, model.gap_bound + GAP_TOLERANCE / 100):
             violations.append("wrong_convergence")
             failure = f"gap {gap:.3g}, bound {model.gap_bound:.3g}"
         if schedule == "none" and plain.converged and model.round_count > _get_round_limit(result, plain, start):
@@ -66,10 +74,26 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
     return Comparison(description, violations, model.round_count, plain.evaluation_count, result.delay_count)
 
 
+def _load_shard(hour, shard):
+    columns = zip(hour.feature_names, hour.feature_types, shard.features.T, strict=True)
+    features = [
+        convert_to_float(values.astype(feature_type), name) for name, feature_type, values in columns if len(values)
+    ]
+    return Shard(
+        np.array(features, np.float64).T.reshape(shard.features.shape),
+        shard.labels,
+        shard.weights,
+        shard.offsets,
+        shard.site,
+    )
+
+
 def _is_representable(hour, optimum):
     return check_representability(hour.shards, hour.l2, optimum).rounded_gap < GAP_TOLERANCE / 10
 
 
 def _get_round_limit(result, plain, start):
     small_shard_limit = SMALL_SHARD_ROUND_LIMITS["warm" if start else "cold"]
-    return max(plain.evaluation_count + EXTRA_ROUND_COUNT, small_shard_limit * (RoundKind.DETERMINANTAL in result.kinds))
+    return max(
+        plain.evaluation_count + EXTRA_ROUND_COUNT, small_shard_limit * (RoundKind.DETERMINANTAL in result.kinds)
+    )

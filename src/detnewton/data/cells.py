@@ -13,6 +13,8 @@ from detnewton.numerics.limits import MAX_MAGNITUDE
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
+_MIN_RELATIVE_RANGE = 1e-10
+"""At this range, rounding to float64 changes a cell by about a millionth of the range."""
 _BOOLEAN_PATTERNS = {"1": "(?i)^(true|t|yes)$", "0": "(?i)^(false|f|no)$"}
 
 
@@ -30,7 +32,20 @@ def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
             if len(chunk)
         ]
         values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
-        yield values.astype(np.result_type(dtype, np.float32), copy=False)
+        yield convert_to_float(values, name)
+
+
+def convert_to_float(values: np.ndarray, name: str) -> np.ndarray:
+    """Raise InputError for integers whose differences float64 would round."""
+    if values.dtype.kind in "iu" and values.itemsize == 8:
+        smallest, largest = int(values.min()), int(values.max())
+        magnitude = max(-smallest, largest)
+        if magnitude > 2**53 and 0 < largest - smallest < magnitude * _MIN_RELATIVE_RANGE:
+            raise InputError(
+                f"column {name!r} has integers from {smallest} to {largest}, whose differences float64 cannot "
+                "represent; subtract its offset or exclude the column"
+            )
+    return values.astype(np.result_type(values.dtype, np.float32), copy=False)
 
 
 def read_finite_values(span: RowSpan, name: str) -> np.ndarray:

@@ -19,6 +19,8 @@ from detnewton.optimizer.state import Certificate, Point
 from detnewton.optimizer.task import Curvature, Frame, Term
 
 GAP_TOLERANCE = 1e-8
+_MAX_MARGIN_CHANGE = 0.7
+"""The bound holds up to 1, but an extreme row that hides a large gap gives 1 to within rounding."""
 
 
 def build_certificate(responses: Responses, requested: CurvatureModel, pooled: CurvatureModel | None) -> Certificate:
@@ -77,4 +79,4 @@ def bound_gap(frame: Frame, reference: Reference | None, point: Point) -> float:
     # The series of the bound is 1/2 + m/6 + m**2/12 + ..., and sums to 1 at m = 1.
     excess = decrement * (1 / 2 + margin_change / 6 + margin_change**2 / 3)
     optimum = loss + frame.penalty.compute_value(point.coefficients) - excess
-    return excess / optimum if margin_change < 1 and optimum > 0 else math.inf
+    return excess / optimum if margin_change <= _MAX_MARGIN_CHANGE and optimum > 0 else math.inf

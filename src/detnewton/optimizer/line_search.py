@@ -68,7 +68,7 @@ def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejec
     """Return the multiples of the step to evaluate. The Hessian belongs to the first."""
     if was_rejected:
         factors: tuple[float, ...] = _BACKTRACKING_LENGTHS
-    elif outlook.gap_estimate > LONG_STEP_GAP:
+    elif outlook.gap_estimate > LONG_STEP_GAP and max_length == 1:
         factors = _LONG_LENGTHS
     else:
         factors = _SLOW_LENGTHS if is_slow or max_length < 1 else (1.0,)

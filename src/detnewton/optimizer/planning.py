@@ -23,6 +23,7 @@ _STALE_HESSIAN_GAP = 1e-4
 _MAX_MOVEMENT = 0.7
 """Hessians are computed anew before a step of this estimated gap, or one that may move a margin this far from them."""
 _MIN_FLOOR = 0.01
+_WORKERS_PER_SENDER = 32
 _MIN_CONTRACTION = 10.0
 """Of the estimated gap: over two rounds, less is a setback; over one, less calls for a line search."""
 
@@ -68,21 +69,15 @@ def plan_step(
     is_newton = state.pooling_point is not None and np.array_equal(state.pooling_point, point.coefficients)
     if was_rejected:
         tried_lengths = [length for length in state.plan.lengths if length > 0] or [state.max_length]
-        state = replace(state, max_length=min(tried_lengths) / 4 if is_newton else 0.5)
-    lengths = choose_lengths(
-        outlook, state.max_length, is_slow and bool(state.pooling_reason), was_rejected
-    )
+        state = replace(state, max_length=min(tried_lengths) / 4 if is_newton else 1.0)
+    lengths = choose_lengths(outlook, state.max_length, is_slow and bool(state.pooling_reason), was_rejected)
     if not get_method(state.settings).uses_reference:
         is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
     else:
         is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, outlook, is_slow)
-        if not has_reference or outlook.best_length == 0:
-            lengths = [0.0]
-        elif state.setback_count and state.pooling_reason and responses.task.kind is RoundKind.POOLED and not is_newton:
-            lengths = [0.0]
-        elif was_rejected and not is_newton:
-            # The direction is in doubt, so the Hessian is taken at the point itself.
-            lengths = [0.0, *lengths[:3]]
+        if not has_reference or outlook.best_length == 0 or (was_rejected and not is_newton):
+            lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
+            is_hessian_new = True
     shifts = [_compute_intercept_shift(state, outlook, length) for length in lengths]
     candidates = [
         apply_step(model.frame, point.coefficients, outlook.step, length, shift)
@@ -169,8 +164,12 @@ def _choose_kind(
 
 
 def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
-    """Return each group's largest worker. Its Hessian gives the convergence check something to be relative to."""
-    return [responses.workers[(responses.weights * mask).argmax()] for mask in responses.find_groups(frame).values()]
+    """Return each group's largest few workers. Their Hessian gives the convergence check something to be relative to."""
+    senders = []
+    for mask in responses.find_groups(frame).values():
+        largest = np.argsort(-responses.weights * mask, kind="stable")[: math.ceil(mask.sum() / _WORKERS_PER_SENDER)]
+        senders += [responses.workers[index] for index in largest]
+    return senders
 
 
 def _compute_intercept_shift(state: OptimizerState, outlook: Outlook, length: float) -> float:

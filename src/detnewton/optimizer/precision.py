@@ -46,9 +46,8 @@ def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
     """Raise InputError if other columns reproduce one to within rounding, and the penalty does not settle it."""
     if not model.is_precise:
         return
-    inverse_diagonal = np.square(model.solver.inverse_factor @ model.transform).sum(axis=0)
     inverse = model.restore_gradient(np.eye(model.dimension))
-    inflations = (inverse_diagonal * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
+    inflations = (model.compute_variances() * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
     if inflations.max(initial=0.0) > _MAX_RAW_INFLATION:
         raise InputError(
             f"column {state.feature_names[inflations.argmax()]!r} is a linear combination of other columns, so the "
@@ -56,6 +55,7 @@ def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
         )
 
 
-def find_extreme_column(moments: ColumnMoments, point: np.ndarray) -> int:
-    """Return the column with the largest term in a margin. Its rounding error is the largest too."""
-    return int((np.abs(point[:-1]) * np.maximum(np.abs(moments.minima), np.abs(moments.maxima))).argmax())
+def find_extreme_column(model: CurvatureModel, moments: ColumnMoments) -> int:
+    """Return the column through which the uncertainty of a coefficient moves a margin the most."""
+    magnitudes = np.maximum(np.abs(moments.minima), np.abs(moments.maxima)) * (moments.minima < moments.maxima)
+    return int((np.sqrt(model.compute_variances()[:-1]) * magnitudes).argmax())

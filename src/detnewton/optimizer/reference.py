@@ -65,6 +65,10 @@ class CurvatureModel:
         """Take `gradient`, or each column of a matrix, back from the basis."""
         return np.asarray(solve_triangular(self.transform, gradient, check_finite=False))
 
+    def compute_variances(self) -> np.ndarray:
+        """Return the diagonal of the inverse of the penalized Hessian, in the units of a step."""
+        return np.asarray(np.square(self.solver.inverse_factor @ self.transform).sum(axis=0))
+
     def subtract_rounding(self, hessian: np.ndarray) -> np.ndarray:
         return np.asarray(hessian - np.diag(self.rounding * np.diag(hessian)))
 

@@ -23,12 +23,12 @@ class Convergence(msgspec.Struct, frozen=True, kw_only=True, eq=False):
 
 
 def summarize_optimum(state: OptimizerState, model: CurvatureModel, optimum: Point, gap_bound: float) -> Convergence:
-    whitening, penalty = model.solver.inverse_factor @ model.transform, model.frame.penalty
-    variances = np.square(whitening).sum(axis=0)
+    variances, penalty = model.compute_variances(), model.frame.penalty
     parameter_count = float(
         np.maximum(0, 1 - penalty.l2 * variances) @ ((optimum.coefficients != 0) | (penalty.l1 == 0))
     )
-    variances[-1] = np.square(whitening @ np.append(-model.frame.basis.origins, 1.0)).sum()
+    intercept_row = model.transform @ np.append(-model.frame.basis.origins, 1.0)
+    variances[-1] = intercept_row @ model.solver.solve(intercept_row)
     errors = np.sqrt(variances / sum_terms(optimum)[Term.WEIGHT])
     return Convergence(
         gap_bound=gap_bound,
@@ -38,7 +38,7 @@ def summarize_optimum(state: OptimizerState, model: CurvatureModel, optimum: Poi
     )
 
 
-def find_failure(state: OptimizerState, objective: float | None) -> str | None:
+def find_failure(state: OptimizerState, model: CurvatureModel, objective: float | None) -> str | None:
     """Return why the retrain must end unconverged instead of running `state.plan`, if it must."""
     settings = state.settings
     if objective is not None and objective < MIN_OBJECTIVE:
@@ -54,7 +54,7 @@ def find_failure(state: OptimizerState, objective: float | None) -> str | None:
     if state.setback_count and not state.pooling_reason:
         return f"{reason}: the workers' Hessians do not support the steps; use curvature 'auto'"
     if is_stalled or state.setback_count:
-        name = state.feature_names[find_extreme_column(state.moments, state.accepted.coefficients)]
+        name = state.feature_names[find_extreme_column(model, state.moments)]
         remedy = "subtract its offset or clip it" if settings.l2 else "with l2 = 0 it may separate the labels; raise l2"
         return f"{reason}: column {name!r} has values too extreme for the gap to be verified in float64; {remedy}"
     return reason

@@ -2,13 +2,14 @@
 
 from typing import NamedTuple
 
-import numpy as np
-
 from detnewton.optimizer.line_search import compute_change
-from detnewton.optimizer.missing_splits import build_candidate, estimate_value
+from detnewton.optimizer.missing_splits import build_candidate, estimate_value, extend_points
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import OptimizerState, Point, SecantPair
 from detnewton.optimizer.task import Frame
+
+_GOOD_ENOUGH_SHARE = 0.9
+"""The Hessians belong to the first candidate, so it wins with this share of the best decrease."""
 
 
 class Selection(NamedTuple):
@@ -31,14 +32,14 @@ def select_candidate(
     options = [Selection(i, *build_candidate(parent, frame, responses, i)) for i in range(len(plan.candidates))]
     if not points:
         return options[0]
-    changes = [
-        0.0
-        if np.array_equal(option.point.coefficients, points[-1].coefficients)
-        else compare_points(frame, [*points, option.point], points)
-        for option in options
-    ]
-    # The Hessians belong to the first candidate, so it wins if it is nearly as good.
-    index = 0 if plan.is_hessian_new and changes[0] <= (float(__import__("os").environ.get("PR",.5)) if parent.setback_count else 0.9) * min(changes) else int(np.argmin(changes))
+    chains = [extend_points(points, option.point) for option in options]
+    # Comparing two candidates directly resolves differences that are lost beside their distance from the base.
+    index = 0
+    for other in range(1, len(chains)):
+        index = other if compare_points(frame, chains[other], chains[index]) < 0 else index
+    first_change, change = (compare_points(frame, chains[position], points) for position in (0, index))
+    if plan.is_hessian_new and first_change <= _GOOD_ENOUGH_SHARE * change:
+        index = 0
     # A step from an estimate is not at fault if that estimate has since been corrected.
     is_speculation = bool(plan.lengths) and not parent.points[-1].is_complete
-    return options[index] if changes[index] <= 0 or is_speculation else None
+    return options[index] if change <= 0 or is_speculation else None

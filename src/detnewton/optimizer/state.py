@@ -89,6 +89,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The trust region: the multiple of the next step around which the line search looks."""
     gap_estimates: list[float] = []
     """One for each round since the last setback."""
+    has_deferred_average: bool = False
+    """The last step came from the reference, although the workers sent theirs."""
     pooling_reason: str = ""
     """Once it is set, every new Hessian is pooled."""
     setback_count: int = 0

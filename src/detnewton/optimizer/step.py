@@ -69,7 +69,9 @@ class QuadraticModel:
             for group, change in pair.changes.items():
                 self.hessians[group] = update_bfgs(self.hessians[group], step, model.transform @ change)
         is_unchanged = not pairs and decision.damping == MIN_DAMPING
-        self.solver = model.solver if is_unchanged else CholeskySolver(model.sum_hessians(self.hessians), decision.damping)
+        self.solver = (
+            model.solver if is_unchanged else CholeskySolver(model.sum_hessians(self.hessians), decision.damping)
+        )
 
 
 def compute_step(

@@ -120,7 +120,7 @@ class _RoundUpdate:
         self._update_state(
             points=[*older, replace(newest, scores=self._responses.sum_scores(index))],
             pairs=[*state.pairs, pair] if pair else state.pairs,
-            max_length=min(1.0, 8 * lengths[index]) if pair and state.max_length < 1 else 1.0,
+            max_length=min(1.0, 2 * lengths[index]) if pair and state.pooling_reason else state.max_length,
         )
         if pair and self._task.is_hessian_new and index == 0:
             base = self._responses.stack_terms(self._frame, len(self._task.candidates))
@@ -230,19 +230,18 @@ class _RoundUpdate:
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
         outlook = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
-        import os
-        V=os.environ.get("V")
-        if local_steps is not None and outlook.best_length<float(os.environ.get("TH","0.95")):
-            if V=="A" and self._task.base is not None and not np.array_equal(self._task.base,point.coefficients):
-                outlook=outlook._replace(best_length=0.0)
-            if V=="C" or (V=="B" and self._parent.plan.reason!="ALT"):
-                self._decide(exponents={}, corrects_secant=False)
-                step = compute_step(quadratic, point.coefficients, value.gradient, None, self._decision)
-                outlook = line_search.assess_step(quadratic, point.coefficients, value, step, False)
-                self._alt=True
+        defers_average = outlook.best_length < 1 and not self._state.has_deferred_average
+        if defers_average:
+            # The average is mostly noise. After this shorter step, the next one will not be.
+            self._decide(exponents={}, corrects_secant=False)
+            step, self._diagnostics = (
+                compute_step(quadratic, point.coefficients, value.gradient, None, self._decision),
+                None,
+            )
+            outlook = line_search.assess_step(quadratic, point.coefficients, value, step, False)
+        self._update_state(has_deferred_average=defers_average)
         self._gap_estimate = outlook.gap_estimate
         self._state, shift = planning.plan_step(self._state, outlook, self._responses, was_rejected, changes_basis)
-        if getattr(self,"_alt",0): self._update_state(plan=replace(self._state.plan,reason="ALT")); self._diagnostics=None
         self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
         self._step = step if self._decision.length else self._step
         if changes_basis:
@@ -301,5 +300,5 @@ class _RoundUpdate:
             loss=loss,
             gap_estimate=self._gap_estimate,
             weights=self._diagnostics,
-            failure=None if result or self._task.kind is RoundKind.RENEWAL else find_failure(state, loss),
+            failure=None if result or self._task.kind is RoundKind.RENEWAL else find_failure(state, self._model, loss),
         )
