@@ -1,12 +1,14 @@
 """Options shared by several commands."""
 
 import argparse
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
 
+from detnewton.config.worker import parse_byte_count
 from detnewton.errors import InputError
 from detnewton.formats.settings import Curvature, TrainingSettings
 
@@ -31,7 +33,12 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
 
 def add_node_options(parser: argparse.ArgumentParser, name_help: str) -> None:
     parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
-    parser.add_argument("--name", required=True, help=name_help)
+    parser.add_argument("--name", type=_decode_unit_instance, required=True, help=name_help)
+
+
+def _decode_unit_instance(text: str) -> str:
+    r"""Decode systemd's `%i`, such as `shard\x3d0`. Its own `%I` would also turn every "-" into "/"."""
+    return re.sub(r"\\x([0-7][0-9a-f])", lambda match: chr(int(match[1], 16)), text)
 
 
 def parse_existing_directory(text: str) -> Path:
@@ -56,6 +63,22 @@ def parse_seconds(text: str) -> float:
     if not float(text) >= 0:
         raise argparse.ArgumentTypeError(f"expected a non-negative number of seconds, got {text!r}")
     return float(text)
+
+
+def _parse_memory_limit(text: str) -> int:
+    try:
+        return parse_byte_count(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from error
+
+
+def add_memory_limit_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--memory-limit",
+        type=_parse_memory_limit,
+        metavar="SIZE",
+        help="for each worker's rows, such as 400MB; what does not fit is read again in every round",
+    )
 
 
 def _split_list(text: str) -> list[str]:
@@ -86,6 +109,18 @@ def add_optimizer_options(parser: argparse.ArgumentParser) -> None:
     defaults = TrainingSettings()
     group = parser.add_argument_group("optimizer")
     group.add_argument("--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})")
+    group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
+    group.add_argument(
+        "--standardize",
+        action=argparse.BooleanOptionalAction,
+        help="penalize the coefficients of standardized columns, as Spark MLlib does",
+    )
+    group.add_argument(
+        "--window", type=int, metavar="N", help="train on the snapshot and the N - 1 complete ones before it"
+    )
+    group.add_argument(
+        "--half-life", type=float, metavar="N", help="halve a snapshot's weight for every N snapshots of age"
+    )
     group.add_argument(
         "--curvature",
         choices=[curvature.value for curvature in Curvature],

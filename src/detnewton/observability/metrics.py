@@ -7,7 +7,7 @@ former leader exports no stale values. Labels never hold shard or worker names, 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
 from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
@@ -19,6 +19,14 @@ METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _FINAL_STATES = (RetrainState.PUBLISHED, RetrainState.REJECTED, RetrainState.FAILED)
 _ROUND_BUCKETS = (0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 60, 120, 300)
 _RETRAIN_BUCKETS = (1, 3, 10, 30, 60, 120, 300, 600, 1200, 3600)
+
+
+@dataclass(frozen=True, kw_only=True)
+class ModelMetrics:
+    name: str
+    published_version: int | None
+    published_time: float | None
+    last_outcome: RetrainState | None
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -37,7 +45,8 @@ class ReplicaState:
     published_time: float | None = None
     """Unix time at which `published_model` was published."""
     last_outcome: RetrainState | None = None
-    """The state of the most recently finished retrain."""
+    """The state of the most recently finished publishing retrain. Like the three fields above, it is of `default`."""
+    models: list[ModelMetrics] = field(default_factory=list)
     progress: Progress | None = None
     """The active retrain's; None on a follower and on an idle leader."""
     retrain_age_seconds: float | None = None
@@ -96,6 +105,24 @@ class _StateCollector:
         for final_state in _FINAL_STATES:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)
         yield outcome
+        yield from _collect_model_gauges(self.state.models)
+
+
+def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFamily]:
+    versions = GaugeMetricFamily("detnewton_model_published_version", "The version in service.", labels=["model"])
+    times = GaugeMetricFamily(
+        "detnewton_model_published_timestamp_seconds", "Unix time of the last publication.", labels=["model"]
+    )
+    outcomes = GaugeMetricFamily(
+        "detnewton_model_last_retrain_state", "1 for the last publishing retrain's end.", labels=["model", "state"]
+    )
+    for model in models:
+        if model.published_version is not None and model.published_time is not None:
+            versions.add_metric([model.name], model.published_version)
+            times.add_metric([model.name], model.published_time)
+        for final_state in _FINAL_STATES:
+            outcomes.add_metric([model.name, final_state.value], final_state == model.last_outcome)
+    yield from (versions, times, outcomes)
 
 
 class CoordinatorMetrics:
@@ -115,7 +142,7 @@ class CoordinatorMetrics:
         # A series that starts at 0 lets increase() see its first increment.
         for counter, values in (
             (self._rounds, RoundKind),
-            (self._retrains, _FINAL_STATES),
+            (self._retrains, (*_FINAL_STATES, RetrainState.CANDIDATE)),
             (self._rejections, RejectionReason),
         ):
             for value in values:
@@ -140,6 +167,11 @@ class CoordinatorMetrics:
 
     def record_rejection(self, reason: RejectionReason) -> None:
         self._rejections.labels(reason).inc()
+
+    def record_certificate_expiry(self, expiry_time: float) -> None:
+        """Call it once, with the Unix time for the certificates that this process has loaded."""
+        description = "Unix time at which this replica's certificate or the CA's expires."
+        Gauge("detnewton_certificate_expiry_timestamp_seconds", description, registry=self._registry).set(expiry_time)
 
     def record_election(self) -> None:
         self._elections.inc()

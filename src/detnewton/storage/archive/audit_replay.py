@@ -16,7 +16,7 @@ from detnewton.formats.codec import decode_value
 from detnewton.formats.v1 import replay as v1_replay
 from detnewton.retrain.replay import VerifiedRound, verify_record
 from detnewton.storage.archive.audit_chain import check_equal
-from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.entry import Entry, ModelState
 from detnewton.storage.archive.index import IndexState, VersionIndex
 from detnewton.storage.archive.offline import read_blob
 
@@ -97,8 +97,9 @@ def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None)
     checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
     check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
     if verified.parent_checkpoint_digest is not None:
-        previous = parent.checkpoint if parent else None
-        is_resumable = previous is not None and not previous.is_final and previous.retrain_id == entry.retrain_id
+        state = parent.get_state(entry.model_name) if parent else ModelState()
+        previous = state.published_checkpoint if entry.is_renewal else state.get_checkpoint(entry.is_candidate)
+        is_resumable = previous and previous.is_final == entry.is_renewal and previous.retrain_id == entry.retrain_id
         expected_digest = previous.digest if previous is not None and is_resumable else None
         check_equal(
             version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
