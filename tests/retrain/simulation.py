@@ -195,7 +195,7 @@ class Simulation:
             )
             for (age, shard), entries in shard_files.items()
         ]
-        if any(rows.weights is not None for rows in files.values()):
+        if any(rows.weights is not None and (rows.weights != 1).any() for rows in files.values()):
             settings.setdefault("weight", "weight")
         settings = TrainingSettings(window=len(self._window), **settings)
         self._spec = RetrainSpec(snapshot=self._snapshots[0], manifest=[], settings=settings)

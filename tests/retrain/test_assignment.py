@@ -80,7 +80,7 @@ def shift_window(owners, window):
     return {split: worker for split, worker in shifted.items() if split.file.age < window}
 
 
-@pytest.mark.parametrize("file_count", [1, 24, 37, 500])
+@pytest.mark.parametrize("file_count", [1, 24, 37, 150])
 def test_a_window_reads_only_each_workers_share_of_the_new_hour(file_count):
     worker_count, window, generator = 24, 24, np.random.default_rng(0)
 

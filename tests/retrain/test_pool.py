@@ -134,7 +134,7 @@ def test_a_window_reads_only_its_new_hour_and_decays_the_others():
 
 
 def test_an_old_owner_that_answers_after_a_move_is_not_counted():
-    result = run_warm(UnreachableWorkers([VICTIM], start=3.0, end=4.5))
+    result = run_warm(UnreachableWorkers([VICTIM], start=1.5, end=4.0))
     assert_complete(result)
     assert RejectionReason.STALE_ALLOCATION in {item.reason for item in result.rejections if item.worker == VICTIM}
 

@@ -79,7 +79,7 @@ class RoundSupervisor:
         worker.record_progress(report, round_number)
         if report.round_number == round_number:
             self._liveness.record_response(worker, now)
-        if worker.workload.done_bytes > done_bytes:
+        if worker.workload.done_bytes > done_bytes and not worker.is_blocked:
             self.reporter.record_advance(now)
 
     def add_submission(self, current: Round, submission: Submission, now: float) -> list[Rejection]:
