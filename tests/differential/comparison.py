@@ -14,6 +14,9 @@ from tests.differential.plain_newton import GAP_TOLERANCE, compute_gap, solve_ne
 from tests.differential.representability import check_representability
 from tests.optimizer.driver import Driver, Shard, describe_rounds
 
+LOSS_ROUNDING = 1e-10
+"""The loss is computed in float64, with coefficients that may cancel."""
+SEPARATED_MARGIN = 20
 EXTRA_ROUND_COUNT = 3
 SMALL_SHARD_ROUND_LIMITS = {"warm": 7, "cold": 11}
 """For retrains in which determinantal averaging runs on these small shards."""
@@ -57,7 +60,7 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
         return Comparison(f"{subject}, {schedule}: {error}", [] if is_expected else ["no_convergence"])
     model, failure, violations = result.model, result.updates[-1].failure, []
     losses = [update.loss for update in result.updates if update.loss is not None]
-    if any(later > earlier * (1 + 1e-14) for earlier, later in pairwise(losses)):
+    if any(later > earlier * (1 + LOSS_ROUNDING) for earlier, later in pairwise(losses)):
         violations.append("objective_rise")
     if model.converged:
         gap = compute_gap(hour.shards, hour.l2, model.coefficients, model.intercept, optimum)
@@ -66,7 +69,7 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
             failure = f"gap {gap:.3g}, bound {model.gap_bound:.3g}"
         if schedule == "none" and plain.converged and model.round_count > _get_round_limit(result, plain, start):
             violations.append("round_count")
-    elif optimum.converged and _is_representable(hour, optimum):
+    elif optimum.converged and _is_representable(hour, optimum) and _is_attained(hour, optimum):
         violations.append("no_convergence")
     elif optimum.converged and "column 'x" not in failure:
         violations.append("unnamed_column")
@@ -86,6 +89,13 @@ def _load_shard(hour, shard):
         shard.offsets,
         shard.site,
     )
+
+
+def _is_attained(hour, optimum):
+    """Without a penalty, separated rows leave an infimum that no model attains. The product must say so."""
+    features = np.vstack([shard.features for shard in hour.shards])
+    margins = features @ np.array(optimum.coefficients, np.longdouble) + np.longdouble(optimum.intercept)
+    return hour.l2 > 0 or np.abs(margins).max() < SEPARATED_MARGIN
 
 
 def _is_representable(hour, optimum):

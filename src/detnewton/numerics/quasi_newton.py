@@ -21,7 +21,7 @@ def apply_inverse_bfgs(
 ) -> np.ndarray:
     """Return the L-BFGS step (Nocedal and Wright, algorithm 7.4). `pairs` are ordered from oldest to newest."""
     if not pairs:
-        return initial_scale * gradient
+        return np.asarray(initial_scale * gradient)
     move, change = pairs[-1]
     coefficient = compute_dot(move, gradient) / compute_dot(move, change)
     step = apply_inverse_bfgs(gradient - coefficient * change, pairs[:-1], initial_scale)

@@ -7,11 +7,14 @@ import numpy as np
 from detnewton.numerics.summation import compute_dot
 from detnewton.optimizer.missing_splits import Value
 from detnewton.optimizer.result import MIN_OBJECTIVE
+from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.step import QuadraticModel
 from detnewton.optimizer.task import Frame
 
 LONG_STEP_GAP = 5e-3
 """Above this estimated gap, the Hessian changes too much over one step for the quadratic model to hold."""
+_LOSS_ROUNDING = 1e-11
+"""Large coefficients that cancel leave a relative error of up to about this in the loss."""
 _LONG_LENGTHS = (1.0, 0.75, 1.4, 0.4, 2.5, 0.1)
 _SLOW_LENGTHS = (1.0, 2.0, 4.0, 16.0, 0.5, 0.125)
 """Where a few extreme rows hold a column's curvature, a Newton step moves their margins by only about 1."""
@@ -41,7 +44,7 @@ def compute_change(frame: Frame, point: np.ndarray, value: Value, other: np.ndar
     """
     objective = compute_objective(frame, other, other_value)
     change = compute_objective(frame, point, value) - objective
-    if abs(change) > 1e-14 * objective:
+    if abs(change) > _LOSS_ROUNDING * objective:
         return change
     slopes = (value.gradient + other_value.gradient + frame.penalty.l2 * (point + other)) / 2
     l1_change = compute_dot(frame.penalty.l1, np.abs(point) - np.abs(other))
@@ -64,6 +67,13 @@ def assess_step(
     return Outlook(quadratic, value.gradient, objective, step, gap_estimate, min(1.0, max(0.0, best_length) / 0.8))
 
 
+def resize_region(state: OptimizerState, selected_index: int | None) -> float:
+    """Return the next `max_length`: twice the selected length, or a quarter of the shortest if all were rejected."""
+    lengths = state.plan.lengths
+    length = min(lengths) / 4 if selected_index is None else 2 * lengths[selected_index]
+    return min(1.0, length * max([1.0, *state.gap_estimates[-1:]]))
+
+
 def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:
     """Return the multiples of the step to evaluate. The Hessian belongs to the first."""
     if was_rejected:
@@ -73,4 +83,4 @@ def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejec
     else:
         factors = _SLOW_LENGTHS if is_slow or max_length < 1 else (1.0,)
     # Beyond an estimated gap of 1, the quadratic model predicts a negative objective.
-    return [factor * min(max_length, outlook.best_length, 1 / max(1.0, outlook.gap_estimate)) for factor in factors]
+    return [factor * min(max_length, outlook.best_length) / max(1.0, outlook.gap_estimate) for factor in factors]

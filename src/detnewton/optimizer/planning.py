@@ -9,7 +9,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
-from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, choose_lengths
+from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, choose_lengths, resize_region
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_SETBACK_COUNT
@@ -56,20 +56,19 @@ def plan_step(
 ) -> tuple[OptimizerState, float]:
     """Return the state with its next plan, and the intercept shift of the first candidate."""
     model, point = outlook.quadratic.model, state.points[-1]
+    is_newton = state.newton_point is not None and np.array_equal(state.newton_point, point.coefficients)
+    if was_rejected:
+        state = replace(state, max_length=resize_region(state, None) if is_newton and any(state.plan.lengths) else 1.0)
     estimates = [*state.gap_estimates, outlook.gap_estimate]
     state = replace(state, gap_estimates=estimates)
-    if setback := "the step raised the objective" if was_rejected else _find_setback(state, responses):
+    if outlook.gap_estimate > 1 and model.reference is not None and not is_newton:
+        # The model predicts a negative objective, so its curvature is wrong or its gradient is only an estimate.
+        state, was_rejected = replace(state, awaits_all=True), True
+    if setback := "the step did not lower the objective" if was_rejected else _find_setback(state, responses):
         state = _record_setback(state, setback)
     has_reference, is_long = model.reference is not None, outlook.gap_estimate > LONG_STEP_GAP
     state = _require_pooling(state, has_reference, is_long)
-    is_slow = (
-        len(estimates) > 1
-        and GAP_TOLERANCE * (not point.is_complete) < estimates[-1] > estimates[-2] / _MIN_CONTRACTION
-    )
-    is_newton = state.pooling_point is not None and np.array_equal(state.pooling_point, point.coefficients)
-    if was_rejected:
-        tried_lengths = [length for length in state.plan.lengths if length > 0] or [state.max_length]
-        state = replace(state, max_length=min(tried_lengths) / 4 if is_newton else 1.0)
+    is_slow = len(estimates) > 1 and estimates[-1] > estimates[-2] / _MIN_CONTRACTION and not _is_settling(state)
     lengths = choose_lengths(outlook, state.max_length, is_slow and bool(state.pooling_reason), was_rejected)
     if not get_method(state.settings).uses_reference:
         is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
@@ -90,10 +89,16 @@ def plan_step(
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
 
+def _is_settling(state: OptimizerState) -> bool:
+    """Return whether only absent splits may keep the newest points from being verified."""
+    recent = state.gap_estimates[-len(state.points) - 1 :]
+    return not state.points[-1].is_complete and recent[-1] < GAP_TOLERANCE <= max(recent)
+
+
 def _find_setback(state: OptimizerState, responses: Responses) -> str:
     assert state.frame is not None
     point, estimates = state.points[-1], state.gap_estimates
-    if not point.is_complete and estimates[-1] < GAP_TOLERANCE:
+    if _is_settling(state):
         return ""
     if len(estimates) > 2 and estimates[-1] > estimates[-3] / _MIN_CONTRACTION:
         return "the estimated gap falls slowly: " + ", ".join(f"{estimate:.2g}" for estimate in estimates[-3:])
@@ -145,7 +150,7 @@ def _choose_kind(
     if not method.uses_reference:
         is_hessian_new &= not is_long
         kind, reason = RoundKind.POOLED if is_hessian_new else RoundKind.GRADIENT, "curvature is lbfgs"
-    elif state.pooling_reason and (is_hessian_new or state.pooling_point is None):
+    elif state.pooling_reason and (is_hessian_new or not state.has_pooled):
         kind, reason, is_hessian_new = RoundKind.POOLED, state.pooling_reason, True
     elif state.pooling_reason or not method.uses_local_steps:
         kind, reason = RoundKind.GRADIENT, "the reference is near enough"
@@ -164,7 +169,7 @@ def _choose_kind(
 
 
 def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
-    """Return each group's largest few workers. Their Hessian gives the convergence check something to be relative to."""
+    """Return each group's largest few workers. The convergence check needs a matrix to be relative to."""
     senders = []
     for mask in responses.find_groups(frame).values():
         largest = np.argsort(-responses.weights * mask, kind="stable")[: math.ceil(mask.sum() / _WORKERS_PER_SENDER)]

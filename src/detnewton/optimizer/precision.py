@@ -3,11 +3,9 @@
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.errors import InputError
 from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.reference import CurvatureModel
-from detnewton.optimizer.state import OptimizerState
 
 _MAX_INFLATION = 3e4
 """At this variance inflation, the rounding allowance of a float32 Hessian is about an eighth of its curvature."""
@@ -23,36 +21,32 @@ def is_ill_conditioned(model: CurvatureModel) -> bool:
     return bool(is_out_of_range or is_singular)
 
 
-def improve_basis(model: CurvatureModel) -> CurvatureModel:
+def improve_basis(model: CurvatureModel, is_beyond_precision: bool) -> CurvatureModel:
     """Return the same reference in a basis in which the next Hessian is more accurate.
 
     The first change is to float64 and to the origins as centres, since a mean can be far from the rows that have
-    curvature. Any later one whitens the rows before their products are taken.
+    curvature. Later ones whiten the rows before their products are taken, until that would only magnify rounding.
     """
     assert model.reference is not None
-    if model.is_precise:
+    if model.is_precise and not is_beyond_precision:
         # Factorizing in reverse order keeps the transform upper triangular.
         conversion = CholeskySolver(model.solver.matrix[::-1, ::-1], model.rounding).inverse_factor[::-1, ::-1]
         transform = conversion @ model.transform
     else:
-        transform = np.diag(np.diag(model.transform))
+        transform = np.diag(np.append(1 / model.frame.basis.scales, 1.0))
         conversion = transform @ model.restore_gradient(np.eye(model.dimension))
     damping = np.diag(model.rounding * np.diag(model.solver.matrix))
     hessians = {g: pack_symmetric(conversion @ (h + damping) @ conversion.T) for g, h in model.hessians.items()}
     return CurvatureModel(model.frame, replace(model.reference, transform=pack_symmetric(transform), hessians=hessians))
 
 
-def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
-    """Raise InputError if other columns reproduce one to within rounding, and the penalty does not settle it."""
+def find_dependent_column(model: CurvatureModel) -> int | None:
+    """Return a column that others reproduce to within rounding, if the penalty does not settle it."""
     if not model.is_precise:
-        return
+        return None
     inverse = model.restore_gradient(np.eye(model.dimension))
     inflations = (model.compute_variances() * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
-    if inflations.max(initial=0.0) > _MAX_RAW_INFLATION:
-        raise InputError(
-            f"column {state.feature_names[inflations.argmax()]!r} is a linear combination of other columns, so the "
-            f"optimum is not unique with l2 = {state.settings.l2:g}: raise l2, or remove the column"
-        )
+    return int(inflations.argmax()) if inflations.max(initial=0.0) > _MAX_RAW_INFLATION else None
 
 
 def find_extreme_column(model: CurvatureModel, moments: ColumnMoments) -> int:

@@ -42,6 +42,7 @@ def create_state(
         feature_names=feature_names,
         current_point=_convert_model(published_model, feature_names),
         plan=_plan_start(np.zeros(len(feature_names) + 1) if start is None else start, "the workers load their splits"),
+        is_warm=start is not None,
         reference_digest=previous.reference_digest if previous and carries_reference else None,
     )
 
@@ -60,13 +61,17 @@ def change_splits(state: OptimizerState, added: list[int], removed: list[int]) -
     return replace(state, points=points)
 
 
-def restart_optimizer(state: OptimizerState, reason: str, *, awaits_all: bool = False) -> OptimizerState:
-    """Return to a starting round at the best point so far. Only the reference survives."""
+def restart_optimizer(
+    state: OptimizerState, reason: str, *, awaits_all: bool = False, is_cold: bool = False
+) -> OptimizerState:
+    """Return to a starting round, at the best point so far or else at 0. Only the reference survives."""
+    point = (state.accepted or state.points[0]).coefficients
     return OptimizerState(
         settings=state.settings,
         feature_names=state.feature_names,
         current_point=state.current_point,
-        plan=replace(_plan_start((state.accepted or state.points[0]).coefficients, reason), is_awaited=awaits_all),
+        plan=replace(_plan_start(np.zeros_like(point) if is_cold else point, reason), is_awaited=awaits_all),
+        is_warm=state.is_warm and not is_cold,
         round_count=state.round_count,
         pooled_round_count=state.pooled_round_count,
         reference_digest=state.reference_digest,
@@ -76,7 +81,7 @@ def restart_optimizer(state: OptimizerState, reason: str, *, awaits_all: bool = 
 
 def plan_renewal(state: OptimizerState) -> OptimizerState | None:
     """Return the state that asks for the Hessians which the workers hold, unless the reference already has them."""
-    if state.pooling_point is not None or not get_method(state.settings).may_pool or state.accepted is None:
+    if state.has_pooled or not get_method(state.settings).may_pool or state.accepted is None:
         return None
     plan = Plan(kind=RoundKind.RENEWAL, reason="the next retrain's reference", candidates=[state.accepted.coefficients])
     return replace(state, plan=plan, points=[state.accepted])
@@ -111,7 +116,9 @@ def build_frame(
     method = get_method(state.settings)
     if method.always_pools:
         pooling_reason = "l1 is set" if state.settings.l1 else f"curvature is {state.settings.curvature}"
-    return replace(state, frame=frame, moments=moments, pooling_reason=pooling_reason * method.may_pool), reference
+    return replace(
+        state, frame=frame, moments=moments, pooling_reason=(state.pooling_reason or pooling_reason) * method.may_pool
+    ), reference
 
 
 def refresh_frame(state: OptimizerState, responses: Responses) -> OptimizerState:

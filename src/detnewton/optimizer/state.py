@@ -68,6 +68,9 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     current_point: np.ndarray | None
     """The model in service, for the release gate."""
     plan: Plan
+    is_warm: bool = False
+    abandoned_objective: float | None = None
+    """That of the accepted point when a warm start was abandoned."""
     round_count: int = 0
     pooled_round_count: int = 0
     reference_digest: str | None = None
@@ -81,8 +84,10 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     pairs: list[SecantPair] = []
     hessian_point: np.ndarray | None = None
     certificate: Certificate | None = None
-    pooling_point: np.ndarray | None = None
-    """Where the reference was pooled, if that was in this retrain."""
+    has_pooled: bool = False
+    """The reference was pooled in this retrain."""
+    newton_point: np.ndarray | None = None
+    """Where it was pooled, if no split was absent."""
     movement_rate: float = 0.0
     """The largest change of a margin over the last step, divided by the root of its curvature."""
     max_length: float = 1.0

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RoundKind, WeightDiagnostics
 from detnewton.numerics.summation import compute_dot
@@ -33,6 +34,7 @@ from detnewton.optimizer.task import Term
 from detnewton.optimizer.tempering import choose_exponents
 
 _PAIR_COUNT = 4
+_BLOCKED_LENGTH = 1e-3
 _LBFGS_PAIR_COUNT = 20
 _MAX_MISSED_ROUND_COUNT = 4
 """With a random 2% absent in each round, one of 800 workers misses 3 rounds in a row too often, and 4 rarely."""
@@ -57,7 +59,7 @@ class Update(Convergence, frozen=True, kw_only=True, eq=False):
 
 def apply_round(state: OptimizerState, reference: Reference | None, inputs: RoundInputs) -> Update:
     """Raise InputError if the objective has no unique optimum."""
-    with np.errstate(over="ignore", under="ignore"):
+    with np.errstate(all="ignore"):
         return _RoundUpdate(state, reference, Responses(build_task(state), inputs)).compute_update()
 
 
@@ -75,6 +77,7 @@ class _RoundUpdate:
         self._model = CurvatureModel(self._frame, reference)
         self._decision = Decision(uses_reference=reference is not None)
         self._step = np.zeros(self._task.dimension)
+        self._is_beyond_precision = False
         self._gap_estimate: float | None = None
         self._diagnostics: WeightDiagnostics | None = None
 
@@ -99,7 +102,7 @@ class _RoundUpdate:
         if update := self._accept_points(self._state.points[-1:]):
             return update
         was_rejected |= self._discard_speculation()
-        return self._await_slow_splits() or self._take_step(was_rejected)
+        return self._await_slow_splits() or self._abandon_warm_start() or self._take_step(was_rejected)
 
     def _update_state(self, **changes: object) -> None:
         self._state = replace(self._state, **changes)
@@ -120,7 +123,7 @@ class _RoundUpdate:
         self._update_state(
             points=[*older, replace(newest, scores=self._responses.sum_scores(index))],
             pairs=[*state.pairs, pair] if pair else state.pairs,
-            max_length=min(1.0, 2 * lengths[index]) if pair and state.pooling_reason else state.max_length,
+            max_length=line_search.resize_region(state, index) if pair and state.pooling_reason else state.max_length,
         )
         if pair and self._task.is_hessian_new and index == 0:
             base = self._responses.stack_terms(self._frame, len(self._task.candidates))
@@ -162,11 +165,13 @@ class _RoundUpdate:
             self._adopt_hessians()
         is_pooled, certificate = task.kind is RoundKind.POOLED, None
         if self._decision.adopts_hessians:
+            self._check_columns()
             older = [replace(point, certificate=None) for point in older]
-            self._update_state(pooling_point=task.hessian_point if is_pooled else None)
+            is_whole = is_pooled and not self._responses.inputs.absent_splits
+            self._update_state(has_pooled=is_pooled, newton_point=task.hessian_point if is_whole else None)
             if self._method.uses_reference:
                 self._update_state(pairs=[])
-        if index is not None and is_pooled == self._decision.adopts_hessians:
+        if index is not None and is_pooled == self._decision.adopts_hessians and not self._is_beyond_precision:
             certificate = convergence.build_certificate(self._responses, requested, self._model if is_pooled else None)
         if np.array_equal(task.hessian_point, newest.coefficients):
             newest = replace(newest, sums={g: s * (np.arange(len(s)) != Term.MOVEMENT) for g, s in newest.sums.items()})
@@ -174,6 +179,16 @@ class _RoundUpdate:
             certificate = None  # This point's movement was measured from another Hessian point.
         points = [*older, replace(newest, certificate=certificate)]
         self._update_state(points=points, certificate=certificate, hessian_point=task.hessian_point)
+
+    def _check_columns(self) -> None:
+        column = precision.find_dependent_column(self._model)
+        self._is_beyond_precision = column is not None
+        is_whole = self._task.kind is RoundKind.POOLED and not self._responses.inputs.absent_splits
+        if column is not None and is_whole and self._state.settings.l2 == 0:
+            raise InputError(
+                f"column {self._state.feature_names[column]!r} is a linear combination of other columns, so the "
+                "optimum is not unique with l2 = 0: set l2 above 0, or remove the column"
+            )
 
     def _adopt_hessians(self) -> None:
         if means := self._responses.average_hessians(self._frame):
@@ -206,6 +221,33 @@ class _RoundUpdate:
         self._state = planning.plan_awaited_round(state, origin.coefficients, "slow splits are awaited")
         return self._stay_at(origin)
 
+    def _abandon_warm_start(self) -> Update | None:
+        """Start again from 0 if late splits show that the warm start is worse, or if the steps are blocked.
+
+        An extreme row that the warm start has saturated shows no curvature until a step has overshot it, whereas from
+        0 it guides every step.
+        """
+        state = self._state
+        if not state.is_warm or state.accepted is None or self._task.frame is None:
+            return None
+        is_worse = planning.is_cold_start_better(
+            self._moments, state.accepted.coefficients, self._compute_loss() or 0.0
+        )
+        if not is_worse and state.max_length > _BLOCKED_LENGTH:
+            return None
+        reason = "the warm start is worse than a cold one"
+        restarted = start.restart_optimizer(state, reason, awaits_all=state.awaits_all, is_cold=True)
+        self._state = replace(restarted, abandoned_objective=self._compute_loss(), pooling_reason=state.pooling_reason)
+        return self._stay_at(state.accepted)
+
+    def _compute_loss(self) -> float | None:
+        """Return the lowest exact objective so far."""
+        accepted, abandoned = self._state.accepted, self._state.abandoned_objective
+        if accepted is None:
+            return abandoned
+        value = missing_splits.estimate_value(self._frame, [accepted])
+        return min(line_search.compute_objective(self._frame, accepted.coefficients, value), abandoned or math.inf)
+
     def _take_step(self, was_rejected: bool) -> Update:
         point = self._state.points[-1]
         value = missing_splits.estimate_value(self._frame, self._state.points)
@@ -213,7 +255,7 @@ class _RoundUpdate:
         self._decide(origin_round=point.round_number)
         if self._task.frame is None and planning.is_cold_start_better(self._moments, point.coefficients, objective):
             self._model = CurvatureModel(self._frame, None)
-            self._state = planning.plan_cold_start(self._state, self._responses)
+            self._state = planning.plan_cold_start(replace(self._state, is_warm=False), self._responses)
             self._decide(
                 uses_reference=False, restarts_cold=True, intercept_shift=float(self._state.plan.candidates[0][-1])
             )
@@ -221,11 +263,9 @@ class _RoundUpdate:
         is_new_reference = self._decision.adopts_hessians or (
             self._task.frame is None and self._decision.uses_reference
         )
-        changes_basis = is_new_reference and precision.is_ill_conditioned(self._model)
+        changes_basis = is_new_reference and (self._is_beyond_precision or precision.is_ill_conditioned(self._model))
         if changes_basis:
             self._decide(damping=self._model.rounding, changes_basis=True)
-        if self._task.kind is RoundKind.POOLED and self._decision.adopts_hessians and point.is_complete:
-            precision.check_columns(self._model, self._state)
         pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
@@ -245,9 +285,9 @@ class _RoundUpdate:
         self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
         self._step = step if self._decision.length else self._step
         if changes_basis:
-            self._model = precision.improve_basis(self._model)
+            self._model = precision.improve_basis(self._model, self._is_beyond_precision)
             points = [replace(point, certificate=None) for point in self._state.points]
-            self._update_state(points=points, certificate=None, pooling_point=None)
+            self._update_state(points=points, certificate=None, has_pooled=False, newton_point=None)
         return self._build_update(self._state.plan.candidates[0])
 
     def _choose_pairs(self, objective: float) -> list[SecantPair]:
@@ -282,13 +322,10 @@ class _RoundUpdate:
         return self._build_update(origin.coefficients, result)
 
     def _build_update(self, point: np.ndarray, result: Convergence | None = None) -> Update:
-        state, reference, blob, loss = self._state, self._model.reference, None, None
+        state, reference, blob, loss = self._state, self._model.reference, None, self._compute_loss()
         if reference is not self._parent_reference:
             blob = encode_value(reference) if reference else None
             state = replace(state, reference_digest=compute_digest(blob) if blob else None)
-        if state.accepted is not None:
-            value = missing_splits.estimate_value(self._frame, [state.accepted])
-            loss = line_search.compute_objective(self._frame, state.accepted.coefficients, value)
         return Update(
             **msgspec.structs.asdict(result or Convergence()),
             state=state,
