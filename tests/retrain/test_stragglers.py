@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from detnewton.data.synthetic_spec import Layout
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TimingSettings
 from detnewton.optimizer.worker_step import WorkerStep
@@ -40,9 +41,13 @@ def simulation():
     return simulation
 
 
-def test_random_stragglers_cost_no_delay(simulation):
-    result = simulation.run_retrain(HOURS[1], faults=RandomStragglers(NAMES, 0.04, seed=0))
-    assert_optimal(result, HOURS[1])
+@pytest.mark.parametrize("layout", [Layout.SHUFFLED, Layout.REGIONAL])
+def test_random_stragglers_cost_no_delay(layout):
+    simulation = Simulation()
+    hours = [generate_hour(hour, shard_count=100, feature_count=12, layout=layout) for hour in range(2)]
+    simulation.run_retrain(hours[0])
+    result = simulation.run_retrain(hours[1], faults=RandomStragglers(hours[1], 0.02, seed=0))
+    assert_optimal(result, hours[1])
     assert result.model.missing_shards == []
     assert all(len(summary.absent_shards) == 2 for summary in result.summaries)
     assert result.seconds < DELAY_SECONDS
