@@ -1,92 +1,117 @@
-"""Rounds to convergence on each split of the data, worst of five seeds, with the real state machine in memory.
+"""Rounds to convergence, the one that loads included, over consecutive hours of several seeds.
 
-OPENBLAS_NUM_THREADS=1 python -m benchmarks.rounds large small unlike-100 unlike-400
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.rounds large small regional-100 regional-400 skewed time-ordered
+Add `--curvature mean` or another method for a comparison, `--release` for the estimator of release 0.1.0, and
+`--absent-share 0.02` for random absences. Every model's gap is checked independently.
 """
 
 import argparse
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from dataclasses import replace
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
-from benchmarks.verification import estimate_gap, sum_derivatives
+from benchmarks.verification import estimate_model_gap
 from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
-from detnewton.formats.settings import Curvature
-from tests.retrain.simulation import Simulation, generate_shards
+from experiments import estimator_0_1
+from tests.optimizer.driver import Driver, generate_shards
 
-UNLIKE_SPLITS = [
-    (Layout.REGIONAL, ShardSizes.EVEN),
-    (Layout.REGIONAL, ShardSizes.ZIPF),
-    (Layout.TIME_ORDERED, ShardSizes.EVEN),
-    (Layout.SORTED_BY_LABEL, ShardSizes.EVEN),
-    (Layout.SKEWED, ShardSizes.EVEN),
-]
+REGIONAL = {"layout": Layout.REGIONAL, "site_count": 4}
 SUITES = {
-    "large": [SyntheticSpec(shard_count=count, rows_per_shard=50_000) for count in (100, 20)],
-    "small": [SyntheticSpec(shard_count=1000, rows_per_shard=1500)],
-    "unlike-100": [
-        SyntheticSpec(shard_count=40, rows_per_shard=40_000, layout=layout, sizes=sizes)
-        for layout, sizes in UNLIKE_SPLITS
-    ],
-    "unlike-400": [
-        SyntheticSpec(shard_count=5, rows_per_shard=640_000, feature_count=400, layout=layout, sizes=sizes)
-        for layout, sizes in UNLIKE_SPLITS
-    ],
+    "large": SyntheticSpec(shard_count=20, rows_per_shard=50_000),
+    "small": SyntheticSpec(shard_count=1000, rows_per_shard=1500),
+    "regional-100": SyntheticSpec(shard_count=32, rows_per_shard=50_000, **REGIONAL),
+    "regional-400": SyntheticSpec(shard_count=8, rows_per_shard=250_000, feature_count=400, **REGIONAL),
+    "regional-sampled": SyntheticSpec(shard_count=8, rows_per_shard=2_000_000, **REGIONAL),
+    "skewed": SyntheticSpec(shard_count=40, rows_per_shard=40_000, layout=Layout.SKEWED),
+    "skewed-zipf": SyntheticSpec(shard_count=40, rows_per_shard=40_000, layout=Layout.SKEWED, sizes=ShardSizes.ZIPF),
+    "time-ordered": SyntheticSpec(shard_count=40, rows_per_shard=40_000, layout=Layout.TIME_ORDERED),
+    "sorted": SyntheticSpec(shard_count=40, rows_per_shard=40_000, layout=Layout.SORTED_BY_LABEL),
+    "800-shuffled": SyntheticSpec(shard_count=800, rows_per_shard=5000, feature_count=20),
+    "800-regional": SyntheticSpec(shard_count=800, rows_per_shard=5000, feature_count=20, **REGIONAL),
 }
 
 
-def run_checked(simulation, shards, thread_count, **settings):
-    """Return the round summaries and the independent gap."""
-    result = simulation.run_retrain(shards, gate=False, **settings)
-    point = np.append(result.model.coefficients, result.model.intercept)
-    with ThreadPoolExecutor(thread_count) as executor:
-        sums = executor.map(lambda rows: sum_derivatives(rows.features, rows.labels, point), shards.values())
-        gap = estimate_gap(point, result.model.l2, sums)
-    assert result.model.converged and gap <= 1e-8, (gap, result.outcome)
-    return result.summaries, gap
+@dataclass
+class Retrain:
+    round_count: int
+    pooled_round_count: int
+    gap: float
+    exponents: tuple = ()
+    """One for each step that was a determinant-weighted average."""
+    delay_count: int = 0
+    extra_round_count: int = 0
 
 
-def run_seed(spec, warm_hour_count, thread_count):
-    simulation, runs = Simulation(thread_count=thread_count), {"warm": []}
-    for hour in range(1 + warm_hour_count):
+def run_release(spec, arguments):
+    def generate_hours():
+        for hour in range(1 + arguments.warm_hours):
+            shards = generate_shards(replace(spec, hour=hour))
+            yield [estimator_0_1.Shard(shard.features, shard.labels, shard.site) for shard in shards]
+
+    results = estimator_0_1.run_hours(generate_hours(), curvature=arguments.curvature)
+    gaps = (estimate_model_gap(result.model, shards) for result, shards in zip(results, generate_hours(), strict=True))
+    return [Retrain(r.exchange_count, r.model.pooled_round_count, gap) for r, gap in zip(results, gaps, strict=True)]
+
+
+def run_hours(spec, arguments):
+    driver, undisturbed, retrains = Driver(should_verify=False), Driver(should_verify=False), []
+    generator, absent_count = np.random.default_rng(spec.seed), round(arguments.absent_share * spec.shard_count)
+    settings = {"curvature": arguments.curvature, "max_rounds": 600, "gate": False}
+    for hour in range(1 + arguments.warm_hours):
         shards = generate_shards(replace(spec, hour=hour))
-        runs.setdefault("warm" if hour else "cold", []).append(run_checked(simulation, shards, thread_count))
-        if hour == 0:
-            pooling = Simulation(thread_count=thread_count)
-            runs["cold, pooling"] = [run_checked(pooling, shards, thread_count, curvature=Curvature.POOLED)]
-        del shards
-    return runs
+        result = driver.run_retrain(
+            shards, find_absent=lambda _: generator.choice(spec.shard_count, absent_count, replace=False), **settings
+        )
+        model, exponents = result.model, tuple(update.weights.exponent for update in result.updates if update.weights)
+        gap = estimate_model_gap(model, shards)
+        assert model.converged and gap <= 1e-8, (spec, hour, gap, result.updates[-1].failure)
+        baseline = undisturbed.run_retrain(shards, **settings).model if absent_count else model
+        extra_count = model.round_count - baseline.round_count
+        retrains.append(
+            Retrain(model.round_count, model.pooled_round_count, gap, exponents, result.delay_count, extra_count)
+        )
+    return retrains
 
 
-def describe_runs(runs):
-    weights = [summary.weights for summaries, _ in runs for summary in summaries if summary.weights]
-    text = f"rounds {[len(summaries) for summaries, _ in runs]}"
-    text += f", pooled {[sum(summary.kind == 'pooled' for summary in summaries) for summaries, _ in runs]}"
-    if weights:
-        exponents = [item.exponent for item in weights]
-        text += f", exponent {min(exponents):.2f} to {max(exponents):.2f}"
-        text += f", median blend {np.median([item.blend for item in weights]):.2f}"
-    return f"{text}, worst gap {max(gap for _, gap in runs):.1e}"
+def run_seed(arguments, spec, seed):
+    return (run_release if arguments.release else run_hours)(replace(spec, seed=seed), arguments)
+
+
+def count_values(values):
+    return ", ".join(f"{value} x{count}" for value, count in sorted(Counter(values).items()))
+
+
+def describe_retrains(retrains, has_absences):
+    text = f"rounds {count_values(item.round_count for item in retrains)}"
+    text += f"; pooled {count_values(item.pooled_round_count for item in retrains)}"
+    if exponents := [exponent for item in retrains for exponent in item.exponents]:
+        step_count = sum(item.round_count - 2 for item in retrains)
+        text += f"; {len(exponents)} of {step_count} later steps averaged, exponent >= {min(exponents):.2f}"
+    if has_absences:
+        text += f"; extra rounds {count_values(item.extra_round_count for item in retrains)}"
+        text += f"; delays {count_values(item.delay_count for item in retrains)}"
+    return f"{text}; worst gap {max(item.gap for item in retrains):.1e}"
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("suites", nargs="+", choices=SUITES)
-    parser.add_argument("--seeds", type=int, nargs="+", default=range(401, 406))
-    parser.add_argument("--warm-hours", type=int, default=2)
-    parser.add_argument("--processes", type=int, default=1, help="unlike-400 needs 11 GB in each")
-    parser.add_argument("--threads", type=int, default=10)
+    parser.add_argument("--seeds", type=int, nargs="+", default=range(901, 906))
+    parser.add_argument("--warm-hours", type=int, default=24)
+    parser.add_argument("--curvature", default="auto")
+    parser.add_argument("--release", action="store_true")
+    parser.add_argument("--absent-share", type=float, default=0.0)
+    parser.add_argument("--processes", type=int, default=5, help="regional-400 needs 10 GB in each")
     arguments = parser.parse_args()
     with ProcessPoolExecutor(arguments.processes) as executor:
-        for spec in (spec for suite in arguments.suites for spec in SUITES[suite]):
-            futures = [
-                executor.submit(run_seed, replace(spec, seed=seed), arguments.warm_hours, arguments.threads)
-                for seed in arguments.seeds
-            ]
-            results = [future.result() for future in futures]
-            print(f"{spec.layout}, {spec.sizes}: {spec.shard_count} x {spec.rows_per_shard} x {spec.feature_count}")
-            for start in ("cold", "cold, pooling", "warm"):
-                print(f"  {start}: {describe_runs([run for runs in results for run in runs[start]])}", flush=True)
+        for suite in arguments.suites:
+            results = list(executor.map(partial(run_seed, arguments, SUITES[suite]), arguments.seeds))
+            for start, hours in (("cold", slice(1)), ("warm", slice(1, None))):
+                retrains = [retrain for result in results for retrain in result[hours]]
+                print(f"{suite}, {start}: {describe_retrains(retrains, arguments.absent_share > 0)}", flush=True)
 
 
 if __name__ == "__main__":

@@ -29,3 +29,10 @@ def estimate_gap(point, l2, shard_sums):
     gradient = gradient / row_count + penalties * point
     decrement = gradient @ np.linalg.solve(hessian / row_count + np.diag(penalties), gradient)
     return decrement / 2 / (loss / row_count + penalties @ point**2 / 2)
+
+
+def estimate_model_gap(model, shards, map_shards=map):
+    """Return `estimate_gap` of a model on unweighted shards that have `features` and `labels`."""
+    point = np.append(model.coefficients, model.intercept)
+    sums = map_shards(lambda shard: sum_derivatives(shard.features, shard.labels, point), shards)
+    return estimate_gap(point, model.l2, sums)

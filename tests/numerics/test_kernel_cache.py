@@ -6,11 +6,11 @@ import sys
 
 PROGRAM = """
 import sys, numpy as np
-from detnewton.numerics.dense_shard import build_dense_shard
-shard = build_dense_shard(np.ones((100, 1)), np.ones(100))
-print(shard.compute_gradients(np.zeros(1), np.ones(1), np.zeros((1, 2)))[1].tolist(), "numba" in sys.modules)
+from detnewton.numerics.split_rows import build_split_rows
+(rows,) = build_split_rows(np.ones((100, 1)), np.ones(100)).slices
+print(rows.evaluate_points([np.zeros(2)])[0].residual, "numba" in sys.modules)
 """
-COMPILED, CACHED = "[[-0.5, -0.5]] True\n", "[[-0.5, -0.5]] False\n"
+COMPILED, CACHED = "-50.0 True\n", "-50.0 False\n"
 
 
 def run_programs(*cache_directories):

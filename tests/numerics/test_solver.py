@@ -4,8 +4,9 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, solve_with_floor, unpack_symmetric
-from detnewton.numerics.summation import sum_rows
+from detnewton.numerics.lasso import solve_lasso
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
+from detnewton.numerics.summation import compute_exact_dot, sum_rows
 
 
 def test_sums_that_cancel_match_the_correctly_rounded_sum():
@@ -18,7 +19,7 @@ def test_the_refined_solve_is_accurate_at_condition_1e11():
     generator = np.random.default_rng(0)
     rotation = np.linalg.qr(generator.normal(size=(8, 8)))[0]
     matrix = unpack_symmetric(pack_symmetric(rotation * np.logspace(0, -11, 8) @ rotation.T), 8)
-    solver, target = CholeskySolver(matrix, np.zeros(8)), generator.normal(size=8)
+    solver, target = CholeskySolver(matrix), generator.normal(size=8)
     rows = np.array([[Fraction(value) for value in row] for row in np.column_stack([solver.matrix, target])])
     for index in range(8):
         pivot_row = rows[index] / rows[index, index]
@@ -30,10 +31,31 @@ def test_the_refined_solve_is_accurate_at_condition_1e11():
     assert solver.compute_log_determinant() == pytest.approx(np.linalg.slogdet(solver.matrix)[1], abs=1e-3)
 
 
-@pytest.mark.parametrize("smallest", [-1.0, 0.1, 0.5])
-def test_eigenvalues_below_the_floor_are_raised_to_it(smallest):
-    rotation = np.linalg.qr(np.random.default_rng(0).normal(size=(4, 4)))[0]
-    eigenvalues, expected = np.array([smallest, 1, 2, 3]), np.array([max(smallest, 0.2), 1, 2, 3])
-    inverse, log_determinant = solve_with_floor(rotation * eigenvalues @ rotation.T, np.eye(4), 0.2)
-    assert inverse == pytest.approx(rotation / expected @ rotation.T)
-    assert log_determinant == pytest.approx(np.log(expected).sum())
+def test_the_floor_is_the_smallest_generalized_eigenvalue():
+    factor = np.random.default_rng(0).normal(size=(4, 4))
+    other = factor * [0.3, 1, 2, 3] @ factor.T
+    assert CholeskySolver(factor @ factor.T).compute_floor(other) == pytest.approx(0.3)
+
+
+def test_a_singular_matrix_is_damped_until_it_factorizes():
+    solver = CholeskySolver(np.array([[1.0, 1 + 3e-6], [1 + 3e-6, 1.0]]))
+    assert 1e-6 <= solver.damping <= 1e-4
+    assert solver.compute_inflations().min() > 1e3
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_the_lasso_solution_meets_the_optimality_conditions(seed):
+    generator = np.random.default_rng(seed)
+    design = generator.normal(size=(60, 30)) + 3 * generator.normal(size=(60, 1))
+    matrix, gradient, l1 = design.T @ design / 60, generator.normal(size=30), np.append(np.full(29, 0.7), 0)
+    point = generator.normal(size=30) * (generator.random(30) < 0.5)
+    move = solve_lasso(matrix, gradient, point, l1)
+    slopes, is_zero = gradient + matrix @ move, point + move == 0
+    assert 0 < is_zero.sum() < 29
+    assert (np.abs(slopes[is_zero]) <= l1[is_zero]).all()
+    assert slopes[~is_zero] == pytest.approx(-(l1 * np.sign(point + move))[~is_zero], abs=1e-10)
+
+
+def test_the_exact_dot_product_survives_cancellation():
+    left, right = np.array([0.1, -4e14]), np.array([4e15, 1.0])
+    assert compute_exact_dot(left, right) == float(Fraction(0.1) * Fraction(4e15) - Fraction(4e14)) != 0

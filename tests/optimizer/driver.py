@@ -141,6 +141,8 @@ def _build_model(update, feature_names):
         round_count=update.state.round_count,
         pooled_round_count=update.state.pooled_round_count,
         gap_bound=update.gap_bound,
+        standard_errors=None if update.standard_errors is None else update.standard_errors[:-1].tolist(),
+        intercept_standard_error=None if update.standard_errors is None else float(update.standard_errors[-1]),
     )
 
 

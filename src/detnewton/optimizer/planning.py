@@ -40,7 +40,7 @@ def plan_cold_start(state: OptimizerState, responses: Responses) -> OptimizerSta
     point = np.append(np.zeros_like(moments.means), math.log(click_rate / (1 - click_rate)) - moments.offset_mean)
     gradient = np.append(click_rate * (moments.means - moments.click_means), 0.0)
     state = _require_pooling(state, has_reference=False, is_long=True)
-    plan = _choose_kind(state, responses, True, is_long=True, has_reference=False)
+    plan = _choose_kind(state, responses, get_method(state.settings).uses_reference, is_reference_stale=True)
     targets = {group: [gradient] for group in frame.group_shares}
     return replace(state, plan=replace(plan, candidates=[point], targets=targets))
 
@@ -74,7 +74,8 @@ def plan_step(
         is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
     else:
         is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, outlook, is_slow)
-        if not has_reference or outlook.best_length == 0 or (was_rejected and not is_newton):
+        is_unchanged = responses.task.frame is None and outlook.gap_estimate < GAP_TOLERANCE
+        if not has_reference or is_unchanged or outlook.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
             is_hessian_new = True
     shifts = [_compute_intercept_shift(state, outlook, length) for length in lengths]
@@ -84,7 +85,7 @@ def plan_step(
     ]
     if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
         state = replace(state, max_length=0.0)
-    plan = _choose_kind(state, responses, is_hessian_new, is_long, has_reference)
+    plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
     targets = _predict_targets(outlook, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
@@ -141,14 +142,11 @@ def _needs_hessian(state: OptimizerState, outlook: Outlook, is_slow: bool) -> bo
     return floor < _MIN_FLOOR / 2 or (point.is_complete and gap_estimate < floor * GAP_TOLERANCE / 10)
 
 
-def _choose_kind(
-    state: OptimizerState, responses: Responses, is_hessian_new: bool, is_long: bool, has_reference: bool
-) -> Plan:
+def _choose_kind(state: OptimizerState, responses: Responses, is_hessian_new: bool, is_reference_stale: bool) -> Plan:
     """Return a plan without candidates."""
     assert state.frame is not None
     method, senders = get_method(state.settings), []
     if not method.uses_reference:
-        is_hessian_new &= not is_long
         kind, reason = RoundKind.POOLED if is_hessian_new else RoundKind.GRADIENT, "curvature is lbfgs"
     elif state.pooling_reason and (is_hessian_new or not state.has_pooled):
         kind, reason, is_hessian_new = RoundKind.POOLED, state.pooling_reason, True
@@ -156,7 +154,7 @@ def _choose_kind(
         kind, reason = RoundKind.GRADIENT, "the reference is near enough"
     else:
         kind, reason = RoundKind.DETERMINANTAL, "the workers' estimates support a step"
-        if is_hessian_new and (is_long or not has_reference):
+        if is_hessian_new and is_reference_stale:
             senders = _choose_senders(state.frame, responses)
     return Plan(
         kind=kind,

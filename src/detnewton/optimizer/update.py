@@ -270,7 +270,8 @@ class _RoundUpdate:
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
         outlook = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
-        defers_average = outlook.best_length < 1 and not self._state.has_deferred_average
+        has_moved = not np.array_equal(point.coefficients, self._task.points[-1])
+        defers_average = outlook.best_length < 1 and has_moved and not self._state.has_deferred_average
         if defers_average:
             # The average is mostly noise. After this shorter step, the next one will not be.
             self._decide(exponents={}, corrects_secant=False)

@@ -1,0 +1,18 @@
+"""A quick subset of `benchmarks.differential`: every kind of difficult data, with and without absences."""
+
+import pytest
+
+from tests.differential.absences import SCHEDULES
+from tests.differential.comparison import compare_problem
+from tests.differential.problems import generate_problem
+
+ABSENCE_SCHEDULES = [name for name in SCHEDULES if name != "none"]
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(seed):
+    """The benchmark also reports round counts, which exceed their limit on a few problems (docs/performance.md)."""
+    problem = generate_problem(seed)
+    for schedule in ("none", ABSENCE_SCHEDULES[seed % len(ABSENCE_SCHEDULES)]):
+        for comparison in compare_problem(problem, schedule):
+            assert set(comparison.violations) <= {"round_count"}, comparison.description
