@@ -30,6 +30,7 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 
 _TASK_CELL_COUNT = 2**22
+_BATCH_CELL_COUNT = 2**19
 _ROW_BYTES = 64
 """A row's label, weight, offset and cached margins."""
 _TEXT_CELL_BYTES = 4
@@ -132,11 +133,14 @@ class SplitReader:
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:
-            for name, values in zip(task_names, cells.read_values(span, task_names), strict=True):
+            columns, step = cells.read_values(span, task_names), math.ceil(_BATCH_CELL_COUNT / span.row_count)
+            for start in range(0, len(task_names), step):
+                batch = dict(zip(task_names[start : start + step], columns, strict=False))
                 try:
-                    builder.store_column(self._columns[name], values)
+                    builder.store_columns([self._columns[name] for name in batch], list(batch.values()))
                 except InvalidValueError:
-                    cells.check_finite(values, name, span)
+                    for name, values in batch.items():
+                        cells.check_finite(values, name, span)
                     raise
             report_progress(len(task_names) / len(names))
 
@@ -148,7 +152,7 @@ class SplitReader:
                 span.first_row, self._feature_count, labels, weights, offsets, is_held_out, memory
             )
             for column in self._absent_columns:
-                builder.store_column(column, np.zeros(span.row_count, np.float32))
+                builder.store_columns([column], [np.zeros(span.row_count, np.float32)])
             list(map_in_threads(store_columns, filter(None, tasks), min(thread_count, task_count)))
             rows = SplitRows([builder], self._feature_count)
         role_hashes = np.array([hash_values(values, span.first_row) for values in (labels, weights, offsets)])

@@ -13,10 +13,12 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from detnewton.data.cache import CachedSplit, ColumnKey, FileKey, SplitCache, SplitKey
+from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import measure_split
 from detnewton.data.loading import ChunkSummary, SplitReader, summarize_split
 from detnewton.data.snapshots import DataFile
+from detnewton.data.system_memory import is_memory_scarce
 from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
@@ -266,6 +268,9 @@ class SplitPipeline:
             self._on_failure()
 
     def _load_split(self, file: DataFile, split: Split, cached: CachedSplit) -> None:
+        # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
+        if split.file.is_splittable and (cached.summary is None or is_memory_scarce()):
+            file = bypass_page_cache(file)
         reader = SplitReader(file, split, *cached.key.columns)
         cached.has_exact_features = reader.has_exact_features
         chunk_count = 0

@@ -41,6 +41,11 @@ class DataFile:
         """A range of its rows can be read without reading the rows before it."""
         return self.format is FileFormat.PARQUET
 
+    @property
+    def has_read_ahead(self) -> bool:
+        """Whether many small reads cost no more than one large read."""
+        return self.is_local
+
     def open_input(self) -> pa.NativeFile:
         return self.filesystem.open_input_file(self.path)
 

@@ -134,9 +134,9 @@ def _open_parquet(file: DataFile) -> TableFile:
         leaf_indexes.setdefault(column_path[0], []).append(index)
 
     def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
-        step = max(1, (_LOCAL_READ_CELL_COUNT if file.is_local else _REMOTE_READ_CELL_COUNT) // row_count)
+        step = max(1, (_LOCAL_READ_CELL_COUNT if file.has_read_ahead else _REMOTE_READ_CELL_COUNT) // row_count)
         with file.open_input() as source:
-            reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.is_local)
+            reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
             for start in range(0, len(names), step):
                 selected = names[start : start + step]
                 indexes = [index for name in selected for index in leaf_indexes[name]]

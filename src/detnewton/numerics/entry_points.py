@@ -14,7 +14,7 @@ import numpy as np
 from llvmlite import binding
 from numba import carray, types
 
-from detnewton.numerics import kernels
+from detnewton.numerics import kernels, store_kernel
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
 
@@ -48,7 +48,7 @@ def _compile_signatures() -> list[tuple[str, str]]:
 
 def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
     """Return the symbol and the LLVM assembly of an entry of `KERNEL_SIGNATURES`."""
-    first_type, last_type = np.dtype(type_codes[0]), np.dtype(type_codes[-1])
+    last_type = np.dtype(type_codes[-1])
 
     def accumulate_gradients(addresses: Any, dimensions: Any) -> None:
         shapes = carray(dimensions, (9, MAX_AXIS_COUNT))
@@ -75,21 +75,22 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
             carray(addresses[5], (shapes[5, 0], shapes[5, 1]), last_type),
         )
 
-    def store_column(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (9, MAX_AXIS_COUNT))
-        kernels.store_column(
-            carray(addresses[0], shapes[0, 0], first_type),
-            carray(addresses[1], 1, np.float64)[0],
+    def store_columns(addresses: Any, dimensions: Any) -> None:
+        shapes = carray(dimensions, (10, MAX_AXIS_COUNT))
+        store_kernel.store_columns(
+            carray(addresses[0], (shapes[0, 0], shapes[0, 1]), np.int64),
+            carray(addresses[1], shapes[1, 0], np.int64),
             carray(addresses[2], 1, np.float64)[0],
-            carray(addresses[3], shapes[3, 0], np.float64),
-            carray(addresses[4], shapes[4, 0], np.uint8),
-            carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float32),
-            carray(addresses[6], 1, np.int64)[0],
-            carray(addresses[7], 1, np.int64)[0],
-            carray(addresses[8], shapes[8, 0], np.float64),
+            carray(addresses[3], shapes[3, 0], np.int64),
+            carray(addresses[4], shapes[4, 0], np.int64),
+            carray(addresses[5], shapes[5, 0], np.float64),
+            carray(addresses[6], shapes[6, 0], np.float64),
+            carray(addresses[7], (shapes[7, 0], shapes[7, 1], shapes[7, 2]), np.float32),
+            carray(addresses[8], (shapes[8, 0], shapes[8, 1]), np.float32),
+            carray(addresses[9], (shapes[9, 0], shapes[9, 1]), np.float64),
         )
 
-    functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_column)}
+    functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_columns)}
     signature = types.void(types.CPointer(types.voidptr), types.CPointer(types.int64))
     entry_point = numba.cfunc(signature, error_model="numpy")(functions[name])
     return entry_point.native_name, entry_point.inspect_llvm()

@@ -1,10 +1,12 @@
-"""Two operations that Numba lacks. They can be called only from compiled code."""
+"""Operations that Numba lacks. They can be called only from compiled code."""
 
 from typing import Any
 
 from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
+
+from detnewton.numerics.layout import CACHE_LINE_BYTES
 
 _INT32 = ir.IntType(32)
 
@@ -20,3 +22,36 @@ def prefetch_line(_typing_context: Any, address: Any) -> Any:
         builder.call(function, [pointer, _INT32(0), _INT32(3), _INT32(1)])
 
     return types.void(address), generate
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def cast_address(_typing_context: Any, address: Any) -> Any:
+    """Return the integer `address` as a pointer for `numba.carray`."""
+
+    def generate(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return builder.inttoptr(values[0], context.get_value_type(types.voidptr))
+
+    return types.voidptr(address), generate
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def copy_line_uncached(_typing_context: Any, source: Any, target: Any) -> Any:
+    """Copy a cache line of float32 values with a non-temporal store. The address `target` must be aligned."""
+
+    def generate(_context: Any, builder: Any, _signature: Any, values: Any) -> None:
+        pointer_type = ir.VectorType(ir.FloatType(), CACHE_LINE_BYTES // 4).as_pointer()
+        line = builder.load(builder.inttoptr(values[0], pointer_type), align=1)
+        store = builder.store(line, builder.inttoptr(values[1], pointer_type), align=CACHE_LINE_BYTES)
+        store.set_metadata("nontemporal", builder.module.add_metadata([_INT32(1)]))
+
+    return types.void(source, target), generate
+
+
+@intrinsic  # type: ignore[untyped-decorator]
+def fence_stores(_typing_context: Any) -> Any:
+    """Make earlier non-temporal stores visible to other threads."""
+
+    def generate(_context: Any, builder: Any, _signature: Any, _values: Any) -> None:
+        builder.fence("seq_cst")
+
+    return types.void(), generate

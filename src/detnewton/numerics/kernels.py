@@ -18,7 +18,6 @@ from detnewton.numerics.layout import (
     COLUMN_GROUP_SIZE,
     MAX_MARGIN,
     ROW_GROUP_SIZE,
-    ROW_KEY_MULTIPLIER,
 )
 
 Function = TypeVar("Function")
@@ -28,19 +27,18 @@ _LOG1P_COEFFICIENTS = tuple(2 / power for power in range(1, 33, 2))
 _LN2_HIGH, _LN2_LOW = 0.6931471803691238, 1.9082149292705877e-10
 _ROUNDING_ADDEND = 1.5 * 2**52 + 1023
 """Adding it rounds a value to an integer, and leaves that integer plus the exponent bias in the low bits."""
-_MAX_INT64 = 2**63 - 1
 _GATHER_PREFETCH_COLUMN_COUNT = 4
 
 _OPTIONS = {"error_model": "numpy", "forceinline": True, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
 
 
-def _compile(*, reorders_sums: bool = False) -> Callable[[Function], Function]:
+def compile_kernel(*, reorders_sums: bool = False) -> Callable[[Function], Function]:
     flags = {"contract", "reassoc"} if reorders_sums else {"contract"}
     decorator: Callable[[Function], Function] = numba.njit(fastmath=flags, **_OPTIONS)
     return decorator
 
 
-@_compile()
+@compile_kernel()
 def accumulate_gradients(
     tiles: np.ndarray,
     error_tiles: np.ndarray,
@@ -75,7 +73,7 @@ def accumulate_gradients(
                 _add_column_products(error_tiles[t] if part else tiles[t], part * column_count, scratch, sums[p])
 
 
-@_compile()
+@compile_kernel()
 def _add_margins(tile: np.ndarray, first_column: int, points: np.ndarray, margins: np.ndarray) -> None:
     """Also prefetch the first three quarters of the next tile, at an even rate."""
     for group in range(len(tile) // COLUMN_GROUP_SIZE):
@@ -92,7 +90,7 @@ def _add_margins(tile: np.ndarray, first_column: int, points: np.ndarray, margin
                 margins[1, i] = margins[1, i] + b0 * x0 + b1 * x1 + b2 * x2 + b3 * x3
 
 
-@_compile(reorders_sums=True)
+@compile_kernel(reorders_sums=True)
 def _add_column_products(tile: np.ndarray, first_column: int, residuals: np.ndarray, sums: np.ndarray) -> None:
     """Also prefetch the last quarter of the next tile."""
     for group in range(len(tile) // COLUMN_GROUP_SIZE):
@@ -109,7 +107,7 @@ def _add_column_products(tile: np.ndarray, first_column: int, residuals: np.ndar
             sums[1, np.uint64(k + n)] += (b0, b1, b2, b3)[n]
 
 
-@_compile()
+@compile_kernel()
 def _prefetch_cells(tile: np.ndarray, first_cell: int, cell_count: int) -> None:
     """`first_cell` is a flat index, and may be past the end of `tile`."""
     start = np.int64(tile.ctypes.data) + first_cell * tile.itemsize
@@ -117,7 +115,7 @@ def _prefetch_cells(tile: np.ndarray, first_cell: int, cell_count: int) -> None:
         prefetch_line(start + line * CACHE_LINE_BYTES)
 
 
-@_compile(reorders_sums=True)
+@compile_kernel(reorders_sums=True)
 def _replace_margins_by_residuals(
     margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, first_row: int, sums: np.ndarray
 ) -> None:
@@ -132,7 +130,7 @@ def _replace_margins_by_residuals(
     sums[-1] += loss_sum
 
 
-@_compile()
+@compile_kernel()
 def _evaluate_row(margin: float, label: float) -> tuple[float, float]:
     """Return the residual and the loss. Nothing overflows or cancels. `math.exp` would prevent vectorisation."""
     sign = 1.0 - 2.0 * label
@@ -149,7 +147,7 @@ def _evaluate_row(margin: float, label: float) -> tuple[float, float]:
     return sign * (1.0 if margin > 0 else exponential) / (1.0 + exponential), loss
 
 
-@_compile()
+@compile_kernel()
 def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
     """Return the sum of `c[n] * x ** n` for 16 coefficients. A loop here would prevent the caller's vectorisation."""
     high = c[8] + x * (c[9] + x * (c[10] + x * (c[11] + x * (c[12] + x * (c[13] + x * (c[14] + x * c[15]))))))
@@ -157,7 +155,7 @@ def _evaluate_polynomial(c: tuple[float, ...], x: float) -> float:
     return c[0] + x * (c[1] + x * (c[2] + x * (c[3] + x * middle)))
 
 
-@_compile()
+@compile_kernel()
 def gather_rows(
     tiles: np.ndarray,
     rows: np.ndarray,
@@ -189,75 +187,3 @@ def gather_rows(
                     k = np.uint64(start + n)
                     output[j, k] = factors[k] * (multiplier * column[np.uint64(rows[k] - t * row_count)] + addend)
         start = stop
-
-
-@_compile(reorders_sums=True)
-def store_column(
-    values: np.ndarray,
-    shift: float,
-    multiplier: float,
-    weights: np.ndarray,
-    labels: np.ndarray,
-    tiles: np.ndarray,
-    column: int,
-    first_file_row: int,
-    statistics: np.ndarray,
-) -> None:
-    """Store `(values - shift) * multiplier` as a column of `tiles`.
-
-    `statistics` receives the weighted sums of `values - shift`, of its square and of its value on clicked rows; the
-    unweighted sum of its magnitude; the minimum and maximum of `values` over the rows of positive weight; and the bits
-    of `row_block.hash_values`. `weights` covers either every tile, or one tile, and then applies to each.
-    """
-    row_count = tiles.shape[2]
-    total = square_total = click_total = magnitude = 0.0
-    content_hash = np.uint64(0)
-    first_row = 0
-    while first_row < min(len(values), len(weights)) - 1 and weights[first_row] == 0:
-        first_row += 1
-    minimum = maximum = first_key = _encode_order(values[first_row])
-    for t in range(len(tiles)):
-        _prefetch_cells(tiles[t], 2 * tiles[t].size + column * row_count, row_count)
-        target, first_weight = tiles[t, column], t * row_count % len(weights)
-        for i in range(min(row_count, len(values) - t * row_count)):
-            row = np.uint64(t * row_count + i)
-            deviation, target[i] = _transform_value(values[row], shift, multiplier)
-            weight = weights[np.uint64(first_weight + i)]
-            weighted = weight * deviation
-            total += weighted
-            square_total += weighted * deviation
-            click_total += weighted * labels[row]
-            magnitude += abs(deviation)
-            content_hash += _hash_value(values[row], np.uint64(first_file_row) + row)
-            key = _encode_order(values[row])
-            key = key if weight > 0 else first_key
-            minimum, maximum = min(minimum, key), max(maximum, key)
-    statistics[0], statistics[1], statistics[2], statistics[3] = total, square_total, click_total, magnitude
-    statistics[4] = _decode_order(minimum) if weights[first_row] > 0 else np.inf
-    statistics[5] = _decode_order(maximum) if weights[first_row] > 0 else -np.inf
-    statistics[6] = np.uint64(content_hash).view(np.float64)
-
-
-@_compile()
-def _hash_value(value: float, row: np.uint64) -> np.uint64:
-    bits = np.float64(value).view(np.uint64)
-    keyed = bits ^ (row * np.uint64(ROW_KEY_MULTIPLIER))
-    return np.uint64((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits)
-
-
-@_compile()
-def _transform_value(value: float, shift: float, multiplier: float) -> tuple[float, float]:
-    """A separate function, because the caller's permission to reorder must not apply to this subtraction."""
-    return value - shift, (value - shift) * multiplier
-
-
-@_compile()
-def _encode_order(value: float) -> int:
-    """Return an integer that sorts as `value` does. LLVM vectorises the minimum of integers, but not of floats."""
-    bits: int = np.float64(value).view(np.int64)  # type: ignore[assignment]
-    return bits ^ _MAX_INT64 if bits < 0 else bits
-
-
-@_compile()
-def _decode_order(key: int) -> float:
-    return np.int64(key ^ _MAX_INT64 if key < 0 else key).view(np.float64)

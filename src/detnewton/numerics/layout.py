@@ -4,10 +4,11 @@
 `COLUMN_GROUP_SIZE`, the tile row count is a multiple of `ROW_GROUP_SIZE`, and padding is zero.
 """
 
+import enum
+
 COLUMN_GROUP_SIZE = 4
 ROW_GROUP_SIZE = 32
 CACHE_LINE_BYTES = 64
-STATISTIC_COUNT = 7
 ROW_KEY_MULTIPLIER = 0x9E3779B97F4A7C15
 MAX_AXIS_COUNT = 3
 MAX_MARGIN = 600.0
@@ -17,7 +18,23 @@ KERNEL_SIGNATURES = (
     ("accumulate_gradients", "ffBdddddf"),
     ("gather_rows", "fldddf"),
     ("gather_rows", "fldddd"),
-    ("store_column", "fdddBflld"),
-    ("store_column", "ddddBflld"),
+    ("store_columns", "lldllddffd"),
 )
 """Each kernel's name, and the NumPy type code of each of its arguments."""
+
+
+class Statistic(enum.IntEnum):
+    """What `store_columns` finds for a column. The totals are weighted, and are of the values less the shift."""
+
+    SHIFT = 0
+    UNIT = 1
+    TOTAL = 2
+    SQUARE_TOTAL = 3
+    CLICK_TOTAL = 4
+    MINIMUM = 5
+    MAXIMUM = 6
+    """The extremes are over the rows of positive weight."""
+    MAGNITUDE = 7
+    """The largest of any row, or NaN."""
+    HASH_BITS = 8
+    ERROR_COUNT = 9

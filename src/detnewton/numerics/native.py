@@ -22,14 +22,14 @@ from detnewton.errors import InputError
 from detnewton.files import write_atomically
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
-_SOURCE_NAMES = "entry_points.py", "intrinsics.py", "kernels.py", "layout.py", "native.py"
+_SOURCE_NAMES = "entry_points.py", "intrinsics.py", "kernels.py", "layout.py", "native.py", "store_kernel.py"
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
 _CHECKSUM_BYTES = 32
 _LOAD_LOCK = threading.Lock()
 
 
 def call_kernel(name: str, *arguments: np.ndarray | float) -> None:
-    """Run the function `name` of `kernels.py` without the GIL. Arrays must be C-contiguous."""
+    """Run the kernel `name` without the GIL. Arrays must be C-contiguous."""
     arrays = list(map(np.asarray, arguments))  # It keeps the scalars' arrays alive during the call.
     addresses, dimensions, type_codes = array("Q"), array("q"), ""
     for argument in arrays:

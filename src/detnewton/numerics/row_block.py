@@ -1,6 +1,7 @@
 """Consecutive rows of a file, stored as float32 column-major tiles."""
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -10,7 +11,7 @@ from detnewton.numerics.layout import (
     COLUMN_GROUP_SIZE,
     ROW_GROUP_SIZE,
     ROW_KEY_MULTIPLIER,
-    STATISTIC_COUNT,
+    Statistic,
 )
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.moments import ColumnMoments
@@ -81,7 +82,7 @@ class RowBlock:
 
 
 class RowBlockBuilder:
-    """Fills a non-empty block column by column. Different threads may store different columns."""
+    """Fills a non-empty block with a few columns at a time. Different threads may store different columns."""
 
     def __init__(
         self,
@@ -114,71 +115,67 @@ class RowBlockBuilder:
         training_rows = np.flatnonzero(self._block.weights)
         self._sample_rows = training_rows[:: len(training_rows) // _SHIFT_SAMPLE_SIZE + 1].copy()
         self._weight_sum = float(self._block.weights.sum())
-        # Equal weights are passed for one tile only. Otherwise each column reads more bytes of weights than of cells.
-        is_uniform = np.ptp(self._block.weights[: len(labels)]) == 0
-        self._column_weights = self._block.weights[: tiles.shape[2] if is_uniform else None]
+        self._click_rows = np.flatnonzero(labels)
+        weights = self._block.weights
+        self._column_weights = weights[:1] if weights[: len(labels)].min() == weights.max() > 0 else weights
+        is_large = tiles.size > _LARGE_BLOCK_CELL_COUNT
+        self._error_threshold = _SMALL_DEVIATION**2 * self._weight_sum if is_large else -1.0
         self._errors: dict[int, np.ndarray] = {}
-        self._statistics = np.zeros((feature_count, STATISTIC_COUNT))
+        self._statistics = np.zeros((feature_count, len(Statistic)))
 
-    def store_column(self, column: int, values: np.ndarray) -> None:
-        """Store contiguous float32 or float64 `values`; raise `InvalidValueError` if one is out of range."""
-        block = self._block
-        if len(values) != block.row_count:
-            raise ValueError(f"column {column} has {len(values)} values, expected {block.row_count}")
-        block.shifts[column] = shift = _choose_shift(values, self._sample_rows)
-        arguments = self._column_weights, block.labels, block.tiles, column, block.first_row, self._statistics[column]
-        call_kernel("store_column", values, shift, 1.0, *arguments)
-        magnitude = float(self._statistics[column, 3])
-        if not magnitude + abs(shift) <= MAX_MAGNITUDE and not float(np.abs(values).max()) <= MAX_MAGNITUDE:
-            raise InvalidValueError(f"column {column} has a value that is not finite or exceeds {MAX_MAGNITUDE}")
-        if magnitude > 1e20 or 1e-290 < magnitude < 1e-10:
-            # Keep clear of float32's overflow and subnormal ranges. Scaling by a power of two is exact.
-            block.units[column] = unit = math.ldexp(1.0, math.frexp(magnitude)[1] - 32)
-            call_kernel("store_column", values, shift, 1 / unit, *arguments)
-        if values.dtype != np.float32 or shift != 0:
-            self._record_errors(column, values)
-
-    def _record_errors(self, column: int, values: np.ndarray) -> None:
-        block = self._block
-        mean_square = self._statistics[column, 1] / (self._weight_sum or 1.0)
-        if block.tiles.size > _LARGE_BLOCK_CELL_COUNT and mean_square <= _SMALL_DEVIATION**2:
-            return
-        exact = (values - block.shifts[column]) / block.units[column]
-        errors = exact - exact.astype(np.float32)
-        if errors.any():
-            self._errors[column] = _pad_rows(errors, len(block.weights), np.float32)
+    def store_columns(self, columns: Sequence[int], arrays: Sequence[np.ndarray]) -> None:
+        """Store contiguous float32 or float64 `arrays`; raise `InvalidValueError` if a value is out of range."""
+        block, sources = self._block, []
+        for column, values in zip(columns, arrays, strict=True):
+            if values.shape != (block.row_count,) or values.dtype.char not in "fd" or not values.flags.c_contiguous:
+                raise ValueError(f"column {column} has shape {values.shape}, expected {block.row_count} floats")
+            sources.append((values.ctypes.data, values.itemsize, column))
+        errors = np.empty((len(columns), len(block.weights)), np.float32)
+        bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
+        rows = self._sample_rows, self._click_rows, self._column_weights
+        outputs = block.tiles, errors, self._statistics
+        call_kernel("store_columns", np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs)
+        statistics = self._statistics[columns]
+        if not statistics[:, Statistic.MAGNITUDE].max() <= MAX_MAGNITUDE:
+            raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
+        if len(inexact := np.flatnonzero(statistics[:, Statistic.ERROR_COUNT])):
+            errors = errors[inexact]
+            errors[:, block.row_count :] = 0
+            self._errors.update(zip((columns[index] for index in inexact), errors, strict=True))
 
     def finish_block(self) -> RowBlock:
         """Zero the padding and return the complete block. Call it once, after every column is stored."""
         columns = sorted(self._errors)
         tile_count, _, tile_row_count = self._block.tiles.shape
         self._block.tiles[:, len(self._block.shifts) :] = 0
-        self._block.tiles[-1, :, self._block.row_count - (tile_count - 1) * tile_row_count :] = 0
         column_count = _round_up(len(columns), COLUMN_GROUP_SIZE)
         error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
-        return replace(self._block, error_tiles=error_tiles, error_columns=np.array(columns, np.int64))
+        shifts, units = self._statistics.T[[Statistic.SHIFT, Statistic.UNIT]]
+        error_columns = np.array(columns, np.int64)
+        return replace(self._block, error_tiles=error_tiles, error_columns=error_columns, shifts=shifts, units=units)
 
     def get_column_hashes(self) -> np.ndarray:
         """Return `hash_values` of each stored column."""
-        return self._statistics[:, 6].view(np.uint64)
+        return self._statistics[:, Statistic.HASH_BITS].view(np.uint64)
 
     def compute_moments(self) -> ColumnMoments:
         """Return the block's moments. Call it after every column is stored."""
         block = self._block
         click_weight_sum = float(block.weights[block.labels > 0].sum())
-        totals, square_totals, click_totals = self._statistics[:, :3].T
+        selected = [Statistic.SHIFT, Statistic.TOTAL, Statistic.SQUARE_TOTAL, Statistic.CLICK_TOTAL]
+        shifts, totals, square_totals, click_totals = self._statistics.T[selected]
         divisor = self._weight_sum or 1.0
         return ColumnMoments(
             weight_sum=self._weight_sum,
             click_weight_sum=click_weight_sum,
             offset_mean=float((block.weights * block.offsets).sum()) / divisor,
-            means=block.shifts + totals / divisor,
+            means=shifts + totals / divisor,
             variances=np.maximum(square_totals / divisor - (totals / divisor) ** 2, 0.0),
-            click_means=block.shifts + click_totals / (click_weight_sum or 1.0),
-            minima=self._statistics[:, 4],
-            maxima=self._statistics[:, 5],
+            click_means=shifts + click_totals / (click_weight_sum or 1.0),
+            minima=self._statistics[:, Statistic.MINIMUM],
+            maxima=self._statistics[:, Statistic.MAXIMUM],
         )
 
 
@@ -190,17 +187,6 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
     bits = values.astype(np.float64).view(np.uint64)
     keyed = bits ^ np.arange(first_row, first_row + len(values), dtype=np.uint64) * np.uint64(ROW_KEY_MULTIPLIER)
     return np.uint64(((keyed >> np.uint64(32)) * (keyed & np.uint64(0xFFFFFFFF)) + bits).sum())
-
-
-def _choose_shift(values: np.ndarray, sample_rows: np.ndarray) -> float:
-    """Return a sample median if it is far larger than the spread, otherwise 0, which keeps float32 input exact.
-
-    Subtracting it from a far smaller value would round that value away, so such a column is not shifted.
-    """
-    sample: list[float] = sorted(values[sample_rows].tolist()) or [0.0]
-    margin = len(sample) // 8
-    median, spread = sample[len(sample) // 2], sample[-1 - margin] - sample[margin]
-    return median if abs(median) > 16 * spread and abs(median) / 16 <= float(np.abs(values).min()) else 0.0
 
 
 def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:

@@ -109,7 +109,7 @@ def build_split_rows(
     )
     dtype = np.float32 if features.dtype == np.float32 else np.float64
     for column in range(feature_count):
-        builder.store_column(column, np.ascontiguousarray(features[:, column], dtype))
+        builder.store_columns([column], [np.ascontiguousarray(features[:, column], dtype)])
     return SplitRows([builder], feature_count)
 
 

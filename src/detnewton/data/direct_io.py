@@ -1,0 +1,72 @@
+"""Reading of local files past the page cache.
+
+A worker keeps the rows itself, and filling the page cache with a second copy costs as much processor time as decoding
+them. See journal/split-loading.md.
+"""
+
+import io
+import os
+import random
+from dataclasses import dataclass
+
+import pyarrow as pa
+
+from detnewton.data.snapshots import DataFile
+
+_ALIGNMENT_BYTES = 4096
+_MIN_FILE_BYTES = 8 * 2**20
+_PROBE_COUNT = 3
+
+
+@dataclass(frozen=True)
+class _DirectFile(DataFile):
+    @property
+    def has_read_ahead(self) -> bool:
+        return False
+
+    def open_input(self) -> pa.NativeFile:
+        return pa.PythonFile(_DirectInput(self.path, opener=_open_direct), "r")
+
+
+class _DirectInput(io.FileIO):
+    def read_buffer(self, byte_count: int) -> pa.Buffer:
+        """Arrow prefers this method to `read`. The offset, the length and the memory must all be aligned."""
+        position = self.tell()
+        skipped_count = position % _ALIGNMENT_BYTES
+        aligned_count = -(-(skipped_count + byte_count) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
+        memory = pa.allocate_buffer(aligned_count + _ALIGNMENT_BYTES)
+        buffer = memoryview(memory)[-memory.address % _ALIGNMENT_BYTES :][:aligned_count]
+        read_count = os.preadv(self.fileno(), [buffer], position - skipped_count)
+        byte_count = max(min(byte_count, read_count - skipped_count), 0)
+        self.seek(position + byte_count)
+        return pa.py_buffer(buffer[skipped_count : skipped_count + byte_count])
+
+
+def bypass_page_cache(file: DataFile) -> DataFile:
+    """Return `file` with direct reads, unless it is small or cached, or its file system does not support them."""
+    if not file.is_local or file.size < _MIN_FILE_BYTES:
+        return file
+    try:
+        if _is_cached(file):
+            return file
+        with _DirectInput(file.path, opener=_open_direct) as source:
+            source.read_buffer(1)
+    except OSError:
+        return file
+    return _DirectFile(**vars(file))
+
+
+def _is_cached(file: DataFile) -> bool:
+    """The offsets are random because a probe brings its own page into the cache."""
+    with open(file.path, "rb", buffering=0) as source:
+        os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        try:
+            for _ in range(_PROBE_COUNT):
+                os.preadv(source.fileno(), [bytearray(1)], random.randrange(file.size), os.RWF_NOWAIT)
+        except BlockingIOError:
+            return False
+    return True
+
+
+def _open_direct(path: str, flags: int) -> int:
+    return os.open(path, flags | os.O_DIRECT)
