@@ -17,6 +17,7 @@ from detnewton.nodes.coordinator import operations, schedule
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
+from detnewton.nodes.coordinator.survey import survey_window
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
 from detnewton.storage.archive.log import ResumeState, VersionLog
@@ -107,12 +108,12 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
     clock = types.SimpleNamespace(time=lambda: 5.5 * HOUR, strftime=time.strftime, gmtime=time.gmtime)
     monkeypatch.setattr(schedule, "time", clock)
 
-    def find_manifest_during_outage(*arguments):
+    def survey_during_outage(*arguments):
         clock.time = lambda: 8.5 * HOUR
-        return [ManifestEntry(shard="a", row_count=1, weight_sum=1.0)]
+        return survey_window(*arguments)
 
-    monkeypatch.setattr(operations, "find_manifest", find_manifest_during_outage)
-    async with start_replica(schedule=settings) as replica:
+    monkeypatch.setattr(operations, "survey_window", survey_during_outage)
+    async with start_replica(schedule=settings, snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
         await wait_until_async(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
         assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]
 

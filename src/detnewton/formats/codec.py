@@ -9,14 +9,16 @@ import numpy as np
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 1
-"""Of round records, checkpoints, references and worker state."""
+FORMAT_VERSION = 2
+"""Of round records and checkpoints."""
 
 # Extension code -> element type. Arrays are one-dimensional on the wire; a matrix is a list of rows or is packed.
 _DTYPES: dict[int, np.dtype] = {4: np.dtype("<f4"), 8: np.dtype("<f8")}
 
 
-def _encode_array(value: Any) -> msgspec.msgpack.Ext:
+def _encode_array(value: Any) -> msgspec.msgpack.Ext | float:
+    if isinstance(value, np.floating):
+        return float(value)
     if not isinstance(value, np.ndarray) or value.ndim != 1 or value.dtype not in _DTYPES.values():
         raise TypeError(f"expected a one-dimensional float32 or float64 array, got {value!r}")
     return msgspec.msgpack.Ext(value.itemsize, np.ascontiguousarray(value).data)

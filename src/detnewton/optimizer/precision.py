@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.errors import InputError
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
+from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.state import OptimizerState
@@ -19,7 +19,8 @@ _MAX_RAW_INFLATION = 1e22
 def is_ill_conditioned(model: CurvatureModel) -> bool:
     diagonal = np.diag(model.solver.matrix) / model.frame.mean_curvature
     is_out_of_range = not model.is_precise and max(diagonal.max(), 1 / diagonal.min()) > _MAX_DIAGONAL_RATIO
-    return is_out_of_range or model.solver.damping > 1e-14 or model.solver.compute_inflations().max() > _MAX_INFLATION
+    is_singular = model.solver.damping > MIN_DAMPING or model.solver.compute_inflations().max() > _MAX_INFLATION
+    return bool(is_out_of_range or is_singular)
 
 
 def improve_basis(model: CurvatureModel) -> CurvatureModel:
@@ -45,9 +46,8 @@ def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
     """Raise InputError if other columns reproduce one to within rounding, and the penalty does not settle it."""
     if not model.is_precise:
         return
-    inverse_diagonal = np.square(model.solver.inverse_factor @ model.transform).sum(axis=0)
     inverse = model.restore_gradient(np.eye(model.dimension))
-    inflations = (inverse_diagonal * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
+    inflations = (model.compute_variances() * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
     if inflations.max(initial=0.0) > _MAX_RAW_INFLATION:
         raise InputError(
             f"column {state.feature_names[inflations.argmax()]!r} is a linear combination of other columns, so the "
@@ -55,6 +55,7 @@ def check_columns(model: CurvatureModel, state: OptimizerState) -> None:
         )
 
 
-def find_extreme_column(moments: ColumnMoments, point: np.ndarray) -> int:
-    """Return the column with the largest term in a margin. Its rounding error is the largest too."""
-    return int((np.abs(point[:-1]) * np.maximum(np.abs(moments.minima), np.abs(moments.maxima))).argmax())
+def find_extreme_column(model: CurvatureModel, moments: ColumnMoments) -> int:
+    """Return the column through which the uncertainty of a coefficient moves a margin the most."""
+    magnitudes = np.maximum(np.abs(moments.minima), np.abs(moments.maxima)) * (moments.minima < moments.maxima)
+    return int((np.sqrt(model.compute_variances()[:-1]) * magnitudes).argmax())

@@ -29,7 +29,7 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The `Term` values of each group."""
     missing_splits: list[int]
     change: np.ndarray | None = None
-    """The reporters' estimate of the change since the point before: the loss less its linear term, then the gradient."""
+    """The reporters' estimate of the change since the last point: the loss less its linear term, then the gradient."""
     certificate: Certificate | None = None
     scores: dict[str, np.ndarray] = {}
     """Validation statistics by site."""
@@ -89,6 +89,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The trust region: the multiple of the next step around which the line search looks."""
     gap_estimates: list[float] = []
     """One for each round since the last setback."""
+    has_deferred_average: bool = False
+    """The last step came from the reference, although the workers sent theirs."""
     pooling_reason: str = ""
     """Once it is set, every new Hessian is pooled."""
     setback_count: int = 0
