@@ -11,7 +11,7 @@ from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
-_NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBHIQ"}
+_NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
 _MIN_RELATIVE_RANGE = 1e-10
 """At this range, rounding to float64 changes a cell by about a millionth of the range."""
@@ -21,18 +21,18 @@ _BOOLEAN_PATTERNS = {"1": "(?i)^(true|t|yes)$", "0": "(?i)^(false|f|no)$"}
 def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
     """Yield each column as a contiguous float32 or float64 array. Nulls are refused; NaN and infinity are not."""
     for name, column in zip(names, span.read_columns(names), strict=True):
-        if column.type not in _NUMPY_TYPES:
+        if column.type.id not in _NUMPY_TYPES:
             column = _cast_to_float(column, name, span)
         if column.null_count:
             raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
-        dtype = _NUMPY_TYPES[column.type]
+        dtype = _NUMPY_TYPES[column.type.id]
         chunks = [
             np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
             for chunk in column.chunks
             if len(chunk)
         ]
         values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
-        yield convert_to_float(values, name)
+        yield values if dtype.char in "fd" else convert_to_float(values, name)
 
 
 def convert_to_float(values: np.ndarray, name: str) -> np.ndarray:

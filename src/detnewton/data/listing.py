@@ -16,7 +16,7 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile, find_shard_files, get_snapshot_uri, list_shard_files, resolve_uri
-from detnewton.data.tables import count_rows, open_table
+from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
@@ -132,6 +132,14 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
             row_count = sum(span.row_count for span in read_split_spans(open_table(file), [], split))
         weight_sum = _sum_weights(file, split, settings.weight) if settings.weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
+
+
+def measure_row_group(file: DataFile) -> int:
+    """Return the bytes of the largest run of rows that a Parquet file decodes together, or 0 if it is unreadable."""
+    with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
+        row_counts = [span.row_count for span in open_stored_table(file).read_spans([])]
+        return math.ceil(file.size * max(row_counts, default=0) / max(sum(row_counts), 1))
+    return 0
 
 
 def _sum_weights(file: DataFile, split: Split, weight: str) -> float:

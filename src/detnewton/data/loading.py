@@ -9,6 +9,7 @@ import math
 import posixpath
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -19,7 +20,7 @@ from detnewton.data.columns import check_columns, format_names, get_role_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
-from detnewton.data.tables import RowSpan, open_table
+from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSummary
@@ -29,7 +30,7 @@ from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 
-_TASK_CELL_COUNT = 2**22
+_TASK_CELL_COUNT = 2**21
 _BATCH_CELL_COUNT = 2**19
 _ROW_BYTES = 64
 """A row's label, weight, offset and cached margins."""
@@ -89,16 +90,11 @@ class SplitReader:
             self._table = table = open_table(file)
         self._context = f"file {table.path}"
         with translate_read_errors(self._context):
-            types = dict(zip(table.schema.names, table.schema.types, strict=True))
-            indexes = {name: index for index, name in enumerate(feature_names)}
-            self._columns = {name: indexes[name] for name in types if name in indexes}
-            """The index of each feature that the file has, in file order."""
-            self._absent_columns = [index for name, index in indexes.items() if name not in types]
-            self._mismatch = self._find_mismatch(feature_names)
-        wide_column_count = sum(types[name] not in _EXACT_TYPES for name in self._columns)
-        self.row_byte_count = 4 * (self._feature_count + wide_column_count) + _ROW_BYTES
+            self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names))
+        self._columns, self._mismatch = self._plan.indexes, self._plan.mismatch
+        self.row_byte_count = 4 * (self._feature_count + self._plan.wide_column_count) + _ROW_BYTES
         """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
-        self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(types))
+        self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(table.schema))
         # A file that was cut from another one holds out the rows that its source would.
         name = split.file.path if table.path == file.path else posixpath.basename(table.path)
         self._holdout_seed = xxhash.xxh3_64_intdigest(name.encode())
@@ -129,7 +125,9 @@ class SplitReader:
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         names = list(self._columns)
-        task_count = math.ceil(len(names) * span.row_count / _TASK_CELL_COUNT)
+        cell_count = len(names) * span.row_count
+        thread_count += not self.file.has_read_ahead  # One thread waits for storage while the others decode.
+        task_count = max(math.ceil(cell_count / _TASK_CELL_COUNT), min(thread_count, cell_count // _BATCH_CELL_COUNT))
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:
@@ -151,7 +149,7 @@ class SplitReader:
             builder = RowBlockBuilder(
                 span.first_row, self._feature_count, labels, weights, offsets, is_held_out, memory
             )
-            for column in self._absent_columns:
+            for column in self._plan.absent_indexes:
                 builder.store_columns([column], [np.zeros(span.row_count, np.float32)])
             list(map_in_threads(store_columns, filter(None, tasks), min(thread_count, task_count)))
             rows = SplitRows([builder], self._feature_count)
@@ -178,23 +176,6 @@ class SplitReader:
             if entry.size != file.size or is_modified:
                 raise DataUnavailableError("it changed while it was being read")
 
-    def _find_mismatch(self, feature_names: Sequence[str]) -> str | None:
-        """Return how the file's own features differ from `feature_names`. Raise if a needed column is invalid."""
-        try:
-            names = select_features(self._table, self._settings)
-        except InputError as error:
-            mismatch = str(error)
-        else:
-            missing, extra = sorted(set(feature_names) - set(names)), sorted(set(names) - set(feature_names))
-            if not missing and not extra:
-                return None
-            mismatch = (
-                "its columns differ from those of the snapshot's other files: "
-                f"missing {format_names(missing)}, extra {format_names(extra)}"
-            )
-        check_columns(self._table, [*get_role_columns(self._settings), *self._columns])
-        return mismatch
-
     def _read_role_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
         settings = self._settings
         labels = cells.read_labels(span, settings.label)
@@ -206,3 +187,53 @@ class SplitReader:
         if settings.offset is not None:
             offsets += cells.read_finite_values(span, settings.offset)
         return labels > 0, weights, offsets
+
+
+@dataclass(frozen=True)
+class _ColumnPlan:
+    indexes: dict[str, int]
+    """The index of each feature that the file has, by its name in the file, in file order."""
+    absent_indexes: list[int]
+    wide_column_count: int
+    mismatch: str | None
+    """How the file's own features differ from the requested ones."""
+
+
+class _Schema:
+    """A cache key that is equal for files with the same columns."""
+
+    def __init__(self, table: TableFile) -> None:
+        self.table = table
+        self._key = table.schema.serialize().to_pybytes(), table.is_text, tuple(table.vector_types)
+
+    def __hash__(self) -> int:
+        return hash(self._key)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _Schema) and self._key == other._key
+
+
+@lru_cache(maxsize=8)
+def _plan_columns(schema: _Schema, settings: DataSettings, feature_names: tuple[str, ...]) -> _ColumnPlan:
+    """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
+    table = schema.table
+    types = dict(zip(table.schema.names, table.schema.types, strict=True))
+    requested = {name: index for index, name in enumerate(feature_names)}
+    # A name that differs only in case stands for an absent feature, unless it is a feature itself.
+    requested = {table.resolve_name(name): index for name, index in requested.items()} | requested
+    indexes = {name: requested[name] for name in types if name in requested}
+    check_columns(table, [*get_role_columns(settings), *indexes])
+    absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
+    try:
+        extra_names = [name for name in select_features(table, settings) if name not in indexes]
+        mismatch = None
+        if absent_indexes or extra_names:
+            mismatch = (
+                "its columns differ from those of the snapshot's other files: "
+                f"missing {format_names([feature_names[index] for index in absent_indexes])}, "
+                f"extra {format_names(extra_names)}"
+            )
+    except InputError as error:
+        mismatch = str(error)
+    wide_column_count = sum(types[name] not in _EXACT_TYPES for name in indexes)
+    return _ColumnPlan(indexes, absent_indexes, wide_column_count, mismatch)

@@ -12,6 +12,8 @@ from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
+import pyarrow as pa
+
 from detnewton.data.cache import CachedSplit, ColumnKey, FileKey, SplitCache, SplitKey
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.errors import DataUnavailableError
@@ -28,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 _MIN_LOAD_COUNT = 2
 _MAX_REMOTE_LOAD_COUNT = 16
+_IO_THREAD_COUNT = 256
+"""Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _THREAD_FILE_BYTES = 16 * 2**20
 """Splits that are too small to occupy every thread are loaded side by side."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -62,6 +66,8 @@ class _AllocatedSplit:
     scanned_chunks: set[int] = field(default_factory=set)
     completed_rows: dict[int, float] = field(default_factory=dict)
     """The progress of the current scan in each chunk."""
+    was_read: bool = False
+    """During the current scan."""
 
     def is_loaded(self) -> bool:
         """Return whether the current scan needs no more reading of it."""
@@ -92,6 +98,7 @@ class SplitPipeline:
     """Any thread may call the methods, and only `read_scan` blocks. `on_failure` is called in a loading thread."""
 
     def __init__(self, memory_limit: int, thread_count: int, on_failure: Callable[[], None]) -> None:
+        pa.set_io_thread_count(_IO_THREAD_COUNT)
         self.memory_limit = memory_limit
         self.thread_count = thread_count
         self.read_byte_count = 0.0
@@ -148,9 +155,13 @@ class SplitPipeline:
             return sum(summary.row_count for summary in summaries if summary) if all(summaries) else 0
 
     def compute_completed_share(self) -> float:
+        """The leader assumes the allocation's order, so a cached split counts once those before it are loaded."""
         with self._condition:
-            splits = self._splits.values()
-            completed = sum(s.split.byte_count * s.compute_completed_share() for s in splits)
+            splits, completed, is_in_order = self._splits.values(), 0.0, True
+            for allocated in splits:
+                if is_in_order or allocated.was_read:
+                    completed += allocated.split.byte_count * allocated.compute_completed_share()
+                is_in_order &= allocated not in self._incomplete
             return min(completed / (sum(s.split.byte_count for s in splits) or 1.0), 1.0)
 
     def start_scan(self) -> Scan:
@@ -168,6 +179,7 @@ class SplitPipeline:
             for allocated in self._splits.values():
                 allocated.scanned_chunks.clear()
                 allocated.completed_rows.clear()
+                allocated.was_read = False
             self._plan_work()
 
     def read_scan(self, scan: Scan) -> Iterator[tuple[int, Split, SplitRows]]:
@@ -328,7 +340,7 @@ class SplitPipeline:
     def _record_progress(self, cached: CachedSplit, index: int, row_count: int, share: float) -> None:
         with self._condition:
             allocated = self._get_owner(cached)
-            completed_rows = allocated.completed_rows
+            completed_rows, allocated.was_read = allocated.completed_rows, True
             completed_rows[index] = completed_rows.get(index, 0.0) + _LOADING_SHARE * share * row_count
             if allocated.split.file.is_splittable:
                 self.read_byte_count += allocated.split.byte_count * share * row_count / allocated.estimated_row_count

@@ -39,6 +39,8 @@ def slice_span(span: RowSpan, start: int, stop: int) -> RowSpan | None:
 
 
 def _find_bound(span_bounds: list[int], part: int, part_count: int) -> int:
+    if part_count == len(span_bounds) - 1:
+        return span_bounds[part]
     row_count = span_bounds[-1] - span_bounds[0]
     exact = span_bounds[0] + row_count * part // part_count
     index = bisect.bisect_left(span_bounds, exact)

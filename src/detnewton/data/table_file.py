@@ -32,8 +32,14 @@ class TableFile:
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
+        if name in self._names:
+            return name
         matches = self._names_by_folded_name.get(_fold_name(name), [])
         return matches[0] if len(matches) == 1 else name
+
+    @cached_property
+    def _names(self) -> set[str]:
+        return {*self.schema.names, *self.vector_types}
 
     @cached_property
     def _names_by_folded_name(self) -> dict[str, list[str]]:

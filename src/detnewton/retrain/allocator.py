@@ -163,6 +163,7 @@ class Allocator:
             thread_counts=np.array([max(item.thread_count, 1) if item else 1 for item in inventories], float),
             memory_limits=np.array([max(item.memory_limit, 0) if item else 0 for item in inventories], float),
             holders=dict(holders),
+            row_group_byte_count=max((item.row_group_byte_count for item in inventories if item), default=0),
         )
 
     def _has_shard_worker(self, index: int) -> bool:

@@ -15,6 +15,8 @@ _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
 _ROW_GROUP_BYTES = 64 * 2**20
 """Smaller parts are cut only for balance, because each decodes every row group that it overlaps."""
+_LARGE_ROW_GROUP_BYTES = 16 * 2**20
+"""Decoding such a row group twice costs more than the imbalance that dividing it removes."""
 _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.15
 """Of a worker's bytes to its fair share."""
@@ -32,6 +34,8 @@ class Pool:
     """0 if unknown."""
     holders: dict[Split, list[int]]
     """The workers that have each split in their cache."""
+    row_group_byte_count: int = 0
+    """0 if unknown."""
 
 
 def plan_assignment(
@@ -99,11 +103,20 @@ class _Planner:
                 limits[key] = max(limit, _MIN_SPLIT_BYTES), share
             limit, share = limits[key]
             part_count = max(1, math.ceil(file.byte_count / limit)) if file.is_splittable else 1
+            if part_count > 1 and self._pool.row_group_byte_count >= _LARGE_ROW_GROUP_BYTES:
+                part_count = self._align_part_count(file, part_count, self._age_shares[file.age][readers].mean())
             cached_count = self._cached_part_counts.get(file)
             if cached_count and file.byte_count / cached_count <= _MAX_LOAD_RATIO * share:
                 part_count = cached_count
             splits += [Split(file, part, part_count) for part in range(part_count)]
         return splits
+
+    def _align_part_count(self, file: FileEntry, part_count: int, share: float) -> int:
+        """Prefer one row group for each part to parts that overlap two, unless a row group exceeds a worker's share."""
+        group_count = math.ceil(file.byte_count / self._pool.row_group_byte_count)
+        if group_count >= 2 * part_count:
+            return part_count
+        return max(group_count, math.ceil(file.byte_count / (_MAX_LOAD_RATIO * share)))
 
     def assign_splits(self, splits: list[Split]) -> tuple[float, dict[Split, int]]:
         """Return the highest ratio of load to fair share, and the owners."""

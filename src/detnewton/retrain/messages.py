@@ -52,6 +52,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """If the assignment asks: the manifest's kind of fingerprint of each shard of the newest snapshot."""
     feature_names: list[str] = []
     """Of its first readable file of the newest snapshot, in file order."""
+    row_group_byte_count: int = 0
+    """Of its largest splittable file of the newest snapshot, or 0. A smaller part costs as much to read."""
     cached_splits: list[Split] = []
     thread_count: int = 1
     memory_limit: int = 0

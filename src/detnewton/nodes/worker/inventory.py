@@ -6,7 +6,7 @@ from itertools import groupby
 
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files
+from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files, measure_row_group
 from detnewton.data.loading import read_feature_names
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
@@ -27,6 +27,7 @@ class Listing:
     """By age."""
     feature_names: list[str] = field(default_factory=list)
     schema_error: DetnewtonError | None = None
+    row_group_byte_count: int = 0
     fingerprints: dict[str, str] = field(default_factory=dict)
 
     def find_error(self) -> DetnewtonError | None:
@@ -64,6 +65,8 @@ class Storage:
                 listing.files |= result
         newest = {entry: file for entry, file in listing.files.items() if entry.age == 0}
         _find_feature_names(listing, list(newest.values()), settings)
+        if shard is None and (splittable := [file for entry, file in newest.items() if entry.is_splittable]):
+            listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
         for name, entries in groupby(newest if needs_fingerprints else (), lambda entry: entry.shard):
             with suppress(DataUnavailableError):  # Loading the shard reports the cause.
                 files = sorted((newest[entry] for entry in entries), key=lambda file: file.path.split("/"))

@@ -123,6 +123,7 @@ class Session:
                 if self._inventory and self._allocation
                 else host.list_cached_splits(listing, assignment.data_settings)
             ),
+            row_group_byte_count=listing.row_group_byte_count,
             thread_count=host.pipeline.thread_count,
             memory_limit=host.pipeline.memory_limit,
             error=_describe_error(error) if error else "",
@@ -176,6 +177,7 @@ class Session:
                     completed_share=(
                         1.0 if self._answered_number == allocation.number else pipeline.compute_completed_share()
                     ),
+                    allocation_number=allocation.number,
                     busy_seconds=end_time - self._request_time if self._request else 0.0,
                     read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
                 )
