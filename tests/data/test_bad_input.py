@@ -9,12 +9,13 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.loading import load_shard
+from detnewton.data.snapshots import find_files
 from detnewton.data.splitting import split_file
 from detnewton.data.synthetic_files import write_shard
 from detnewton.data.synthetic_spec import SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from tests.support.loading import load_shard
 
 VALID_COLUMNS = {"x": [1.0, 2.0, 3.0], "y": [4, 5, 6], "w": [1.0, 1.0, 1.0], "o": [0, 0, 0], "label": [0, 1, 0]}
 
@@ -48,7 +49,7 @@ def get_error_message(directory, shard="shard", **settings):
 def test_invalid_column_is_located(tmp_path, columns, expected):
     path = tmp_path / "shard.parquet"
     pq.write_table(pa.table(VALID_COLUMNS | columns), path)
-    assert get_error_message(tmp_path, weight="w", offset="o").startswith(f"shard 'shard': file {path}: {expected}")
+    assert get_error_message(tmp_path, weight="w", offset="o").startswith(f"file {path}: {expected}")
 
 
 @pytest.mark.parametrize(
@@ -90,7 +91,7 @@ def test_row_is_counted_from_the_start_of_the_original_file(tmp_path):
     values = np.where(np.arange(100_000) == 90_000, math.nan, 1.0)
     path = tmp_path / "shard.parquet"
     pq.write_table(pa.table({"x": values, "label": np.zeros(100_000)}), path, row_group_size=10_000)
-    split_file(str(path), tmp_path / "parts", 4)
+    split_file(find_files(str(path))[0], tmp_path / "parts", 4)
 
     assert f"file {path}: column 'x', row 90001" in get_error_message(tmp_path)
     assert f"file {path}: column 'x', row 90001" in get_error_message(tmp_path / "parts", "part-00003")
@@ -101,8 +102,9 @@ def test_files_of_a_shard_must_have_the_same_features(tmp_path):
     pq.write_table(pa.table({"x": [1], "y": [1], "label": [0]}), tmp_path / "shard" / "a.parquet")
     pq.write_table(pa.table({"x": [1], "z": [1], "label": [0]}), tmp_path / "shard" / "b.parquet")
     message = get_error_message(tmp_path)
-    assert "b.parquet: its columns differ from those of" in message
-    assert "a.parquet: missing ['y'], extra ['z']" in message
+    assert (
+        "b.parquet: its columns differ from those of the snapshot's other files: missing ['y'], extra ['z']" in message
+    )
 
 
 def test_too_many_features_are_refused_before_any_row_is_read(tmp_path):
@@ -146,7 +148,7 @@ def test_missing_shard_or_snapshot_is_retryable(tmp_path, directory):
         load_shard(str(tmp_path / directory), "shard", DataSettings())
 
 
-def test_corrupt_buffer_length_names_the_shard(tmp_path):
+def test_corrupt_buffer_length_names_the_file(tmp_path):
     """Arrow allocates the stated length before it decompresses, and raises a `MemoryError`."""
     path = tmp_path / "s.arrow"
     table = pa.table({"a": [0.5] * 40, "label": [0, 1] * 20})
@@ -156,8 +158,8 @@ def test_corrupt_buffer_length_names_the_shard(tmp_path):
     path.write_bytes(
         path.read_bytes().replace((320).to_bytes(8, "little") + lz4_magic, (2**60).to_bytes(8, "little") + lz4_magic)
     )
-    with pytest.raises(DataUnavailableError, match=r"shard 's'.*a length is corrupt"):
-        load_shard(str(tmp_path), "s", DataSettings(), 1)
+    with pytest.raises(DataUnavailableError, match=r"s\.arrow.*a length is corrupt"):
+        load_shard(str(tmp_path), "s", DataSettings())
 
 
 def test_flipped_bit_in_a_generated_file_is_detected(tmp_path):

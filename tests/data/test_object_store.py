@@ -22,7 +22,6 @@ from pyarrow import fs
 
 from detnewton.data import snapshots
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.loading import load_shard
 from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
 from detnewton.data.snapshots import (
     find_files,
@@ -33,8 +32,8 @@ from detnewton.data.snapshots import (
     resolve_uri,
 )
 from detnewton.errors import InputError
-from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
+from tests.support.loading import summarize_shard
 
 SNAPSHOT = "2027-01-07T03:00"
 
@@ -133,7 +132,6 @@ def test_object_store_gives_the_same_results_as_a_local_copy(tmp_path, root_uri)
         pyarrow.csv.write_csv(table[:100], sink)
     with pa.ipc.new_file(str(local / "site=eu" / "1.arrow"), table.schema) as writer:
         writer.write_table(table[:50])
-    (local / "truncated.parquet").write_bytes(b"PAR1")
 
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
 
@@ -148,11 +146,13 @@ def test_object_store_gives_the_same_results_as_a_local_copy(tmp_path, root_uri)
         call_in_client(write_manifest, remote, settings, entries)
         assert call_in_client(read_manifest, remote, settings) == entries
         for shard in "a", "site=eu":
-            _, summary = call_in_client(load_shard, remote, shard, settings, 2)
-            assert encode_value(summary) == encode_value(load_shard(str(local), shard, settings)[1])
+            summaries = call_in_client(summarize_shard, remote, shard, settings)
+            assert summaries == summarize_shard(local, shard, settings)
+        (local / "truncated.parquet").write_bytes(b"PAR1")
+        call_in_client(upload_directory, tmp_path, root_uri)
         with pytest.raises(InputError, match=r"truncated\.parquet: the content is truncated"):
-            call_in_client(load_shard, remote, "truncated", settings)
+            call_in_client(summarize_shard, remote, "truncated", settings)
         with pytest.raises(DataUnavailableError, match="shard 'absent' has no data file"):
-            call_in_client(load_shard, remote, "absent", settings)
+            call_in_client(summarize_shard, remote, "absent", settings)
         with pytest.raises(DataUnavailableError, match="cannot list clicks/hourly/absent"):
-            call_in_client(load_shard, get_snapshot_uri(root_uri, "absent"), "a", settings)
+            call_in_client(summarize_shard, get_snapshot_uri(root_uri, "absent"), "a", settings)

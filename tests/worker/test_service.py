@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import random
 
 import pytest
 
@@ -229,3 +230,43 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     leader.allocate_files()
     await leader.run_round(new_paths)
     assert set(reads.counts.values()) == {1}
+
+
+async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(start_worker, tmp_path, reads):
+    paths = write_shards(tmp_path / "hour-0", shard_count=8, row_count=100)
+    answers = []
+    for delayed_index in (0, 4):
+        gate, leader = reads.stall_file(f"hour-0/shard-{delayed_index}"), start_worker()
+        await leader.assign_window("hour-0")
+        leader.allocate_files()
+        leader.send_request()
+        await wait_until_async(lambda leader=leader: len(leader.collect_reports("loaded")) == 7)
+        gate.set()
+        await leader.check_answer(paths)
+        answers.append([array.tobytes() for array in leader.get_answers()[0].get_arrays()])
+    assert answers[0] == answers[1]
+
+
+@pytest.mark.parametrize("memory_limit", [10**6, 10**9])
+@pytest.mark.parametrize("seed", range(3))
+async def test_answer_covers_the_newest_allocation_under_random_moves_and_failures(
+    start_worker, tmp_path, reads, seed, memory_limit
+):
+    paths = [
+        write_columns(tmp_path / "hour" / f"part-{index}.parquet", build_columns(2000 * index)) for index in range(10)
+    ]
+    leader, generator = start_worker(memory_limit=memory_limit), random.Random(seed)
+    await leader.assign_window("hour")
+    for _ in range(6):
+        failing_name = f"hour/part-{generator.randrange(10)}"
+        reads.errors[failing_name] = DataUnavailableError("I/O error")
+        leader.send_request()
+        for _ in range(generator.randint(1, 4)):
+            await asyncio.sleep(generator.random() / 100)
+            indexes = generator.sample(range(10), generator.randint(1, 10))
+            answer_count = len(leader.get_answers())
+            leader.allocate_files(indexes)
+            if answer_count:
+                leader.send_request()
+        reads.errors.clear()
+        await leader.check_answer([paths[index] for index in indexes])

@@ -307,8 +307,10 @@ class SplitPipeline:
         byte_count = span.row_count * reader.row_byte_count
         with self._condition:
             make_room = partial(self._make_room, cached, byte_count)
-            while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS) and not self._is_deadlocked():
-                pass
+            while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS):
+                if self._is_deadlocked():
+                    logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, reader.file.path)
+                    break
             self._cache.reserve_bytes(byte_count)
             self._reserving.add(cached)
         chunk = None

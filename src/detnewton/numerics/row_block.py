@@ -141,7 +141,7 @@ class RowBlockBuilder:
         if len(inexact := np.flatnonzero(statistics[:, Statistic.ERROR_COUNT])):
             errors = errors[inexact]
             errors[:, block.row_count :] = 0
-            self._errors.update(zip((columns[index] for index in inexact), errors, strict=True))
+            self._errors.update(zip((columns[index] for index in inexact.tolist()), errors, strict=True))
 
     def finish_block(self) -> RowBlock:
         """Zero the padding and return the complete block. Call it once, after every column is stored."""

@@ -8,6 +8,7 @@ from both, and the mean of the workers' targets is the exact gradient.
 
 import dataclasses
 from collections.abc import Iterable, Iterator
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -103,14 +104,16 @@ class WorkerStep:
     ) -> tuple[np.ndarray, ColumnMoments | None, list[ValidationRows]]:
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
-        moment_parts: list[ColumnMoments] = []
+        moment_parts: list[tuple[int, ColumnMoments]] = []
+        slice_indices: list[int] = []
 
         def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int]]]:
             for index, rows, decay in ((item.index, item.rows, item.decay) for item in splits):
                 owed = [position for position, missing in enumerate(missing_splits) if index in missing]
                 owed_indices.update(owed)
                 if task.base is None or any(task.pending[position].is_start for position in owed):
-                    moment_parts.append(_apply_decay(rows.moments, decay))
+                    moment_parts.append((index, _apply_decay(rows.moments, decay)))
+                slice_indices.extend([index] * len(rows.slices))
                 yield from ((part, rows.moments, decay, owed) for part in rows.slices)
 
         def evaluate_slice(item: tuple[RowSlice, ColumnMoments, float, list[int]]) -> _SliceResult:
@@ -121,7 +124,10 @@ class WorkerStep:
             if hessian_sum is not None and result.hessian is not None:
                 hessian_sum.add_slice(result.hessian, result.decay)
             results.append(result._replace(hessian=None))
-        moments = combine_moments(moment_parts, task.dimension - 1) if moment_parts or task.base is None else None
+        # Splits arrive in the order in which they finish loading, on which the rounding of the sums must not depend.
+        results = [result for _, result in sorted(zip(slice_indices, results, strict=True), key=itemgetter(0))]
+        parts = [part for _, part in sorted(moment_parts, key=itemgetter(0))]
+        moments = combine_moments(parts, task.dimension - 1) if parts or task.base is None else None
         origins = choose_origins(moments) if moments and not task.frame else task.frame and task.frame.basis.origins
         terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
         for result in results:

@@ -1,9 +1,11 @@
 """The entry point of a worker process."""
 
 import asyncio
+import logging
 import os
 import random
 from collections.abc import Sequence
+from typing import NoReturn
 
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig, parse_byte_count
@@ -32,8 +34,8 @@ def run_worker(
     replica_urls: Sequence[str],
     relay_urls: Sequence[str] = (),
     preload: Preload | None = None,
-) -> None:
-    """Serve under the credential `name` until SIGINT or SIGTERM. `relay_urls` are the relays of the worker's site."""
+) -> NoReturn:
+    """Serve under the credential `name` until SIGINT or SIGTERM ends the process. `relay_urls` are its site's."""
     credentials = load_worker_credentials(security, name, shard, worker_name=worker_name, site=site)
     identity = credentials.identity
     thread_count = config.thread_count or len(os.sched_getaffinity(0))
@@ -56,3 +58,6 @@ def run_worker(
                 await dialer.connect_replicas(replica_urls)
 
     run_until_signal(serve_leader())
+    # The interpreter's own exit would wait for a stalled read, and can abort while Arrow's threads call into Python.
+    logging.shutdown()
+    os._exit(0)

@@ -50,6 +50,7 @@ class Session:
         """The allocation under which the request was answered."""
         self._is_answer_stale = False
         self._repetition_backoff = Backoff()
+        self._listing_backoff = Backoff()
         self._needs_repetition = False
         self._reported: dict[int, SplitSummary | SplitFailure] = {}
         self._content_hashes: dict[int, str] = {}
@@ -91,7 +92,6 @@ class Session:
 
     async def _refresh_listing(self) -> None:
         """List the files, and again while some may be missing or a split has failed, which is then tried again."""
-        backoff = Backoff()
         while True:
             self._needs_listing.clear()
             start_time = time.monotonic()
@@ -106,7 +106,7 @@ class Session:
             self._apply_allocation()
             if self._is_listing_final(listing, inventory):
                 await self._needs_listing.wait()
-            await asyncio.sleep(max(backoff.draw_delay(), pause_seconds))
+            await asyncio.sleep(max(self._listing_backoff.draw_delay(), pause_seconds))
 
     def _build_inventory(self, listing: Listing) -> Inventory:
         assignment, host, error = self._assignment, self._host, listing.find_error()
@@ -160,6 +160,7 @@ class Session:
         failures = {index: result for index, result in changes.items() if isinstance(result, SplitFailure)}
         for failure in failures.values():
             logger.warning("cannot load a split: %s", failure.message)
+            self._listing_backoff.reset()
         if any(isinstance(result, SplitFailure) for result in results.values()):
             self._needs_listing.set()
         is_answered = self._answered_number is not None
