@@ -178,7 +178,6 @@ class Session:
                     completed_share=(
                         1.0 if self._answered_number == allocation.number else pipeline.compute_completed_share()
                     ),
-                    allocation_number=allocation.number,
                     busy_seconds=end_time - self._request_time if self._request else 0.0,
                     read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
                     allocation_number=allocation.number,
