@@ -61,6 +61,7 @@ def test_every_operation_answers_as_the_served_description_says(tmp_path, start_
     candidate_id = call_operation("create_retrain", body={"snapshot": "hour-1", "publish": False})["id"]
     candidate_version = call_operation("get_retrain", id=candidate_id, query="wait=55")["version"]
     call_operation("promote_candidate", body={"version": candidate_version})
+    call_operation("forget_workers", body={"site": "default"})
     call_operation("set_schedule", body={"interval_seconds": 1800})
     for name in ["get_published_model", *sorted(untested_operations)]:
         call_operation(name)

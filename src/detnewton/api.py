@@ -95,6 +95,8 @@ class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
     """Seconds: the summary's `quorum` and `gather`, and `combine` for computing the step."""
     committed_at: float
     """Unix time."""
+    worker_count: int = 0
+    moved_split_count: int = 0
 
 
 class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -135,6 +137,13 @@ class RetrainList(msgspec.Struct, frozen=True):
     """Newest first."""
 
 
+class VersionOrigin(enum.StrEnum):
+    RETRAIN = "retrain"
+    REVERT = "revert"
+    OVERRIDE = "override"
+    PROMOTION = "promotion"
+
+
 class VersionOverview(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     snapshot: str
@@ -148,6 +157,9 @@ class VersionOverview(msgspec.Struct, frozen=True, kw_only=True):
     committed_at: float
     is_candidate: bool = False
     """A round of a retrain that does not publish."""
+    origin: VersionOrigin = VersionOrigin.RETRAIN
+    trained_at: float | None = None
+    """The Unix time at which the coefficients were computed. For a copy, it precedes `committed_at`."""
 
 
 class VersionList(msgspec.Struct, frozen=True):
@@ -181,6 +193,9 @@ class ModelStatus(msgspec.Struct, frozen=True, kw_only=True):
     published_version: int | None
     published_snapshot: str | None
     schedule: ScheduleStatus
+    published: VersionOverview | None = None
+    is_stale: bool = False
+    """The model in service was trained longer ago than the schedule's interval plus the deadline."""
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -194,18 +209,62 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     latest_version: int | None
 
 
+class ConnectionState(enum.StrEnum):
+    CONNECTED = "connected"
+    UNRESPONSIVE = "unresponsive"
+    """Connected, but silent in the current retrain, or in one that has just ended."""
+    DISCONNECTED = "disconnected"
+
+
 class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     worker: str
     shard: str | None
     """None for a worker of a pool."""
     site: str
+    state: ConnectionState = ConnectionState.CONNECTED
+    disconnected_at: float | None = None
+    """Unix time."""
+
+
+class ForgetRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Selects the disconnected workers that match every given field."""
+
+    workers: list[str] | None = None
+    site: str | None = None
+
+
+class WorkerList(msgspec.Struct, frozen=True):
+    workers: list[WorkerStatus]
 
 
 class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     worker_count: int
+    """Connected workers, including the unresponsive ones."""
     shard_count: int
-    """Distinct shards of the workers that have a shard's credential."""
+    """Distinct shards of the connected workers that have a shard's credential."""
+    expected_worker_count: int = 0
+    unresponsive_worker_count: int = 0
+
+
+class Severity(enum.StrEnum):
+    CRITICAL = "critical"
+    WARNING = "warning"
+
+
+class Action(msgspec.Struct, frozen=True):
+    text: str
+    command: str = ""
+    """Quoted for a POSIX shell."""
+
+
+class Problem(msgspec.Struct, frozen=True, kw_only=True):
+    severity: Severity
+    message: str
+    cause: str = ""
+    actions: list[Action]
+    model: str | None = None
+    retrain_id: str | None = None
 
 
 class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -229,6 +288,10 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     queued_retrain_ids: list[str]
     schedule: ScheduleStatus | None
     models: list[ModelStatus] = []
+    disconnected_workers: list[WorkerStatus] = []
+    """Expected, because they were once connected, and have been neither replaced nor forgotten."""
+    problems: list[Problem] = []
+    """Critical ones first."""
 
 
 class Health(msgspec.Struct, frozen=True, kw_only=True):
@@ -350,6 +413,8 @@ ROUTES = (
           "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest, WriteQuery),
     Route("get_status", "GET", "/v1/status", Access.READER,
           "Get the leader, the replicas, the workers and the current retrain", ClusterStatus),
+    Route("forget_workers", "POST", "/v1/workers/forget", Access.OPERATOR,
+          "Stop expecting disconnected workers, and list them", WorkerList, ForgetRequest, WriteQuery),
     Route("get_liveness", "GET", "/healthz", Access.PUBLIC,
           "Status 200 while the process serves requests", Health),
     Route("get_readiness", "GET", "/readyz", Access.PUBLIC,

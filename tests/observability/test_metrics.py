@@ -47,8 +47,12 @@ def test_running_cluster_exports_every_metric_that_the_alerts_and_docs_name(tmp_
     assert samples["detnewton_published_version",] == status.version
     assert start_time <= samples["detnewton_published_timestamp_seconds",] <= time.time()
     assert samples["detnewton_connected_workers", "site-0"] == 1
+    assert samples["detnewton_expected_workers", "site-0"] == 2
     assert samples["detnewton_retrains_total", "published"] == samples["detnewton_last_retrain_state", "published"] == 1
-    assert sum(value for key, value in samples.items() if key[0] == "detnewton_rounds_total") == status.round_count
+    assert (
+        sum(value for key, value in samples.items() if key[0] == "detnewton_rounds_total" and key[1] != "renewal")
+        == status.round_count
+    )
 
     exported_names = set(re.findall(r"^# TYPE (detnewton_\w+)", text, re.MULTILINE))
     assert set(re.findall(r"detnewton_\w+", (REPOSITORY / "deploy" / "alerts.yml").read_text())) <= exported_names

@@ -17,6 +17,7 @@ COMMANDS = {
     "cluster": "Run a local cluster in the foreground",
     "retrain": "Trigger, follow or cancel a retrain",
     "status": "Show the replicas, the workers and the current retrain",
+    "forget": "Stop expecting workers that were removed",
     "model": "Get, list, export, revert or override models",
     "init": "Create a deployment's configuration, certificates and tokens",
     "credential": "Issue a credential for a worker or a relay",

@@ -145,6 +145,11 @@ class Client:
     def get_status(self) -> api.ClusterStatus:
         return self._pool.read("/v1/status").decode(api.ClusterStatus)
 
+    def forget_workers(self, workers: list[str] | None = None, *, site: str | None = None) -> list[api.WorkerStatus]:
+        """Stop expecting the disconnected workers that match the arguments, by default all, and return them."""
+        response = self._pool.write("POST", "/v1/workers/forget", api.ForgetRequest(workers, site))
+        return response.decode(api.WorkerList).workers
+
     def _get_channel(self, name: str) -> Channel:
         if name not in self._channels:
             raise InputError(f"the channel must be 'published' or 'latest', got {name!r}")

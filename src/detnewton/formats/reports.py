@@ -34,6 +34,28 @@ class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
     log_determinant_deviation: float
 
 
+class MoveCause(enum.StrEnum):
+    DISCONNECTED = "disconnected"
+    SILENT = "silent"
+    FAILED = "failed"
+    """The worker could not read the splits, or its contribution was invalid."""
+    SLOW = "slow"
+    """The worker was projected to finish well after its peers."""
+
+
+class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
+    """Splits that were taken from one worker at one time."""
+
+    round_number: int
+    age_seconds: float
+    """The age of the retrain at the time of the move."""
+    worker: str
+    cause: MoveCause
+    split_count: int
+    byte_count: int
+    recipient_count: int
+
+
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     retrain_id: str
@@ -63,6 +85,8 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     read_byte_counts: dict[str, int] = {}
     """By worker: the bytes that it read from storage since the previous round."""
     moved_split_count: int = 0
+    moves: list[SplitMove] = []
+    """The last 100 of this round, oldest first."""
     reopen_count: int = 0
     """How often the request was repeated, after splits had been moved or excluded."""
 
@@ -83,6 +107,21 @@ class Comparison(msgspec.Struct, frozen=True, kw_only=True):
     current: Metrics | None
 
 
+class GateMeasure(enum.StrEnum):
+    EXPECTED_LOG_LOSS = "expected_log_loss"
+    NORMALIZED_ENTROPY = "normalized_entropy"
+    CLICK_RATE = "click_rate"
+
+
+class FailedCheck(msgspec.Struct, frozen=True, kw_only=True):
+    measure: GateMeasure
+    value: float
+    baseline: float
+    """For the log-loss, that of the model in service; otherwise the last published hour's value."""
+    message: str
+    site: str | None = None
+
+
 class GateReport(msgspec.Struct, frozen=True, kw_only=True):
     is_held_out: bool
     overall: Comparison
@@ -93,6 +132,8 @@ class GateReport(msgspec.Struct, frozen=True, kw_only=True):
     parameter_count: float | None = None
     """The effective number, after the penalty's shrinkage."""
     effective_sample_size: float | None = None
+    failed_checks: list[FailedCheck] = []
+    """The numbers behind `violations`."""
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):
@@ -132,28 +173,6 @@ class WorkerActivity(msgspec.Struct, frozen=True, kw_only=True):
     read_byte_count: int
     """Read from storage in this retrain."""
     error: str = ""
-
-
-class MoveCause(enum.StrEnum):
-    DISCONNECTED = "disconnected"
-    SILENT = "silent"
-    FAILED = "failed"
-    """The worker could not read the splits, or its contribution was invalid."""
-    SLOW = "slow"
-    """The worker was projected to finish well after its peers."""
-
-
-class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
-    """Splits that were taken from one worker at one time."""
-
-    round_number: int
-    age_seconds: float
-    """The age of the retrain at the time of the move."""
-    worker: str
-    cause: MoveCause
-    split_count: int
-    byte_count: int
-    recipient_count: int
 
 
 class Progress(msgspec.Struct, frozen=True, kw_only=True):

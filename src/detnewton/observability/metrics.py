@@ -39,6 +39,7 @@ class ReplicaState:
     live_replica_count: int | None = None
     worker_counts: dict[str, int] = field(default_factory=dict)
     """Workers connected to this replica, by site."""
+    expected_worker_counts: dict[str, int] = field(default_factory=dict)
     latest_version: int | None = None
     latest_round: RoundSummary | None = None
     published_model: Model | None = None
@@ -74,7 +75,7 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
         yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
     if progress := state.progress:
         yield "retrain_delayed", "1 if the active retrain is delayed.", progress.state == RetrainState.DELAYED
-        yield "retrain_round", "The open round's number; 0 while the workers load.", progress.round_number
+        yield "retrain_round", "The open round's number; 0 while the workers list files.", progress.round_number
         yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage
         yield "retrain_awaited_shards", "Shards that the open round awaits.", len(progress.awaited_shards)
         yield "retrain_shard_errors", "Shards that reported an error.", len(progress.shard_errors)
@@ -98,9 +99,11 @@ class _StateCollector:
             if value is not None:
                 yield GaugeMetricFamily(f"detnewton_{name}", description, float(value))
         workers = GaugeMetricFamily("detnewton_connected_workers", "Connected workers.", labels=["site"])
-        for site, worker_count in sorted(self.state.worker_counts.items()):
-            workers.add_metric([site], worker_count)
-        yield workers
+        expected = GaugeMetricFamily("detnewton_expected_workers", "Connected or missing workers.", labels=["site"])
+        for site in sorted(self.state.worker_counts | self.state.expected_worker_counts):
+            workers.add_metric([site], self.state.worker_counts.get(site, 0))
+            expected.add_metric([site], self.state.expected_worker_counts.get(site, 0))
+        yield from (workers, expected)
         outcome = GaugeMetricFamily("detnewton_last_retrain_state", "1 for the last retrain's end.", labels=["state"])
         for final_state in _FINAL_STATES:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)

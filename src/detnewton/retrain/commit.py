@@ -174,6 +174,7 @@ class ClosedRound:
             worker_count=len(self.inputs.responses),
             read_byte_counts=self.read_byte_counts,
             moved_split_count=self.round.moved_split_count,
+            moves=self.round.moves,
             reopen_count=self.round.reopen_count,
         )
 

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.gate_baseline import GateBaseline, remove_sampling
-from detnewton.formats.reports import Comparison, GateReport, Metrics
+from detnewton.formats.reports import Comparison, FailedCheck, GateMeasure, GateReport, Metrics
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.metrics import (
     STATISTIC_COUNT,
@@ -64,12 +64,12 @@ def evaluate_gate(
     expected_loss, loss_violation = _check_loss(overall, optimism, volume_ratio, settings)
     baseline = replace(baseline, normalized_entropy=_estimate_entropy(statistics, overall, sample, optimism, settings))
 
-    def find_changes(expected: GateBaseline) -> list[str]:
+    def find_changes(expected: GateBaseline) -> list[FailedCheck]:
         checks = [
             _check_information(baseline.normalized_entropy, expected.normalized_entropy, overall),
-            _check_clicks("the snapshot", sample, overall, expected.click_rate, settings),
+            _check_clicks(None, sample, overall, expected.click_rate, settings),
             *(
-                _check_clicks(f"site {site!r}", site_samples[site], sites[site], rate, settings)
+                _check_clicks(site, site_samples[site], sites[site], rate, settings)
                 for site, rate in expected.site_click_rates.items()
                 if len(sites) > 1 and site in sites and site in site_samples
             ),
@@ -82,11 +82,13 @@ def evaluate_gate(
             changes = []
         else:
             baseline = replace(baseline, before_override=previous.before_override or previous)
+    failed_checks = [check for check in (loss_violation, *changes) if check]
     report = GateReport(
         is_held_out=settings.holdout_fraction > 0,
         overall=overall,
         sites=sites,
-        violations=[violation for violation in (loss_violation, *changes) if violation],
+        violations=[check.message for check in failed_checks],
+        failed_checks=failed_checks,
         expected_log_loss=expected_loss,
         parameter_count=result.parameter_count,
         effective_sample_size=sample.effective_size,
@@ -140,7 +142,7 @@ def _estimate_noise(comparison: Comparison) -> float:
 
 def _check_loss(
     comparison: Comparison, optimism: float, volume_ratio: float, settings: TrainingSettings
-) -> tuple[float, str | None]:
+) -> tuple[float, FailedCheck | None]:
     """Return the candidate's expected log-loss on new rows, and the violation if the model in service has a lower one.
 
     A model's loss on new rows exceeds that on its training rows by `optimism` (Akaike), half of which is its excess
@@ -161,8 +163,10 @@ def _check_loss(
         limit += volume_ratio * noise
     if expected_loss <= limit:
         return expected_loss, None
-    violation = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
-    return expected_loss, violation + f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    message = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
+    message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    measure = GateMeasure.EXPECTED_LOG_LOSS
+    return expected_loss, FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)
 
 
 def _estimate_entropy(
@@ -180,20 +184,24 @@ def _estimate_entropy(
     return entropy + optimism_share
 
 
-def _check_information(entropy: float | None, previous_entropy: float | None, comparison: Comparison) -> str | None:
+def _check_information(
+    entropy: float | None, previous_entropy: float | None, comparison: Comparison
+) -> FailedCheck | None:
     """Detect an hour whose labels no longer follow its features: no model could do well on it."""
     if entropy is None or previous_entropy is None:
         return None
     if entropy - previous_entropy <= max(0.6 * (1 - previous_entropy), _estimate_noise(comparison)):
         return None
-    return (
+    message = (
         f"normalized entropy rose from {previous_entropy:.4f} to {entropy:.4f}: the features barely predict the clicks"
     )
+    measure = GateMeasure.NORMALIZED_ENTROPY
+    return FailedCheck(measure=measure, value=entropy, baseline=previous_entropy, message=message)
 
 
 def _check_clicks(
-    subject: str, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
-) -> str | None:
+    site: str | None, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
+) -> FailedCheck | None:
     """Detect a significant change of the click rate that the model in service does not predict from the features."""
     sampled_previous_rate = remove_sampling(previous_rate, 1 / settings.negative_sampling_rate)
     deviation = math.sqrt(sampled_previous_rate / sample.effective_size)
@@ -205,4 +213,8 @@ def _check_clicks(
     if is_predicted or settings.gate_min_click_ratio * previous_rate <= rate <= _MAX_CLICK_RATIO * previous_rate:
         return None
     cause = "clicks are missing" if rate < previous_rate else "clicks are inflated"
-    return f"{cause}: the click rate of {subject} is {rate:.3g}, against {previous_rate:.3g} in the last published hour"
+    subject = "the snapshot" if site is None else f"site {site!r}"
+    message = (
+        f"{cause}: the click rate of {subject} is {rate:.3g}, against {previous_rate:.3g} in the last published hour"
+    )
+    return FailedCheck(measure=GateMeasure.CLICK_RATE, value=rate, baseline=previous_rate, message=message, site=site)

@@ -62,6 +62,7 @@ class ProgressReporter:
                 recipient_count=len(set(move.recipients.values())),
             )
             self._moves.append(report)
+            current.moves = [*current.moves, report][-_LISTED_MOVE_COUNT:]
 
     def take_counts(self) -> tuple[dict[str, int], dict[str, int]]:
         """Return the rejections by reason and the bytes read by worker, since the last call."""
@@ -81,7 +82,7 @@ class ProgressReporter:
         reason = "committing" if current else "waiting for the workers' inventories"
         if awaited_shards:
             action = "be listed by a worker" if current is None else "load" if current.number == 1 else "report"
-            reason = f"waiting for {len(awaited_shards)} shards to {action} ({_list_names(awaited_shards)})"
+            reason = f"waiting for {len(awaited_shards)} shards to {action} ({list_names(awaited_shards)})"
         timeout = self._timing.straggler_grace_seconds if self._exclusion.has_shortage else _STALL_SECONDS
         is_delayed = is_waiting and now - self._advance_time >= timeout
         errors = self._find_errors(table.columns.is_active & ~is_covered)
@@ -109,7 +110,7 @@ class ProgressReporter:
         masks = {text: table.find_shards(is_awaited & (statuses == status)) for status, text in _STATUS_TEXTS.items()}
         masks["have an unknown size and no upper bound"] = is_unbounded
         return [
-            f"{mask.sum()} shards {text} ({_list_names(table.get_shard_names(mask))})"
+            f"{mask.sum()} shards {text} ({list_names(table.get_shard_names(mask))})"
             for text, mask in masks.items()
             if mask.any()
         ]
@@ -126,7 +127,7 @@ class ProgressReporter:
         }
 
 
-def _list_names(names: list[str]) -> str:
+def list_names(names: list[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + ", ..." * (len(names) > _LISTED_NAME_COUNT)
 
 

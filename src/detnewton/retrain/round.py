@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from detnewton.formats.reports import RoundKind
+from detnewton.formats.reports import RoundKind, SplitMove
 from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.start import plan_renewal
@@ -31,6 +31,7 @@ class Round:
         self.start_time = now
         self.reopen_count = -1
         self.moved_split_count = 0
+        self.moves: list[SplitMove] = []
         self._readers = readers
         self._epoch = epoch
         self._is_renewal = is_renewal

@@ -1,11 +1,14 @@
 """`detnewton status`"""
 
 import argparse
+from collections import Counter
 
-from detnewton.api import ClusterStatus, ModelStatus, ReplicaStatus, RetrainStatus
+from detnewton.api import ClusterStatus, ModelStatus, Problem, ReplicaStatus, RetrainStatus, SiteStatus, VersionOrigin
 from detnewton.cli.connection import add_connection_options, create_client
 from detnewton.cli.options import add_json_option
 from detnewton.cli.output import format_table, format_time, print_result
+from detnewton.formats.reports import WorkerState
+from detnewton.formats.settings import DEFAULT_MODEL
 
 MAX_LISTED_SHARDS = 10
 
@@ -23,27 +26,55 @@ def print_status(arguments: argparse.Namespace) -> None:
 
 def _format_status(status: ClusterStatus) -> str:
     replicas = [(item.name, item.url, item.latest_version or "-", _describe_replica(item)) for item in status.replicas]
-    sites = [(site.site or "-", site.worker_count, site.shard_count) for site in status.sites]
+    site_header = ("site", "workers", "unresponsive", "disconnected", "shards")
+    default_model = next((model for model in status.models if model.name == DEFAULT_MODEL), None)
     lines = [
+        *map(_describe_problem, status.problems),
+        "" if status.problems else "no problems\n",
         format_table(("replica", "url", "version", "state"), replicas),
         "",
-        format_table(("site", "workers", "shards"), sites),
+        format_table(site_header, [_describe_site(site) for site in status.sites]),
         "",
-        f"published version: {status.published_version or 'none'}",
+    ]
+    if default_model is None:
+        return "\n".join([*lines, f"{status.replica} is not ready, so the models and the retrains are unknown"])
+    lines += [
+        f"published version: {_describe_publication(default_model)}",
         *(_describe_retrain(status.retrain) if status.retrain else ["no current retrain"]),
         *(f"queued: retrain {retrain_id}" for retrain_id in status.queued_retrain_ids),
     ]
     if status.schedule and status.schedule.next_due_at:
         lines.append(f"next scheduled retrain: {format_time(status.schedule.next_due_at)}")
     if len(status.models) > 1:
-        header = ("model", "published", "snapshot", "next scheduled retrain")
+        header = ("model", "published", "next scheduled retrain")
         lines += ["", format_table(header, [_describe_model(model) for model in status.models])]
     return "\n".join(lines)
 
 
+def _describe_problem(problem: Problem) -> str:
+    actions = [f"{action.text} {action.command}".rstrip() for action in problem.actions]
+    return "\n  ".join(filter(None, [f"{problem.severity}: {problem.message}", problem.cause, *actions]))
+
+
 def _describe_model(model: ModelStatus) -> tuple[object, ...]:
     due_time = format_time(model.schedule.next_due_at) if model.schedule.next_due_at else "-"
-    return model.name, model.published_version or "-", model.published_snapshot or "-", due_time
+    return model.name, _describe_publication(model), due_time
+
+
+def _describe_publication(model: ModelStatus) -> str:
+    if (published := model.published) is None:
+        return "none"
+    text = f"{published.version} of {published.snapshot}"
+    text += f", trained {format_time(published.trained_at or published.committed_at)}"
+    if published.origin is not VersionOrigin.RETRAIN:
+        text += f" ({published.origin}: a copy of version {published.source_version})"
+    return text + ", stale" * model.is_stale
+
+
+def _describe_site(site: SiteStatus) -> tuple[object, ...]:
+    workers = f"{site.worker_count - site.unresponsive_worker_count} / {site.expected_worker_count}"
+    disconnected_count = site.expected_worker_count - site.worker_count
+    return site.site or "-", workers, site.unresponsive_worker_count, disconnected_count, site.shard_count or "-"
 
 
 def _describe_replica(replica: ReplicaStatus) -> str:
@@ -65,4 +96,12 @@ def _describe_retrain(retrain: RetrainStatus) -> list[str]:
         if awaited := progress.awaited_shards:
             lines.append(f"  awaiting {len(awaited)} shards: {', '.join(awaited[:MAX_LISTED_SHARDS])}")
         lines += [f"  {error}" for error in progress.shard_errors.values()][:MAX_LISTED_SHARDS]
+        if counts := Counter(worker.state for worker in progress.workers):
+            lines.append(
+                f"  workers: {', '.join(f'{counts[state]} {state}' for state in WorkerState if counts[state])}"
+            )
+        lines += [
+            f"  round {move.round_number}: moved {move.split_count} splits from {move.worker} ({move.cause})"
+            for move in progress.moves[-MAX_LISTED_SHARDS:]
+        ]
     return lines

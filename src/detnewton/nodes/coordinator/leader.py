@@ -13,6 +13,7 @@ from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers, read_expected_workers
 from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.runner import RetrainRunner
@@ -44,7 +45,10 @@ class LiveState(msgspec.Struct, frozen=True, kw_only=True):
     progress: Progress | None
     """None while the active retrain is being started."""
     commit_problem: str
-    workers: list[WorkerStatus]
+    workers: list[WorkerStatus] | None
+    """Every expected worker, if they were requested."""
+    is_inferred: bool = False
+    """The leader holds its lease but has not answered, so this is what a follower knows."""
 
 
 class Leader:
@@ -60,6 +64,8 @@ class Leader:
     ) -> None:
         self.hub = Hub(verifier, self)
         self.term: Term | None = None
+        self.expected_workers: ExpectedWorkers | None = None
+        """Of the current or last term."""
         self.term_starts = ChangeNotifier()
         self._commit_problem = ""
         self._commit_problem_time = 0.0
@@ -70,6 +76,8 @@ class Leader:
         self._runner: RetrainRunner | None = None
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
+        if self.expected_workers:
+            self.expected_workers.record_response(worker.identity.name)
         if self._runner:
             self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.identity, now))
 
@@ -79,6 +87,8 @@ class Leader:
 
     def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
         rejections: list[Rejection] = []
+        if self.expected_workers and not isinstance(message, Submission):  # A report precedes each submission.
+            self.expected_workers.record_response(message.worker)
         if self._runner:
             rejections = self._runner.apply_event(lambda machine, now: machine.handle_message(message, now)) or []
         elif isinstance(message, Submission):
@@ -92,25 +102,22 @@ class Leader:
         """Return why this replica resigned, if that was recent and it has saved no round since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
-    def list_workers(self) -> list[WorkerStatus]:
-        identities = (worker.identity for worker in self.hub.get_workers())
-        return [WorkerStatus(worker=item.name, shard=item.shard, site=item.site) for item in identities]
-
     def count_reachable_workers(self) -> int:
         """A shard's workers count as one, since a standby adds no data."""
         return len({worker.identity.shard or worker.identity for worker in self.hub.get_workers()})
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""
-        if self.term is None:
+        if self.term is None or self.expected_workers is None:
             return None
         runner = None if self._runner is None or self._runner.is_renewing else self._runner
         record = runner.record if runner else self.term.queue.get_active()
+        progress = self._runner.get_progress() if self._runner else None
         return LiveState(
             retrain_id=record.id if record else None,
-            progress=runner.get_progress() if runner else None,
+            progress=progress if runner else None,
             commit_problem=self.get_commit_problem(),
-            workers=self.list_workers() if includes_workers else [],
+            workers=self.expected_workers.list_workers(progress) if includes_workers else None,
         )
 
     async def run(self, log: VersionLog) -> None:
@@ -133,7 +140,9 @@ class Leader:
 
     async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
         store = self._consensus.store
-        term = self.term = Term(leadership, store, log, await read_queue(store), self._metrics)
+        queue, workers = await asyncio.gather(read_queue(store), read_expected_workers(store))
+        self.expected_workers = ExpectedWorkers(self.hub, store, leadership.fence, workers)
+        term = self.term = Term(leadership, store, log, queue, self._metrics)
         self.term_starts.notify_waiters()
         try:
             await run_until_first_exit(
@@ -144,6 +153,7 @@ class Leader:
                 self._run_queue(term),
                 resolve_waiting_retrains(term, self._config.snapshots),
                 run_schedules(term, self._config),
+                self.expected_workers.run(),
             )
         finally:
             term.end("this replica is no longer the leader")
@@ -177,6 +187,8 @@ class Leader:
         except Exception as error:
             await _fail_retrain(term, record, error)
         finally:
+            if self._runner and self.expected_workers:
+                self.expected_workers.record_retrain_end(self._runner.get_progress())
             self._runner = None
             self.hub.set_assignment(None)
 

@@ -235,7 +235,7 @@ class RetrainQueue:
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.models.setdefault(finished.model, ModelRecord())
         if finished.publish and finished.is_finished:
-            model.last_outcome = finished.state
+            model.last_outcome, model.last_retrain_id = finished.state, finished.id
         if finished.state == RetrainState.PUBLISHED:
             model.label, model.content_digest = finished.get_label(), finished.content_digest
 
@@ -324,4 +324,6 @@ def summarize_round(summary: RoundSummary, committed_at: float) -> RoundOverview
         contribution_bytes=summary.contribution_bytes,
         timings=summary.timings,
         committed_at=committed_at,
+        worker_count=summary.worker_count,
+        moved_split_count=summary.moved_split_count,
     )

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
-from detnewton.api import FINISHED_STATES, RoundOverview
+from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value, encode_value
@@ -21,6 +21,7 @@ KEY_PREFIX = "coordinator/"
 CONTROL_KEY = f"{KEY_PREFIX}control"
 RECORD_PREFIX = f"{KEY_PREFIX}retrains/"
 INPUT_PREFIX = f"{KEY_PREFIX}inputs/"
+WORKERS_KEY = f"{KEY_PREFIX}workers"
 
 
 class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
@@ -110,7 +111,8 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     content_digest: str = ""
     """`label` and `content_digest` are those of the published model's retrain."""
     last_outcome: RetrainState | None = None
-    """Of the publishing retrain that finished last."""
+    last_retrain_id: str = ""
+    """`last_outcome` and `last_retrain_id` are of the publishing retrain that finished last."""
 
 
 class ControlState(msgspec.Struct, kw_only=True):
@@ -145,7 +147,7 @@ class ControlState(msgspec.Struct, kw_only=True):
         return self.revision
 
 
-def encode_stored(value: RetrainInput | RetrainRecord | ControlState) -> bytes:
+def encode_stored(value: RetrainInput | RetrainRecord | ControlState | list[WorkerStatus]) -> bytes:
     return bytes([FORMAT_VERSION]) + zlib.compress(encode_value(value), level=1)
 
 

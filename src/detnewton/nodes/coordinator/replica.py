@@ -1,6 +1,8 @@
 """The parts of one replica, as its HTTP handlers see them."""
 
 import asyncio
+import math
+import time
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -26,6 +28,8 @@ LIVE_STATE_PATH = "/peer/v1/coordinator/live"
 HEALTH_PATH = "/peer/v1/coordinator/health"
 WORKER_COUNT_PATH = "/peer/v1/coordinator/worker-count"
 PEER_TIMEOUT = aiohttp.ClientTimeout(total=1.0)
+UNANSWERED_SECONDS = 5.0
+"""A leader that renews its lease counts as absent once it has answered no request for its state for this long."""
 
 
 @dataclass(kw_only=True)
@@ -41,6 +45,9 @@ class Replica:
     """None while the replica recovers."""
     state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
     """Notified when a stored retrain or the schedule may have changed."""
+    _last_answer: tuple[LiveState, float] | None = None
+    """The leader's last live state, and its monotonic time."""
+    _unanswered_since: float = math.inf
 
     async def run(self) -> None:
         """Recover, then follow the store and campaign. Runs until it is cancelled."""
@@ -89,7 +96,34 @@ class Replica:
         return None if body is None else msgspec.json.decode(body, type=Health)
 
     async def fetch_live_state(self, *, includes_workers: bool = False) -> LiveState | None:
-        """Return None if there is no leader, or if it does not answer."""
+        """Return None if the leader is absent. One missed request does not show that: it may be busy, or changing."""
+        live, now = await self._request_live_state(includes_workers), time.monotonic()
+        if live is not None:
+            self._last_answer, self._unanswered_since = (live, now), math.inf
+            return live
+        self._unanswered_since = min(self._unanswered_since, now)
+        # A failed leader is replaced within two lease periods.
+        if (
+            self.consensus.election.silence_seconds > 2 * self.config.consensus.leader_lease
+            or now - self._unanswered_since > UNANSWERED_SECONDS
+            or self.leader.get_commit_problem()
+            or not self.get_health().is_ready
+        ):
+            return None
+        return await self._infer_live_state(now)
+
+    async def _infer_live_state(self, now: float) -> LiveState | None:
+        try:
+            control = await read_control(self.consensus.store)
+        except UNAVAILABLE_ERRORS:
+            return None
+        retrain_id = next(iter(control.runnable_ids), None)
+        last, answer_time = self._last_answer or (None, -math.inf)
+        if last is not None and last.retrain_id == retrain_id and now - answer_time < 2 * UNANSWERED_SECONDS:
+            return msgspec.structs.replace(last, workers=None, is_inferred=True)
+        return LiveState(retrain_id=retrain_id, progress=None, commit_problem="", workers=None, is_inferred=True)
+
+    async def _request_live_state(self, includes_workers: bool) -> LiveState | None:
         leader = self.consensus.election.leader
         if self.leader.term is not None or leader is None or leader.name == self.identity.name:
             return self.leader.get_live_state(includes_workers)

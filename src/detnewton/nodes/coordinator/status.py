@@ -2,21 +2,38 @@
 
 import asyncio
 import time
-from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from detnewton.api import ClusterStatus, Health, ModelStatus, ReplicaStatus, RetrainStatus, SiteStatus, WorkerStatus
+from msgspec.structs import replace
+
+from detnewton.api import (
+    ClusterStatus,
+    ConnectionState,
+    Health,
+    ModelStatus,
+    ReplicaStatus,
+    RetrainStatus,
+    SiteStatus,
+    VersionOverview,
+    WorkerStatus,
+)
+from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.nodes.coordinator.expected_workers import merge_workers, read_expected_workers
 from detnewton.nodes.coordinator.leader import LiveState
+from detnewton.nodes.coordinator.problems import list_problems
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.schedule import describe_schedule
 from detnewton.nodes.coordinator.stored_state import read_control, read_record, read_records
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
+from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
+
+_UNPUBLISHED_STATES = (RetrainState.REJECTED, RetrainState.FAILED)
 
 
 def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | None) -> RetrainStatus:
@@ -62,7 +79,7 @@ def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | Non
     if live.commit_problem:
         return RetrainState.DELAYED, f"retrying after a failed write: {live.commit_problem}"
     if live.progress is None:
-        return RetrainState.RUNNING, "starting"
+        return RetrainState.RUNNING, "waiting for the leader's report" if live.is_inferred else "starting"
     return live.progress.state, live.progress.reason
 
 
@@ -99,6 +116,11 @@ class StoredView:
     latest: dict[str, Entry | None] = field(default_factory=dict)
     published: dict[str, Entry | None] = field(default_factory=dict)
     """`latest` and `published` have a key for every model that is configured or has been used."""
+    publications: dict[str, VersionOverview] = field(default_factory=dict)
+    unpublished: dict[str, RetrainRecord] = field(default_factory=dict)
+    """By model: its last publishing retrain, if that was rejected or has failed."""
+    workers: list[WorkerStatus] = field(default_factory=list)
+    """The expected workers, which are read even without a majority."""
 
 
 @dataclass
@@ -106,19 +128,24 @@ class ClusterView:
     health: Health
     peers: dict[str, Health | None]
     live: LiveState | None
-    stored: StoredView = field(default_factory=StoredView)
+    stored: StoredView
+    workers: list[WorkerStatus]
+    """Every expected worker, as the leader sees it, or as this replica does if the leader did not answer."""
 
 
-async def read_cluster_view(replica: Replica, *, includes_workers: bool) -> ClusterView:
+async def read_cluster_view(replica: Replica) -> ClusterView:
     """Collect whatever can be had within the read timeout. It never raises for an unavailable store or peer."""
     names = list(replica.consensus.peer_urls)
     health, peers, live, stored = await asyncio.gather(
         replica.confirm_health(),
         asyncio.gather(*map(replica.fetch_peer_health, names)),
-        replica.fetch_live_state(includes_workers=includes_workers),
+        replica.fetch_live_state(includes_workers=True),
         _read_stored_view(replica),
     )
-    return ClusterView(health, dict(zip(names, peers, strict=True)), live, stored)
+    workers = live.workers if live else None
+    if workers is None:
+        workers = merge_workers(stored.workers, replica.leader.hub, time.time())
+    return ClusterView(health, dict(zip(names, peers, strict=True)), live, stored, workers)
 
 
 async def _read_stored_view(replica: Replica) -> StoredView:
@@ -126,11 +153,19 @@ async def _read_stored_view(replica: Replica) -> StoredView:
     if replica.log is None:
         return view
     with suppress(*UNAVAILABLE_ERRORS):
+        view.workers = await read_expected_workers(store, allow_stale=True)
         view.control, view.head = await asyncio.gather(read_control(store), replica.log.confirm_head())
         names = {DEFAULT_MODEL, *replica.config.models, *view.control.models, *view.control.named_schedules}
         for name in sorted(names.union(view.head.models if view.head else ())):
             view.latest[name] = replica.log.get_channel(Channel.LATEST, name)
             view.published[name] = replica.log.get_channel(Channel.PUBLISHED, name)
+        for name, entry in view.published.items():
+            if entry is not None:
+                view.publications[name] = await describe_version(replica.log, entry)
+        models = view.control.models.values()
+        last_ids = [model.last_retrain_id for model in models if model.last_outcome in _UNPUBLISHED_STATES]
+        records = await read_records(store, last_ids)
+        view.unpublished = {record.model: record for record in records if record.state in _UNPUBLISHED_STATES}
         current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:1]
         view.current = next(iter(await read_records(store, current_ids)), None)
         if view.current and view.current.is_finished:
@@ -139,22 +174,22 @@ async def _read_stored_view(replica: Replica) -> StoredView:
 
 
 async def read_cluster_status(replica: Replica) -> ClusterStatus:
-    view = await read_cluster_view(replica, includes_workers=True)
+    view = await read_cluster_view(replica)
     stored, control = view.stored, view.stored.control
     last_seen_leader = replica.consensus.election.leader
     leader_name = last_seen_leader.name if last_seen_leader and control is not None else None
     healths = view.peers | {replica.identity.name: view.health}
     urls = {**replica.consensus.peer_urls, replica.identity.name: replica.identity.url}
-    workers = sorted(view.live.workers if view.live else replica.leader.list_workers(), key=lambda w: w.worker)
     unfinished_ids = control.runnable_ids + control.waiting_ids if control else []
-    return ClusterStatus(
+    status = ClusterStatus(
         replica=replica.identity.name,
         leader=leader_name,
         is_ready=view.health.is_ready,
         reason=view.health.reason,
         replicas=[_describe_replica(name, urls[name], healths[name], leader_name) for name in sorted(healths)],
-        workers=workers,
-        sites=_summarize_sites(workers),
+        workers=[worker for worker in view.workers if worker.state is not ConnectionState.DISCONNECTED],
+        disconnected_workers=[worker for worker in view.workers if worker.state is ConnectionState.DISCONNECTED],
+        sites=_summarize_sites(replica.config, view.workers),
         latest_version=_get_version(stored.head),
         published_version=_get_version(stored.published.get(DEFAULT_MODEL)),
         retrain=describe_retrain(replica, stored.current, view.live) if stored.current else None,
@@ -162,6 +197,7 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         schedule=describe_schedule(replica.config.schedule, control.schedule, time.time()) if control else None,
         models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
     )
+    return replace(status, problems=list_problems(status, stored.unpublished))
 
 
 def _get_version(entry: Entry | None) -> int | None:
@@ -169,13 +205,17 @@ def _get_version(entry: Entry | None) -> int | None:
 
 
 def _describe_model(replica: Replica, stored: StoredView, control: ControlState, name: str) -> ModelStatus:
-    published = stored.published[name]
+    published, now = stored.publications.get(name), time.time()
+    schedule = describe_schedule(replica.config.get_schedule(name), control.get_schedule(name), now)
+    max_age_seconds = schedule.settings.interval_seconds + replica.config.timing.deadline_seconds
     return ModelStatus(
         name=name,
         latest_version=_get_version(stored.latest[name]),
-        published_version=_get_version(published),
-        published_snapshot=published.decode_model().snapshot if published else None,
-        schedule=describe_schedule(replica.config.get_schedule(name), control.get_schedule(name), time.time()),
+        published_version=_get_version(stored.published[name]),
+        published_snapshot=published.snapshot if published else None,
+        schedule=schedule,
+        published=published,
+        is_stale=published is not None and now - (published.trained_at or now) > max_age_seconds,
     )
 
 
@@ -191,11 +231,20 @@ def _describe_replica(name: str, url: str, health: Health | None, leader_name: s
     )
 
 
-def _summarize_sites(workers: list[WorkerStatus]) -> list[SiteStatus]:
-    shards_by_site = defaultdict(list)
+def _summarize_sites(config: DeploymentConfig, workers: list[WorkerStatus]) -> list[SiteStatus]:
+    configured_sites = [*config.snapshots.site_roots, *(relay.site for relay in config.relays)]
+    workers_by_site: dict[str, list[WorkerStatus]] = {site: [] for site in configured_sites}
     for worker in workers:
-        shards_by_site[worker.site].append(worker.shard)
-    return [
-        SiteStatus(site=site, worker_count=len(shards), shard_count=len(set(shards) - {None}))
-        for site, shards in sorted(shards_by_site.items())
-    ]
+        workers_by_site.setdefault(worker.site, []).append(worker)
+    return [_summarize_site(site, site_workers) for site, site_workers in sorted(workers_by_site.items())]
+
+
+def _summarize_site(site: str, workers: list[WorkerStatus]) -> SiteStatus:
+    connected = [worker for worker in workers if worker.state is not ConnectionState.DISCONNECTED]
+    return SiteStatus(
+        site=site,
+        worker_count=len(connected),
+        shard_count=len({worker.shard for worker in connected} - {None}),
+        expected_worker_count=len(workers),
+        unresponsive_worker_count=sum(worker.state is ConnectionState.UNRESPONSIVE for worker in workers),
+    )

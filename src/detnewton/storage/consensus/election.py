@@ -82,9 +82,14 @@ class Election:
         return None if leader is None or leader.has_resigned else leader
 
     @property
+    def silence_seconds(self) -> float:
+        """The time since this replica last saw a renewal, an election or a resignation."""
+        return time.monotonic() - self._entry_time
+
+    @property
     def has_live_leader(self) -> bool:
         """Whether a leader has renewed its lease within the last half of a lease period."""
-        return self.leader is not None and time.monotonic() - self._entry_time < self._timeouts.leader_lease / 2
+        return self.leader is not None and self.silence_seconds < self._timeouts.leader_lease / 2
 
     async def read_leader(self) -> Leader | None:
         """Raises `StoreUnavailableError` if the result cannot be confirmed."""

@@ -58,6 +58,7 @@ _WRITE_HANDLERS: Iterable[WriteHandler] = (
     retrains.set_schedule,
     retrains.reset_schedule,
     retrains.preload_snapshot,
+    monitoring.forget_workers,
 )
 _HANDLERS: dict[str, ReadHandler] = {handler.__name__: handler for handler in _READ_HANDLERS} | {
     handler.__name__: partial(run_on_leader, handler=handler) for handler in _WRITE_HANDLERS

@@ -9,7 +9,6 @@ from detnewton.api import (
     NumberedModelQuery,
     VersionList,
     VersionListQuery,
-    VersionOverview,
     VersionQuery,
 )
 from detnewton.formats.settings import DEFAULT_MODEL
@@ -17,6 +16,7 @@ from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.term import Term
+from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
 
 
@@ -82,23 +82,7 @@ async def list_versions(call: Call) -> web.Response:
         entries += [entry for entry in own_entries if entry.is_published or not query.published]
         state = page[-1].get_state(query.model)
         before = min(page[-1].version, 1 + (state.published_version if query.published else state.get_newest_version()))
-    return create_json_response(VersionList([_describe_version(entry) for entry in entries[: query.limit]]))
-
-
-def _describe_version(entry: Entry) -> VersionOverview:
-    model = entry.decode_model()
-    return VersionOverview(
-        version=entry.version,
-        snapshot=model.snapshot,
-        retrain_id=entry.retrain_id,
-        is_published=entry.is_published,
-        converged=model.converged,
-        coverage=model.coverage,
-        round_count=model.round_count,
-        source_version=entry.source_version,
-        committed_at=entry.committed_at,
-        is_candidate=entry.is_candidate,
-    )
+    return create_json_response(VersionList([await describe_version(log, entry) for entry in entries[: query.limit]]))
 
 
 async def revert_model(call: Call, term: Term) -> web.Response:

@@ -6,17 +6,23 @@ from collections import Counter
 
 from aiohttp import web
 
-from detnewton.api import ErrorCode
+from detnewton.api import ErrorCode, WorkerList
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.records import ControlState
 from detnewton.nodes.coordinator.status import read_cluster_status, read_cluster_view
+from detnewton.nodes.coordinator.term import Term
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaState
 
 
 async def get_status(call: Call) -> web.Response:
     return create_json_response(await read_cluster_status(call.replica))
+
+
+async def forget_workers(call: Call, _term: Term) -> web.Response:
+    assert call.replica.leader.expected_workers is not None
+    return create_json_response(WorkerList(await call.replica.leader.expected_workers.forget_workers(call.body)))
 
 
 async def get_liveness(call: Call) -> web.Response:
@@ -38,7 +44,7 @@ async def get_live_state(call: Call) -> web.Response:
 
 async def get_metrics(call: Call) -> web.Response:
     replica = call.replica
-    view = await read_cluster_view(replica, includes_workers=False)
+    view = await read_cluster_view(replica)
     stored, disk = view.stored, shutil.disk_usage(replica.identity.data_directory)
     for reason in list(replica.leader.hub.refusal_counts):
         for _ in range(replica.leader.hub.refusal_counts.pop(reason)):
@@ -60,6 +66,7 @@ async def get_metrics(call: Call) -> web.Response:
         replica_count=len(replica.config.coordinators),
         live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
         worker_counts=Counter(worker.identity.site for worker in replica.leader.hub.get_workers()),
+        expected_worker_counts=Counter(worker.site for worker in view.workers),
         latest_version=view.health.latest_version,
         latest_round=latest.decode_summary() if latest else None,
         published_model=published.decode_model() if published else None,

@@ -1,16 +1,21 @@
 // Reads everything that the panels show from the HTTP API. Only GET requests are sent.
 
-const REQUEST_TIMEOUT_MILLISECONDS = 10_000;
-const RETRAIN_COUNT = 24;
+import { getLimit } from "./limits.js";
+
+const REQUEST_TIMEOUT_SECONDS = 6;
+const TREND_LENGTH = 48;
+const MAX_LIST_LENGTH = 200;
+const DEFAULT_MODEL = "default";
 
 export class AuthenticationError extends Error {}
+// Its message continues a sentence that starts with the replica.
+export class RequestError extends Error {}
 
 export class ViewReader {
   #token;
   #cache = new Map();
+  #usedPaths = new Set();
   #serverTime = 0;
-  // The status lists connected workers only, so the site of one that has gone is remembered here.
-  #siteByShard = new Map();
 
   constructor(token) {
     this.#token = token;
@@ -18,47 +23,94 @@ export class ViewReader {
 
   // Returns null for status 404.
   async #fetchJson(path) {
-    const response = await fetch(`v1/${path}`, {
-      headers: { Authorization: `Bearer ${this.#token}` },
-      cache: "no-store",
-      redirect: "error",
-      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
-    });
+    let response, text;
+    try {
+      response = await fetch(`v1/${path}`, {
+        headers: { Authorization: `Bearer ${this.#token}` },
+        cache: "no-store",
+        redirect: "error",
+        signal: AbortSignal.timeout(1000 * REQUEST_TIMEOUT_SECONDS),
+      });
+      text = await response.text();
+    } catch (error) {
+      const isTimeout = ["TimeoutError", "AbortError"].includes(error.name);
+      throw new RequestError(isTimeout ? `did not answer within ${REQUEST_TIMEOUT_SECONDS} s` : "cannot be reached");
+    }
     if (response.status === 401 || response.status === 403) throw new AuthenticationError("The token was refused.");
     if (response.status === 404) return null;
-    const body = await response.json();
-    if (!response.ok) throw new Error(body.message);
+    // A proxy's error page is not JSON.
+    if (!response.headers.get("Content-Type")?.startsWith("application/json")) {
+      throw new RequestError(`is behind a server that answered with status ${response.status}`);
+    }
+    const body = JSON.parse(text);
+    if (!response.ok) throw new RequestError(`cannot answer: ${body.message}`);
     // Ages are measured on the replica's clock, because the browser's may be wrong.
     this.#serverTime = Date.parse(response.headers.get("Date")) / 1000;
     return body;
   }
 
-  // Fetches `path` only if it, or `revision`, differs from the previous call with the same `name`.
-  async #fetchChanged(name, path, revision = "") {
-    const key = `${path} ${revision}`;
-    if (this.#cache.get(name)?.key !== key) this.#cache.set(name, { key, body: await this.#fetchJson(path) });
-    return this.#cache.get(name).body;
+  // For a body that never changes. It is kept for as long as each refresh uses it.
+  async #fetchCached(path) {
+    this.#usedPaths.add(path);
+    const body = this.#cache.get(path) ?? (await this.#fetchJson(path));
+    this.#cache.set(path, body);
+    return body;
   }
 
-  async #readHistory(status, retrainId) {
-    const published = status.published_version;
-    const [{ retrains }, { versions }, model] = await Promise.all([
-      this.#fetchJson(`retrains?limit=${RETRAIN_COUNT}`),
-      this.#fetchChanged("versions", "models?published=true", published),
-      published ? this.#fetchChanged("model", `models/${published}`) : null,
+  // Returns one version more than the list shows, if there is one.
+  async #readVersions({ name, published_version: publishedVersion }) {
+    const versions = [];
+    for (let before = (publishedVersion ?? 0) + 1; before > 1 && versions.length <= getLimit("versions"); ) {
+      const limit = Math.min(MAX_LIST_LENGTH, getLimit("versions") + 1);
+      const query = new URLSearchParams({ model: name, published: true, limit, before });
+      const page = (await this.#fetchCached(`models?${query}`)).versions;
+      versions.push(...page);
+      before = page.length < limit ? 0 : page.at(-1).version;
+    }
+    return versions;
+  }
+
+  // Only the first round, which loads the data, the last, and those that moved splits have anything to show.
+  async #readSummaries(rounds) {
+    const selected = rounds.filter((round, index) => [0, rounds.length - 1].includes(index) || round.moved_split_count);
+    return (await Promise.all(selected.map((round) => this.#fetchCached(`rounds/${round.version}`)))).filter(Boolean);
+  }
+
+  // `modelName` and `retrainId` come from the address, and may be null or unknown.
+  async #readModelView(status, modelName, retrainId) {
+    const isValidId = /^[A-Za-z0-9]{1,64}$/.test(retrainId ?? "");
+    const selected = isValidId ? await this.#fetchJson(`retrains/${retrainId}`) : null;
+    const name = selected?.model ?? modelName ?? DEFAULT_MODEL;
+    const model = status.models.find((item) => item.name === name) ?? null;
+    const empty = { modelName: name, model, retrainId, retrains: [], versions: [], rounds: [], summaries: [] };
+    if (!model) return empty;
+    const limit = Math.min(MAX_LIST_LENGTH, Math.max(TREND_LENGTH, getLimit("retrains") + 1));
+    const [{ retrains }, versions, publishedModel] = await Promise.all([
+      this.#fetchJson(`retrains?${new URLSearchParams({ model: name, limit })}`),
+      this.#readVersions(model),
+      model.published && this.#fetchCached(`models/${model.published.version}`),
     ]);
-    const selected = retrainId ? await this.#fetchJson(`retrains/${encodeURIComponent(retrainId)}`) : null;
-    const retrain = selected ?? status.retrain ?? retrains[0] ?? null;
+    const current = status.retrain?.model === name ? status.retrain : null;
+    const retrain = retrainId ? selected : (current ?? retrains[0]);
     const rounds = retrain?.rounds ?? [];
-    const summary = rounds.length > 0 ? await this.#fetchChanged("summary", `rounds/${rounds.at(-1).version}`) : null;
-    return { retrains, versions, model, retrain, rounds, summary, isPinned: selected !== null };
+    const summaries = await this.#readSummaries(rounds);
+    return { ...empty, retrains, versions, publishedModel, retrain, rounds, summaries };
   }
 
-  // A replica that is not ready serves only its status; the view then has no other field.
-  async readView(retrainId) {
+  // If only the status could be read, the view has an `error` in place of the model's fields.
+  async readView(modelName, retrainId) {
     const status = await this.#fetchJson("status");
-    for (const { shard, site } of status.workers) this.#siteByShard.set(shard, site);
-    const history = status.is_ready ? await this.#readHistory(status, retrainId) : {};
-    return { status, now: this.#serverTime, siteByShard: this.#siteByShard, ...history };
+    if (!status) throw new RequestError("is behind a server that answered with status 404");
+    const view = { status, now: this.#serverTime };
+    if (!status.is_ready) return { ...view, error: new RequestError(`is not ready: ${status.reason}`) };
+    this.#usedPaths.clear();
+    try {
+      Object.assign(view, await this.#readModelView(status, modelName, retrainId));
+    } catch (error) {
+      if (!(error instanceof RequestError)) throw error;
+      return { ...view, error };
+    }
+    for (const path of this.#cache.keys()) if (!this.#usedPaths.has(path)) this.#cache.delete(path);
+    return view;
   }
 }

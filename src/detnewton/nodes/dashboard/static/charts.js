@@ -4,16 +4,18 @@ import { createSvgElement } from "./elements.js";
 
 const WIDTH = 420;
 const HEIGHT = 190;
-const PLOT = { left: 42, right: WIDTH - 6, top: 10, bottom: HEIGHT - 22 };
-const MAX_LABEL_COUNT = 10;
+const PLOT = { left: 50, right: WIDTH - 6, top: 10, bottom: HEIGHT - 22 };
+const MAX_LABEL_COUNT = 8;
 
-export function createLinearAxis(maximum) {
-  const magnitude = 10 ** Math.floor(Math.log10(maximum / 4));
-  const step = [1, 2, 2.5, 5, 10].map((factor) => factor * magnitude).find((candidate) => 4 * candidate >= maximum);
+export function createLinearAxis(minimum, maximum) {
+  const magnitude = 10 ** Math.floor(Math.log10((maximum - minimum) / 4));
+  const getStart = (step) => Math.floor(minimum / step) * step;
+  const steps = [1, 2, 2.5, 5, 10, 20].map((factor) => factor * magnitude);
+  const step = steps.find((candidate) => getStart(candidate) + 4 * candidate >= maximum);
   return {
-    ticks: [0, 1, 2, 3, 4].map((index) => index * step),
-    getShare: (value) => value / (4 * step),
-    formatTick: (value) => `${Number(value.toPrecision(3))}`,
+    ticks: [0, 1, 2, 3, 4].map((index) => getStart(step) + index * step),
+    getShare: (value) => (value - getStart(step)) / (4 * step),
+    formatTick: (value) => `${Number(value.toPrecision(4))}`,
   };
 }
 
@@ -56,16 +58,18 @@ function createChart({ title, labels, axis, limit }, marks) {
   );
 }
 
-// Each series is { color, values }; a null value has no point.
+// Each series is { color, values, titles, hasLine }; a null value has no point.
 export function createLineChart(options, seriesList) {
-  const lines = seriesList.map(({ color, values }) => {
+  const lines = seriesList.map(({ color, values, titles = [], hasLine = true }) => {
     const points = values.flatMap((value, index) =>
-      value == null ? [] : [{ value, cx: getX(index, values.length), cy: getY(options.axis, value) }],
+      value == null ? [] : [{ index, cx: getX(index, values.length), cy: getY(options.axis, value) }],
     );
-    const createPoint = ({ value, cx, cy }) =>
-      createSvgElement("circle", { cx, cy, r: 3.5 }, createSvgElement("title", {}, value.toPrecision(3)));
+    const createPoint = ({ index, cx, cy }) => {
+      const title = createSvgElement("title", {}, titles[index] ?? values[index].toPrecision(3));
+      return createSvgElement("circle", { cx, cy, r: 3.5 }, title);
+    };
     const line = createSvgElement("polyline", { points: points.map(({ cx, cy }) => `${cx},${cy}`).join(" ") });
-    return createSvgElement("g", { class: color }, line, points.map(createPoint));
+    return createSvgElement("g", { class: color }, hasLine && line, points.map(createPoint));
   });
   return createChart(options, lines);
 }

@@ -1,119 +1,106 @@
-// The panels that describe the cluster and its history. Each takes the view from api.js and returns DOM nodes.
+// The panels that describe the cluster as it is now. Each takes the view from api.js and returns DOM nodes.
 
-import { createBarChart, createLinearAxis } from "./charts.js";
-import { createBadge, createElement, createTable, createText } from "./elements.js";
-import { formatCount, formatDuration, formatNames, formatPercent, formatTime } from "./format.js";
-import { STATE_COLORS } from "./retrain_panels.js";
+import { createBadge, createElement, createLink, createTable, createText, limitItems } from "./elements.js";
+import { formatAge, formatCount, formatPercent, formatQuantity } from "./format.js";
+import { describeOrigin } from "./history_panels.js";
 
-const MAX_ROW_COUNT = 8;
-const COEFFICIENT_COUNT = 5;
-const NO_MODEL = "No model has been published.";
+function createProblem({ severity, message, cause, actions, model, retrain_id: retrainId }) {
+  const parameters = retrainId ? { model, retrain: retrainId } : { model };
+  const link = model && createLink(parameters, retrainId ? "Show the retrain" : "Show the model");
+  return createElement(
+    "div",
+    { class: `problem ${severity === "critical" ? "bad" : "warning"}`, "data-key": message },
+    createText("", message, " ", link),
+    cause && createText("cause", cause),
+    actions.map(({ text, command }) => createText("", text, " ", command && createElement("code", {}, command))),
+  );
+}
+
+export function renderProblems({ status }) {
+  if (status.problems.length === 0) {
+    return status.is_ready && createElement("div", { class: "problem good" }, createText("", "No problems."));
+  }
+  const [problems, button] = limitItems("problems", status.problems);
+  return [problems.map(createProblem), button];
+}
 
 function createTile(name, value, detail, color = "") {
   const figure = createElement("strong", { class: color }, value);
-  return createElement("div", { class: "tile" }, createText("muted", name), figure, createText("muted", detail));
+  const attributes = { class: "tile", "data-key": name };
+  return createElement("div", attributes, createText("muted", name), figure, createText("muted", detail));
 }
 
-function createModelTiles({ model, versions, now }) {
-  if (!model) return [createTile("Published model", "none", NO_MODEL, "warning")];
-  const age = versions[0] && now - versions[0].committed_at;
-  const isComplete = model.missing_shards.length === 0;
-  const missing = isComplete ? "every shard" : `missing ${formatNames(model.missing_shards, 2)}`;
+function createModelTiles({ model, publishedModel, now }) {
+  const published = model?.published;
+  if (!published) {
+    return [
+      createTile("Model in service", "none", "nothing has been published", "warning"),
+      createTile("Model age", "–", ""),
+      createTile("Model coverage", "–", ""),
+    ];
+  }
+  const isCopy = published.origin !== "retrain";
+  const publication = `${isCopy ? "copied" : "published"} ${formatAge(now - published.committed_at)} ago`;
+  const missingCount = publishedModel.missing_shards.length;
+  const coverage =
+    missingCount > 0
+      ? createLink({ model: model.name, retrain: published.retrain_id }, `${formatCount(missingCount)} missing`)
+      : "nothing is missing";
   return [
-    createTile("Published model", `v${model.version}`, model.snapshot),
+    createTile("Model in service", `v${published.version}`, [published.snapshot, " ", describeOrigin(published)]),
     createTile(
       "Model age",
-      formatDuration(age && Math.max(1, age)),
-      `${model.round_count} rounds, ${model.pooled_round_count} pooled`,
+      formatAge(now - published.trained_at),
+      [model.is_stale && [createBadge("stale"), " "], isCopy ? publication : "since it was trained"],
+      model.is_stale ? "bad" : "",
     ),
-    createTile("Model coverage", formatPercent(model.coverage), missing, isComplete ? "" : "warning"),
+    createTile("Model coverage", formatPercent(published.coverage), coverage, missingCount > 0 ? "warning" : ""),
   ];
+}
+
+function createWorkerTile({ workers, disconnected_workers: disconnected, sites }) {
+  const responsiveCount = workers.filter((worker) => worker.state === "connected").length;
+  const expectedCount = workers.length + disconnected.length;
+  const color = responsiveCount === 0 ? "bad" : responsiveCount < expectedCount ? "warning" : "";
+  const value = `${formatCount(responsiveCount)} / ${formatCount(expectedCount)}`;
+  return createTile("Workers", value, `in ${formatQuantity(sites.length, "site")}`, color);
+}
+
+function createReplicaTile({ replicas, leader }) {
+  const readyCount = replicas.filter((replica) => replica.is_ready).length;
+  const color = readyCount === replicas.length ? "" : 2 * readyCount > replicas.length ? "warning" : "bad";
+  const detail = leader ? `led by ${leader}` : "no leader";
+  return createTile("Ready replicas", `${readyCount} / ${replicas.length}`, detail, color);
+}
+
+function createQueueTile({ status: { retrain, queued_retrain_ids: queue }, model, now }) {
+  const queued = `${queue.length} queued`;
+  if (retrain?.finished_at === null) {
+    const link = createLink({ model: retrain.model, retrain: retrain.id }, retrain.snapshot);
+    const detail = [link, ` for ${retrain.model}, ${queued}`];
+    return createTile("Current retrain", retrain.state, detail, retrain.state === "delayed" ? "bad" : "");
+  }
+  const dueAt = model?.schedule.next_due_at;
+  const next = dueAt == null ? "on request" : dueAt < now ? "due" : `in ${formatAge(dueAt - now)}`;
+  return createTile("Next retrain", next, queued);
 }
 
 export function renderSummary(view) {
-  const { replicas, leader, workers, sites, schedule, queued_retrain_ids: queue } = view.status;
-  const readyCount = replicas.filter((replica) => replica.is_ready).length;
-  const replicaColor = readyCount === replicas.length ? "" : 2 * readyCount > replicas.length ? "warning" : "bad";
-  const dueAt = schedule?.next_due_at;
-  const next = dueAt == null ? "on request" : dueAt < view.now ? "due" : `in ${formatDuration(dueAt - view.now)}`;
-  return [
-    ...createModelTiles(view),
-    createTile("Workers", formatCount(workers.length), `in ${sites.length} ${sites.length === 1 ? "site" : "sites"}`),
-    createTile(
-      "Ready replicas",
-      `${readyCount} / ${replicas.length}`,
-      leader ? `led by ${leader}` : "no leader",
-      replicaColor,
-    ),
-    createTile("Next retrain", next, `${queue.length} queued`),
-  ];
-}
-
-export function renderDurations({ retrains }) {
-  const finished = retrains.filter((retrain) => retrain.finished_at !== null).reverse();
-  if (finished.length === 0) return createText("muted", "No retrain has finished.");
-  const options = {
-    title: "Duration of recent retrains",
-    labels: finished.map((retrain) => (retrain.version === null ? "" : `v${retrain.version}`)),
-    axis: createLinearAxis(Math.max(0.1, ...finished.map((retrain) => retrain.age_seconds))),
-    limit: { value: finished.at(-1).deadline_seconds, label: "deadline" },
-  };
-  const bars = finished.map(({ state, snapshot, age_seconds }) => ({
-    color: state === "published" ? "primary" : "bad",
-    value: age_seconds,
-    title: `${snapshot}: ${state} after ${formatDuration(age_seconds)}`,
-  }));
-  return createBarChart(options, bars);
+  return [createModelTiles(view), createWorkerTile(view.status), createReplicaTile(view.status), createQueueTile(view)];
 }
 
 export function renderReplicas({ status }) {
-  const describeState = ({ is_ready, is_reachable, reason }) => {
-    if (is_ready) return createBadge("ready", "good");
-    return [
-      is_reachable ? createBadge("not ready", "warning") : createBadge("unreachable", "bad"),
-      createText("muted", reason),
-    ];
+  const describeName = ({ name, url }) =>
+    name === status.replica ? name : createElement("a", { href: `${url}/${location.hash}` }, name);
+  const describeState = ({ is_ready: isReady, is_reachable: isReachable, reason }) => {
+    if (!isReachable) return createBadge("unreachable");
+    return isReady ? createBadge("ready") : [createBadge("not ready"), createText("muted", reason)];
   };
   const columns = [
-    ["Name", (replica) => replica.name],
-    ["Role", (replica) => (replica.is_leader ? createBadge("leader", "primary") : replica.is_reachable && "follower")],
-    ["State", describeState],
+    ["Name", describeName, "text"],
+    ["State", describeState, "text"],
+    ["Role", (replica) => replica.is_reachable && (replica.is_leader ? createBadge("leader") : "follower")],
     ["Version", (replica) => replica.latest_version ?? "–", "number"],
   ];
-  return createTable(columns, status.replicas);
-}
-
-export function renderCoefficients({ model }) {
-  const terms = (model?.feature_names ?? []).map((name, index) => ({ name, value: model.coefficients[index] }));
-  terms.sort((a, b) => Math.abs(b.value) - Math.abs(a.value));
-  const columns = [
-    ["Feature", (term) => term.name],
-    ["Coefficient", (term) => term.value.toPrecision(4), "number"],
-  ];
-  return createTable(columns, terms.slice(0, COEFFICIENT_COUNT), NO_MODEL);
-}
-
-export function renderRetrains({ retrains }) {
-  const createLink = ({ id, snapshot }) =>
-    createElement("a", { href: `#${new URLSearchParams({ retrain: id })}` }, snapshot);
-  const columns = [
-    ["Snapshot", createLink],
-    ["State", (retrain) => createBadge(retrain.state, STATE_COLORS[retrain.state])],
-    ["Rounds", (retrain) => retrain.round_count, "number"],
-    ["Duration", (retrain) => formatDuration(retrain.age_seconds), "number"],
-    ["Submitted (UTC)", (retrain) => formatTime(retrain.submitted_at), "number"],
-  ];
-  return createTable(columns, retrains.slice(0, MAX_ROW_COUNT), "No retrain has been submitted.");
-}
-
-export function renderVersions({ versions }) {
-  const describeSource = ({ source_version }) =>
-    source_version !== null && createBadge(`copy of v${source_version}`, "warning");
-  const columns = [
-    ["Version", (version) => [`v${version.version} `, describeSource(version)]],
-    ["Snapshot", (version) => version.snapshot],
-    ["Coverage", (version) => formatPercent(version.coverage), "number"],
-    ["Published (UTC)", (version) => formatTime(version.committed_at), "number"],
-  ];
-  return createTable(columns, versions.slice(0, MAX_ROW_COUNT), NO_MODEL);
+  return createTable("replicas", columns, status.replicas, { getKey: (replica) => replica.name });
 }

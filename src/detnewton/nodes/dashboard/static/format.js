@@ -7,6 +7,7 @@ const allowMissing =
 
 export const formatCount = allowMissing((value) => value.toLocaleString("en-US"));
 export const formatFixed = allowMissing((value, digitCount) => value.toFixed(digitCount));
+export const formatPrecise = allowMissing((value, digitCount) => value.toPrecision(digitCount));
 export const formatExponential = allowMissing((value) => value.toExponential(1));
 export const formatTime = allowMissing((seconds) =>
   new Date(seconds * 1000).toISOString().slice(0, 19).replace("T", " "),
@@ -19,7 +20,8 @@ export const formatDuration = allowMissing((seconds) => {
   if (seconds < 1) return `${Math.round(Math.max(0, seconds) * 1000)} ms`;
   if (seconds < 100) return `${seconds.toFixed(1)} s`;
   if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
-  return `${(seconds / 3600).toFixed(1)} h`;
+  if (seconds < 172_800) return `${(seconds / 3600).toFixed(1)} h`;
+  return `${(seconds / 86_400).toFixed(1)} days`;
 });
 
 export const formatBytes = allowMissing((byteCount) => {
@@ -27,7 +29,8 @@ export const formatBytes = allowMissing((byteCount) => {
   return `${Number((byteCount / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB"][exponent]}`;
 });
 
-export function formatNames(names, maxCount = 8) {
-  const listed = names.slice(0, maxCount).join(", ");
-  return names.length > maxCount ? `${listed} and ${formatCount(names.length - maxCount)} more` : listed;
-}
+export const formatAge = allowMissing((seconds) =>
+  seconds < 100 ? `${Math.max(0, Math.round(seconds))} s` : formatDuration(seconds),
+);
+
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;

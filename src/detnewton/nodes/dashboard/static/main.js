@@ -1,55 +1,107 @@
 // Sign-in and the refresh loop. The token is kept in sessionStorage and leaves the tab only in a request header.
 
-import { AuthenticationError, ViewReader } from "./api.js";
+import { AuthenticationError, RequestError, ViewReader } from "./api.js";
 import * as clusterPanels from "./cluster_panels.js";
-import { createElement } from "./elements.js";
+import { createElement, createRow, createText } from "./elements.js";
 import { formatTime } from "./format.js";
+import * as historyPanels from "./history_panels.js";
+import { raiseLimit, resetLimit } from "./limits.js";
+import { patchChildren } from "./patch.js";
+import * as poolPanels from "./pool_panels.js";
 import * as retrainPanels from "./retrain_panels.js";
 
-const REFRESH_MILLISECONDS = 2000;
+const REFRESH_MILLISECONDS = 1000;
 const TOKEN_KEY = "detnewton-token";
-const PANELS = {
+// These need only the status, which a replica serves even if it is not ready.
+const STATUS_PANELS = {
+  problems: clusterPanels.renderProblems,
+  sites: poolPanels.renderSites,
+  replicas: clusterPanels.renderReplicas,
+  workers: poolPanels.renderWorkers,
+};
+const MODEL_PANELS = {
   summary: clusterPanels.renderSummary,
   retrain: retrainPanels.renderRetrain,
+  gate: retrainPanels.renderGate,
+  moves: poolPanels.renderMoves,
+  rounds: retrainPanels.renderRounds,
   convergence: retrainPanels.renderConvergence,
   weights: retrainPanels.renderWeights,
-  durations: clusterPanels.renderDurations,
-  rounds: retrainPanels.renderRounds,
-  sites: retrainPanels.renderSites,
-  gate: retrainPanels.renderGate,
-  replicas: clusterPanels.renderReplicas,
   rejections: retrainPanels.renderRejections,
-  coefficients: clusterPanels.renderCoefficients,
-  retrains: clusterPanels.renderRetrains,
-  versions: clusterPanels.renderVersions,
+  quality: historyPanels.renderQuality,
+  durations: historyPanels.renderDurations,
+  coefficients: historyPanels.renderCoefficients,
+  retrains: historyPanels.renderRetrains,
+  versions: historyPanels.renderVersions,
 };
+const PANELS = { ...STATUS_PANELS, ...MODEL_PANELS };
 
 const main = document.querySelector("main");
 const getElement = (id) => document.getElementById(id);
-const getFragmentParameter = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+const getFragmentParameters = () => new URLSearchParams(location.hash.slice(1));
 
 let reader = null;
+let lastView = null;
 let timer = null;
 let refreshNumber = 0;
 
-// Unchanged content is left in place, which preserves a text selection and the keyboard focus.
-function updatePanel(id, content) {
-  const panel = createElement("div", { id }, content);
-  if (!panel.isEqualNode(getElement(id))) getElement(id).replaceWith(panel);
+function updateElement(id, ...content) {
+  patchChildren(getElement(id), createElement("div", {}, content));
 }
 
-function showProblem(message) {
-  getElement("problem").textContent = message;
-  getElement("problem").hidden = !message;
-  main.classList.toggle("stale", Boolean(message));
+function showPanels(panels, view) {
+  for (const id of Object.keys(PANELS)) {
+    getElement(id).classList.toggle("outdated", !(id in panels));
+    if (id in panels) updateElement(id, panels[id](view));
+  }
+}
+
+function showError(error, consequence) {
+  const { replica, replicas = [] } = lastView?.status ?? {};
+  const others = replicas.filter((other) => other.name !== replica && other.is_reachable);
+  const links = others.map(({ name, url }) => createElement("a", { href: `${url}/${location.hash}` }, name));
+  const cause = error instanceof RequestError ? error.message : "sent an answer that this page cannot show; reload it";
+  updateElement(
+    "error",
+    createText("", `${replica ? `Replica ${replica}` : "This replica"} ${cause}. ${consequence} Retrying.`),
+    links.length > 0 && createRow("Open another replica:", links),
+  );
+}
+
+function showModelSelector({ status, modelName }) {
+  const names = [...new Set([...status.models.map((model) => model.name), modelName])];
+  updateElement(
+    "model",
+    names.map((name) => createElement("option", { value: name, "data-key": name }, name)),
+  );
+  if (getElement("model").value !== modelName) getElement("model").value = modelName;
+  getElement("model-field").hidden = false;
 }
 
 function showView(view) {
-  const { replica, is_ready: isReady, reason } = view.status;
-  for (const id of isReady ? Object.keys(PANELS) : ["replicas"]) updatePanel(id, PANELS[id](view));
-  getElement("connection").textContent = `${replica} · ${formatTime(view.now)} UTC`;
-  showProblem(isReady ? "" : `Replica ${replica} is not ready: ${reason}. Only the replica table is current.`);
+  lastView = view;
+  showPanels(view.error ? STATUS_PANELS : PANELS, view);
+  updateElement("connection", `${view.status.replica} · ${formatTime(view.now)} UTC`);
+  if (view.error) {
+    showError(view.error, "The models and the retrains are not current.");
+  } else {
+    updateElement("error");
+    showModelSelector(view);
+  }
+  const problemCount = view.status.problems.length;
+  document.title = problemCount > 0 ? `(${problemCount}) detnewton` : "detnewton";
   main.hidden = false;
+}
+
+function showFailure(error) {
+  if (error instanceof AuthenticationError) {
+    setToken(null);
+    updateElement("error", error.message);
+    return;
+  }
+  if (!(error instanceof RequestError)) reportError(error);
+  showPanels({}, null);
+  showError(error, lastView ? `This page is out of date: it shows ${formatTime(lastView.now)} UTC.` : "");
 }
 
 async function refreshView() {
@@ -57,13 +109,11 @@ async function refreshView() {
   const number = ++refreshNumber;
   if (!reader || document.hidden) return;
   try {
-    const view = await reader.readView(getFragmentParameter("retrain"));
+    const parameters = getFragmentParameters();
+    const view = await reader.readView(parameters.get("model"), parameters.get("retrain"));
     if (number === refreshNumber) showView(view);
   } catch (error) {
-    if (number !== refreshNumber) return;
-    const isRefused = error instanceof AuthenticationError;
-    if (isRefused) setToken(null);
-    showProblem(isRefused ? error.message : `The view is out of date: ${error.message}. Retrying.`);
+    if (number === refreshNumber) showFailure(error);
   }
   if (number === refreshNumber) timer = setTimeout(refreshView, REFRESH_MILLISECONDS);
 }
@@ -72,19 +122,21 @@ function setToken(token) {
   if (token) sessionStorage.setItem(TOKEN_KEY, token);
   else sessionStorage.removeItem(TOKEN_KEY);
   reader = token ? new ViewReader(token) : null;
+  lastView = null;
   getElement("sign-in").hidden = Boolean(token);
   getElement("sign-out").hidden = !token;
   getElement("token").value = "";
-  getElement("connection").textContent = "";
-  main.hidden = true;
-  showProblem("");
+  main.hidden = getElement("model-field").hidden = true;
+  for (const id of ["connection", "error", ...Object.keys(PANELS)]) updateElement(id);
   refreshView();
 }
 
-// A browser never sends a URL's fragment. It is removed at once, so that a copied address does not carry the token.
+// A browser never sends a URL's fragment. The token is removed at once, so that a copied address does not carry it.
 function takeFragmentToken() {
-  const token = getFragmentParameter("token");
-  if (token) history.replaceState(null, "", location.pathname);
+  const parameters = getFragmentParameters();
+  const token = parameters.get("token");
+  parameters.delete("token");
+  if (token) history.replaceState(null, "", location.pathname + (parameters.size > 0 ? `#${parameters}` : ""));
   return token;
 }
 
@@ -93,11 +145,19 @@ getElement("sign-in").addEventListener("submit", (event) => {
   setToken(getElement("token").value.trim());
 });
 getElement("sign-out").addEventListener("click", () => setToken(null));
+getElement("model").addEventListener("change", (event) => {
+  location.hash = new URLSearchParams({ model: event.target.value });
+});
+main.addEventListener("click", ({ target }) => {
+  if (!target.dataset.list) return;
+  (target.dataset.action === "more" ? raiseLimit : resetLimit)(target.dataset.list);
+  refreshView();
+});
 document.addEventListener("visibilitychange", refreshView);
 window.addEventListener("hashchange", () => {
   const token = takeFragmentToken();
   if (token) setToken(token);
   else refreshView();
-  window.scrollTo(0, 0);
+  if (getFragmentParameters().has("retrain")) getElement("retrain").parentNode.scrollIntoView({ block: "nearest" });
 });
 setToken(takeFragmentToken() ?? sessionStorage.getItem(TOKEN_KEY));

@@ -1,67 +1,97 @@
 // The panels that describe the selected retrain. Each takes the view from api.js and returns DOM nodes.
+// A panel without content is hidden.
 
 import { createLinearAxis, createLineChart, createLogarithmicAxis } from "./charts.js";
-import { createBadge, createElement, createMeter, createTable, createText } from "./elements.js";
+import {
+  createBadge,
+  createElement,
+  createLink,
+  createMeter,
+  createRow,
+  createSpan,
+  createTable,
+  createText,
+  getStateColor,
+} from "./elements.js";
 import {
   formatBytes,
   formatCount,
   formatDuration,
   formatExponential,
   formatFixed,
-  formatNames,
   formatPercent,
+  formatPrecise,
 } from "./format.js";
+import { renderStages } from "./stages.js";
 
 const GAP_TOLERANCE = 1e-8;
-const MAX_ERROR_COUNT = 8;
-const NO_ROUND = "No round has been committed.";
-
-export const STATE_COLORS = {
-  pending: "muted",
-  running: "primary",
-  delayed: "warning",
-  published: "good",
-  candidate: "good",
-  rejected: "bad",
-  failed: "bad",
+const MEASURE_NAMES = {
+  expected_log_loss: "Expected log-loss",
+  normalized_entropy: "Normalized entropy",
+  click_rate: "Click rate",
 };
 
-function describeProgress(progress) {
-  const stage = progress.round_number === 0 ? "Loading" : `Round ${progress.round_number}`;
-  const awaited = progress.awaited_shards.length > 0 ? ` Awaiting ${formatNames(progress.awaited_shards)}.` : "";
-  const errors = Object.entries(progress.shard_errors);
+function describeProgress({ state, progress: { round_number: roundNumber, coverage } }) {
+  if (roundNumber === 0) return createText("", "The workers are listing their files.");
   return [
-    createText("", `${stage}: ${formatPercent(progress.coverage)} of the data has reported.${awaited}`),
-    ...errors.slice(0, MAX_ERROR_COUNT).map(([shard, message]) => createText("bad", `${shard}: ${message}`)),
-    errors.length > MAX_ERROR_COUNT && createText("bad", `${errors.length - MAX_ERROR_COUNT} more shards have errors.`),
+    createText("", `Round ${roundNumber}: ${formatPercent(coverage)} of the data has reported.`),
+    createMeter(coverage, getStateColor(state), "Share of the data that has reported"),
   ];
 }
 
-export function renderRetrain({ retrain, isPinned }) {
+function describeShards({ progress, shard_errors: finalErrors, state }) {
+  const awaitedShards = state === "delayed" ? (progress?.awaited_shards ?? []) : [];
+  const causes = new Map(Object.entries(progress?.shard_errors ?? finalErrors));
+  for (const shard of awaitedShards) if (!causes.has(shard)) causes.set(shard, "awaited");
+  const columns = [
+    ["Missing shard", ([shard]) => shard, "text"],
+    ["Cause", ([, cause]) => cause, "text"],
+  ];
+  return createTable("shards", columns, [...causes], { getKey: ([shard]) => shard });
+}
+
+function describeEffect(retrain, published) {
+  const inService = published ? `v${published.version} of ${published.snapshot} is in service` : "none is in service";
+  if (retrain.state === "published") {
+    const effect = retrain.replaced_by === null ? "Its model is in service." : `It was replaced: ${inService}.`;
+    return `Published as v${retrain.version}. ${effect}`;
+  }
+  if (retrain.state === "candidate") {
+    const command = createElement("code", {}, `detnewton model promote ${retrain.version}`);
+    return [`Its model is not published; ${inService}. To publish it, run `, command, "."];
+  }
+  return retrain.finished_at !== null && `It published no model; ${inService}.`;
+}
+
+export function renderRetrain({ retrain, retrainId, model, modelName }) {
+  if (!model) return createText("bad", `Model ${modelName} does not exist.`);
+  const link = retrainId && createLink({ model: modelName }, "Follow the newest");
+  if (retrainId && !retrain) return createRow(createSpan("bad", `Retrain ${retrainId} does not exist.`), link);
   if (!retrain) return createText("muted", "No retrain has been submitted.");
-  const share = retrain.age_seconds / retrain.deadline_seconds;
   const age = `${formatDuration(retrain.age_seconds)} of the ${formatDuration(retrain.deadline_seconds)} deadline`;
-  const heading = createElement(
-    "div",
-    { class: "row" },
+  const heading = createRow(
     createElement("strong", {}, retrain.snapshot),
-    createBadge(retrain.state, STATE_COLORS[retrain.state]),
-    createElement("span", { class: "muted" }, retrain.id),
-    isPinned && createElement("a", { href: "#" }, "Follow the newest"),
-    createElement("span", { class: share > 1 ? "end bad" : "end" }, age),
+    createBadge(retrain.state),
+    createSpan("muted", retrain.id),
+    link,
+    createSpan(retrain.age_seconds > retrain.deadline_seconds ? "end bad" : "end", age),
   );
+  const isExplainedByGate = retrain.state === "rejected" && retrain.gate?.failed_checks.length > 0;
+  const effect = describeEffect(retrain, model.published);
   return [
     heading,
-    createMeter(share, share > 1 ? "bad" : STATE_COLORS[retrain.state], "Share of the deadline used"),
-    createText("muted", retrain.reason),
-    ...(retrain.progress ? describeProgress(retrain.progress) : []),
+    effect && createText("", effect),
+    createText("muted", isExplainedByGate ? retrain.gate.violations[0] : retrain.reason),
+    retrain.progress && describeProgress(retrain),
+    renderStages(retrain),
+    describeShards(retrain),
   ];
 }
 
 export function renderConvergence({ rounds }) {
   const values = rounds.map((round) => round.gap_estimate);
   const gaps = values.filter((gap) => gap !== null);
-  if (gaps.length === 0) return createText("muted", "No round has a gap estimate.");
+  if (gaps.length === 0) return null;
   const minimum = Math.max(1e-16, Math.min(GAP_TOLERANCE / 10, ...gaps));
   const options = {
     title: "Estimated relative gap by round",
@@ -73,7 +103,7 @@ export function renderConvergence({ rounds }) {
 }
 
 export function renderWeights({ rounds }) {
-  if (!rounds.some((round) => round.weights)) return createText("muted", "No round has used determinant weights.");
+  if (!rounds.some((round) => round.weights)) return null;
   const seriesList = [
     ["exponent", "exponent", "primary"],
     ["effective_share", "effective share", "secondary"],
@@ -81,112 +111,70 @@ export function renderWeights({ rounds }) {
   ].map(([field, name, color]) => ({ name, color, values: rounds.map((round) => round.weights?.[field]) }));
   const labels = rounds.map((round) => round.round_number);
   return [
-    createLineChart({ title: "Weight diagnostics by round", labels, axis: createLinearAxis(1) }, seriesList),
-    createElement(
-      "div",
-      { class: "row" },
-      seriesList.map(({ name, color }) => createBadge(name, color)),
-    ),
+    createLineChart({ title: "Weight diagnostics by round", labels, axis: createLinearAxis(0, 1) }, seriesList),
+    createRow(seriesList.map(({ name, color }) => createBadge(name, color))),
   ];
 }
 
 export function renderRounds({ rounds }) {
-  const describeKind = (round) => (round.uses_reference ? `${round.kind}, on the reference` : round.kind);
   const columns = [
     ["Round", (round) => round.round_number],
-    ["Version", (round) => round.version],
-    ["Kind", describeKind],
-    ["Objective", (round) => formatFixed(round.loss, 9), "number"],
-    ["Gap", (round) => formatExponential(round.gap_estimate), "number"],
+    ["Kind", (round) => (round.uses_reference ? `${round.kind}, on the reference` : round.kind)],
     ["Coverage", (round) => formatPercent(round.coverage), "number"],
+    ["Gap", (round) => formatExponential(round.gap_estimate), "number"],
+    ["Objective", (round) => formatFixed(round.loss, 9), "number"],
+    ["Workers", (round) => formatCount(round.worker_count || round.shard_count), "number"],
     ["Absent shards", (round) => formatCount(round.absent_shard_count), "number"],
-    ["Effective workers", (round) => formatFixed(round.weights?.effective_sample_size, 1), "number"],
-    ["Log-determinant range", (round) => formatFixed(round.weights?.log_determinant_range, 1), "number"],
+    ["Moved splits", (round) => formatCount(round.moved_split_count), "number"],
     ["Received", (round) => formatBytes(round.contribution_bytes), "number"],
     ["Gather", (round) => formatDuration(round.timings.gather), "number"],
-    ["Combine", (round) => formatDuration(round.timings.combine), "number"],
+    ["Version", (round) => round.version, "number"],
   ];
-  return createTable(columns, rounds, NO_ROUND);
+  return createTable("rounds", columns, rounds.toReversed(), { getKey: (round) => round.version });
 }
 
-function groupShardsBySite({ status, summary, siteByShard }) {
-  const sites = new Map();
-  const getSite = (name = "(disconnected)") => {
-    if (!sites.has(name)) sites.set(name, { name, workerCount: 0, shardCount: 0, absentShards: [], slowest: [] });
-    return sites.get(name);
-  };
-  for (const { site, worker_count } of status.sites) getSite(site).workerCount = worker_count;
-  for (const shard of summary?.shards ?? []) getSite(siteByShard.get(shard)).shardCount += 1;
-  for (const shard of summary?.absent_shards ?? []) getSite(siteByShard.get(shard)).absentShards.push(shard);
-  for (const [shard, seconds] of Object.entries(summary?.slowest_shards ?? {}).sort((a, b) => b[1] - a[1])) {
-    getSite(siteByShard.get(shard)).slowest.push(`${shard} (${formatDuration(seconds)})`);
-  }
-  return [...sites.values()];
-}
-
-export function renderSites(view) {
-  const getTotal = (site) => site.shardCount + site.absentShards.length;
-  const createCoverage = (site) =>
-    getTotal(site) > 0 &&
-    createMeter(site.shardCount / getTotal(site), site.absentShards.length ? "warning" : "good", "Shards counted");
-  const describeSlowest = ({ absentShards, slowest }) =>
-    absentShards.length > 0
-      ? createText("warning", `Absent: ${formatNames(absentShards, 3)}`)
-      : slowest.slice(0, 2).join(", ");
+function createFailedCheckTable(checks) {
   const columns = [
-    ["Site", (site) => site.name],
-    ["Workers", (site) => formatCount(site.workerCount), "number"],
-    ["Shards counted", (site) => (getTotal(site) > 0 ? `${site.shardCount} / ${getTotal(site)}` : "–"), "number"],
-    ["", createCoverage],
-    ["Slowest", describeSlowest],
+    ["Failed check", ({ measure, site }) => MEASURE_NAMES[measure] + (site === null ? "" : ` of ${site}`), "text"],
+    ["Value", (check) => createSpan("bad", formatPrecise(check.value, 4)), "number"],
+    ["Baseline", (check) => formatPrecise(check.baseline, 4), "number"],
   ];
-  return createTable(columns, groupShardsBySite(view), "No worker is connected.");
+  return createTable("checks", columns, checks, { getKey: (check) => `${check.measure} ${check.site}` });
 }
 
 export function renderGate({ retrain }) {
   const gate = retrain?.gate;
-  if (!gate) return createText("muted", "The gate has not evaluated this retrain.");
-  const createColumn = (heading, getValue, digitCount) => [
-    heading,
-    ([, row]) => formatFixed(getValue(row), digitCount),
-    "number",
-  ];
+  if (!gate) return null;
   const columns = [
-    ["Site", ([site]) => site],
-    ["Rows", ([, row]) => formatCount(row.row_count), "number"],
-    createColumn("Log-loss", (row) => row.candidate.log_loss, 5),
-    createColumn("Previous", (row) => row.current?.log_loss, 5),
-    createColumn("Norm. entropy", (row) => row.candidate.normalized_entropy, 3),
-    createColumn("Calibration", (row) => row.candidate.calibration, 3),
-    createColumn("AUC", (row) => row.candidate.auc, 3),
+    ["Site", (row) => row.site ?? createElement("strong", {}, "All"), "text"],
+    ["Click rate", (row) => formatPrecise(row.click_rate, 3), "number"],
+    ["Log-loss", (row) => formatFixed(row.candidate.log_loss, 5), "number"],
+    ["Previous", (row) => formatFixed(row.current?.log_loss, 5), "number"],
+    ["Norm. entropy", (row) => formatFixed(row.candidate.normalized_entropy, 3), "number"],
+    ["Calibration", (row) => formatFixed(row.candidate.calibration, 3), "number"],
+    ["AUC", (row) => formatFixed(row.candidate.auc, 3), "number"],
   ];
-  const verdict = gate.violations.length === 0 ? createBadge("passed", "good") : createBadge("violated", "bad");
+  const sites = Object.entries(gate.sites).map(([site, comparison]) => ({ site, ...comparison }));
+  const rows = `on ${formatCount(gate.overall.row_count)} ${gate.is_held_out ? "held-out" : "training"} rows`;
   return [
-    createTable(columns, [[createElement("strong", {}, "All"), gate.overall], ...Object.entries(gate.sites)]),
-    createElement(
-      "div",
-      { class: "row" },
-      verdict,
-      createText("muted", gate.is_held_out ? "on held-out rows" : "on training rows"),
-    ),
-    ...gate.violations.map((violation) => createText("bad", violation)),
+    createRow(createBadge(gate.violations.length === 0 ? "passed" : "failed"), createSpan("muted", rows)),
+    createFailedCheckTable(gate.failed_checks),
+    createTable("gate", columns, [gate.overall, ...(sites.length > 1 ? sites : [])], { getKey: (row) => row.site ?? "" }),
   ];
 }
 
 export function renderRejections({ retrain, rounds }) {
-  const committed = new Map();
+  const counts = new Map();
   for (const [reason, count] of rounds.flatMap((round) => Object.entries(round.rejections))) {
-    committed.set(reason, (committed.get(reason) ?? 0) + count);
+    counts.set(reason, (counts.get(reason) ?? 0) + count);
   }
-  const open = retrain?.progress?.rejections ?? {};
+  // The live counts include the rounds that this leader has committed.
+  for (const [reason, count] of Object.entries(retrain?.progress?.rejections ?? {})) {
+    counts.set(reason, Math.max(counts.get(reason) ?? 0, count));
+  }
   const columns = [
-    ["Reason", (reason) => reason.replaceAll("_", " ")],
-    ["Committed rounds", (reason) => formatCount(committed.get(reason)), "number"],
-    ["Open round", (reason) => formatCount(open[reason]), "number"],
+    ["Reason", ([reason]) => reason.replaceAll("_", " ")],
+    ["Count", ([, count]) => formatCount(count), "number"],
   ];
-  return createTable(
-    columns,
-    [...new Set([...committed.keys(), ...Object.keys(open)])].sort(),
-    "None in this retrain.",
-  );
+  return createTable("rejections", columns, [...counts].sort(), { getKey: ([reason]) => reason });
 }

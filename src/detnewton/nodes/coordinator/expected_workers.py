@@ -1,0 +1,129 @@
+"""The workers that the cluster expects: those that have connected to a leader, and were not replaced or forgotten.
+
+They are stored as one value, in the background. No retrain reads that value or waits for its write.
+"""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Iterable
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from detnewton.api import ConnectionState, ErrorCode, ForgetRequest, WorkerStatus
+from detnewton.formats.reports import Progress, RetrainState, WorkerState
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.records import WORKERS_KEY, decode_stored, encode_stored
+from detnewton.nodes.coordinator.term import TermEndedError
+from detnewton.nodes.transport.channel import Heartbeat
+from detnewton.nodes.transport.hub import Hub
+from detnewton.storage.consensus.store import Condition, Put, RevisionEquals, Store, StoreError, StoreReader
+
+SAVE_INTERVAL_SECONDS = 1.0
+_HEARTBEAT_TIMEOUT_SECONDS = Heartbeat().interval_seconds * (Heartbeat().max_silent_intervals + 1)
+
+
+async def read_expected_workers(store: StoreReader, *, allow_stale: bool = False) -> list[WorkerStatus]:
+    entry = await store.get(WORKERS_KEY, allow_stale=allow_stale)
+    return decode_stored(entry.value, list[WorkerStatus]) if entry else []
+
+
+def merge_workers(expected: Iterable[WorkerStatus], hub: Hub, now: float) -> list[WorkerStatus]:
+    """Return `expected` and the workers of `hub`, sorted by name, each CONNECTED or DISCONNECTED.
+
+    A pool's worker may restart under a new name, so each new name replaces a disconnected worker of its site's pool.
+    """
+    connected = {
+        identity.name: WorkerStatus(worker=identity.name, shard=identity.shard, site=identity.site)
+        for identity in (worker.identity for worker in hub.get_workers())
+    }
+    known = {worker.worker: worker for worker in expected}
+    new_counts = Counter(item.site for name, item in connected.items() if name not in known and item.shard is None)
+    workers = list(connected.values())
+    disconnected = [worker for name, worker in known.items() if name not in connected]
+    for worker in sorted(disconnected, key=lambda item: item.disconnected_at or now, reverse=True):
+        if worker.shard is None and new_counts[worker.site]:
+            new_counts[worker.site] -= 1
+        else:
+            disconnected_at = worker.disconnected_at or now
+            workers.append(replace(worker, state=ConnectionState.DISCONNECTED, disconnected_at=disconnected_at))
+    return sorted(workers, key=lambda worker: worker.worker)
+
+
+def _find_unresponsive_workers(progress: Progress | None) -> set[str]:
+    if progress is None:
+        return set()
+    is_listing_late = progress.round_number > 0 or progress.state is RetrainState.DELAYED
+    states = (WorkerState.SILENT, WorkerState.LISTING) if is_listing_late else (WorkerState.SILENT,)
+    return {activity.worker for activity in progress.workers if activity.state in states}
+
+
+class ExpectedWorkers:
+    """One leader term's copy."""
+
+    def __init__(self, hub: Hub, store: Store, fence: Condition, stored: list[WorkerStatus]) -> None:
+        self._hub = hub
+        self._store = store
+        self._fence = fence
+        self._workers = stored
+        self._saved_workers: list[WorkerStatus] | None = stored
+        """None while the outcome of a write is unknown."""
+        self._save_lock = asyncio.Lock()
+        self._unresponsive_workers: set[str] = set()
+        self._retrain_end_time = 0.0
+
+    def record_retrain_end(self, progress: Progress | None) -> None:
+        """A stopped process stays connected until its heartbeats time out. Until then, a retrain is the evidence."""
+        self._unresponsive_workers, self._retrain_end_time = _find_unresponsive_workers(progress), time.monotonic()
+
+    def record_response(self, worker: str) -> None:
+        self._unresponsive_workers.discard(worker)
+
+    def list_workers(self, progress: Progress | None) -> list[WorkerStatus]:
+        """`progress` is that of the active retrain."""
+        names = _find_unresponsive_workers(progress)
+        if time.monotonic() - self._retrain_end_time < _HEARTBEAT_TIMEOUT_SECONDS:
+            names |= self._unresponsive_workers
+        return [
+            replace(worker, state=ConnectionState.UNRESPONSIVE)
+            if worker.worker in names and worker.state is ConnectionState.CONNECTED
+            else worker
+            for worker in self._update_workers()
+        ]
+
+    async def forget_workers(self, request: ForgetRequest) -> list[WorkerStatus]:
+        """Stop expecting the disconnected workers that match `request`, and return them."""
+        names, forgotten, remaining = set(request.workers or ()), list[WorkerStatus](), list[WorkerStatus]()
+        for worker in self._update_workers():
+            is_disconnected = worker.state is ConnectionState.DISCONNECTED
+            if worker.worker in names and not is_disconnected:
+                raise ApiError(ErrorCode.CONFLICT, f"worker {worker.worker!r} is connected; stop it first")
+            is_selected = (request.workers is None or worker.worker in names) and request.site in (None, worker.site)
+            (forgotten if is_selected and is_disconnected else remaining).append(worker)
+        self._workers = remaining
+        await self._save_workers()
+        return forgotten
+
+    async def run(self) -> None:
+        """Runs until it is cancelled."""
+        while True:
+            await asyncio.sleep(SAVE_INTERVAL_SECONDS)
+            with suppress(StoreError, TermEndedError):
+                await self._save_workers()
+
+    def _update_workers(self) -> list[WorkerStatus]:
+        self._workers = merge_workers(self._workers, self._hub, time.time())
+        return self._workers
+
+    async def _save_workers(self) -> None:
+        async with self._save_lock:
+            if (workers := self._update_workers()) == self._saved_workers:
+                return
+            self._saved_workers = None
+            entry = await self._store.get(WORKERS_KEY)
+            # The revision keeps a write that timed out from being applied after a later one.
+            conditions = [self._fence, RevisionEquals(WORKERS_KEY, entry.revision if entry else 0)]
+            if await self._store.transact(conditions, [Put(WORKERS_KEY, encode_stored(workers))]) is None:
+                raise TermEndedError("the expected workers were not saved: the leader or the stored value has changed")
+            self._saved_workers = workers

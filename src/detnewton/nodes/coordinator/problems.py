@@ -1,0 +1,152 @@
+"""What an operator must know and do, derived from the status. The dashboard and `detnewton status` both show it."""
+
+import shlex
+from collections.abc import Iterator, Mapping
+
+from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, Problem, RetrainStatus, Severity
+from detnewton.formats.reports import RetrainState, WorkerState
+from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.retrain.progress import list_names
+
+
+def list_problems(status: ClusterStatus, unpublished: Mapping[str, RetrainRecord]) -> list[Problem]:
+    """Return the critical problems first. `unpublished` has each model's last retrain, if it was rejected or failed."""
+    problems = [*_check_replicas(status), *_check_retrain(status.retrain)]
+    for model in status.models:
+        problems += [*_check_last_retrain(model, unpublished.get(model.name)), *_check_published_model(model)]
+    problems += _check_sites(status)
+    return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
+
+
+def _check_replicas(status: ClusterStatus) -> Iterator[Problem]:
+    unready = [replica for replica in status.replicas if not replica.is_ready]
+    spare_count = (len(status.replicas) - 1) // 2 - len(unready)
+    if unready:
+        effect = f"The cluster can lose {spare_count or 'no'} more."
+        if spare_count < 0:
+            effect = f"{status.replica} reaches no ready majority, which every read and every retrain needs."
+        yield Problem(
+            severity=Severity.WARNING if spare_count > 0 else Severity.CRITICAL,
+            message=f"{len(status.replicas) - len(unready)} of {len(status.replicas)} replicas are ready. {effect}",
+            cause="; ".join(f"{replica.name}: {replica.reason}" for replica in unready),
+            actions=[Action("Start any replica that has stopped; it catches up by itself.")],
+        )
+    if status.is_ready and status.leader is None:
+        yield Problem(
+            severity=Severity.CRITICAL,
+            message="No replica leads, so no retrain can run.",
+            actions=[Action("If this outlasts an election, read the replicas' logs.")],
+        )
+
+
+def _check_retrain(retrain: RetrainStatus | None) -> Iterator[Problem]:
+    if retrain is None or retrain.finished_at is not None:
+        return
+    if retrain.state is RetrainState.DELAYED:
+        condition = "is stuck"
+    elif retrain.age_seconds > retrain.deadline_seconds:
+        condition = "has passed its deadline"
+    else:
+        return
+    activities = retrain.progress.workers if retrain.progress else []
+    names = sorted(item.worker for item in activities if item.state not in (WorkerState.ANSWERED, WorkerState.IDLE))
+    actions = [Action(f"Check the workers that have not answered: {list_names(names)}.")] if names else []
+    actions.append(
+        Action("It continues once the cause is gone. To end it:", _join_command("retrain", "--cancel", retrain.id))
+    )
+    yield Problem(
+        severity=Severity.CRITICAL,
+        message=f"The retrain of {retrain.snapshot}{_qualify_model(retrain.model)} {condition}.",
+        cause=retrain.reason,
+        actions=actions,
+        model=retrain.model,
+        retrain_id=retrain.id,
+    )
+
+
+def _check_last_retrain(model: ModelStatus, record: RetrainRecord | None) -> Iterator[Problem]:
+    if record is None or record.superseding_snapshot is not None:
+        return
+    options = [] if model.name == DEFAULT_MODEL else ["--model", model.name]
+    command = _join_command("retrain", *options, *["--"] * record.snapshot.startswith("-"), record.snapshot)
+    event, cause, actions = "failed", record.reason, [Action("Remove the cause, and submit it again:", command)]
+    if record.state is RetrainState.REJECTED and record.gate is not None:
+        event, (cause, *others) = "was rejected by the release gate", record.gate.violations
+        cause += f" ({1 + len(others)} checks failed)" * bool(others)
+        actions = [
+            Action("If the data is wrong, repair it and submit it again:", command),
+            Action("If the change is real, publish the model:", _join_command("model", "override", record.id)),
+        ]
+    effect = "No model is in service."
+    if model.published is not None:
+        effect = f"Version {model.published.version} of {model.published.snapshot} stays in service."
+    yield Problem(
+        severity=Severity.CRITICAL,
+        message=f"The retrain of {record.snapshot}{_qualify_model(model.name)} {event}. {effect}",
+        cause=cause,
+        actions=actions,
+        model=model.name,
+        retrain_id=record.id,
+    )
+
+
+def _check_published_model(model: ModelStatus) -> Iterator[Problem]:
+    if (published := model.published) is None:
+        return
+    subject, schedule = f"Version {published.version}{_qualify_model(model.name)}", model.schedule.settings
+    if model.is_stale and (schedule.enabled or model.name == DEFAULT_MODEL):
+        yield Problem(
+            severity=Severity.CRITICAL if schedule.enabled else Severity.WARNING,
+            message=f"{subject} of {published.snapshot} is in service, and is stale.",
+            cause=f"it is older than the schedule's interval of {schedule.interval_seconds:g} s plus the deadline",
+            actions=[Action("Check that new snapshots arrive complete, and that their retrains are submitted.")],
+            model=model.name,
+        )
+    if published.coverage < 1:
+        percent = int(published.coverage * 1000) / 10
+        yield Problem(
+            severity=Severity.WARNING,
+            message=f"{subject} is in service, and covers only {percent}% of {published.snapshot}.",
+            actions=[
+                Action("To see what is missing:", _join_command("retrain", "--id", published.retrain_id, "--json"))
+            ],
+            model=model.name,
+            retrain_id=published.retrain_id,
+        )
+
+
+def _check_sites(status: ClusterStatus) -> Iterator[Problem]:
+    workers = [*status.workers, *status.disconnected_workers]
+    for site in status.sites:
+        responsive_count, expected_count = (
+            site.worker_count - site.unresponsive_worker_count,
+            site.expected_worker_count,
+        )
+        if expected_count == 0:
+            message = f"Site {site.site} is configured, but has no worker."
+            yield Problem(severity=Severity.WARNING, message=message, actions=[Action("Start its workers.")])
+        if responsive_count == expected_count:
+            continue
+        names = {
+            state: [worker.worker for worker in workers if worker.site == site.site and worker.state is state]
+            for state in (ConnectionState.UNRESPONSIVE, ConnectionState.DISCONNECTED)
+        }
+        action = Action("Restart them.")
+        if names[ConnectionState.DISCONNECTED]:
+            action = Action("Restart them, or if they were removed:", _join_command("forget", f"--site={site.site}"))
+        condition = "degraded" if responsive_count else "down"
+        yield Problem(
+            severity=Severity.WARNING if responsive_count else Severity.CRITICAL,
+            message=f"Site {site.site} is {condition}: {responsive_count} of {expected_count} workers respond.",
+            cause="; ".join(f"{state}: {list_names(items)}" for state, items in names.items() if items),
+            actions=[action],
+        )
+
+
+def _join_command(*arguments: str) -> str:
+    return shlex.join(["detnewton", *arguments])
+
+
+def _qualify_model(model_name: str) -> str:
+    return "" if model_name == DEFAULT_MODEL else f" for model {model_name}"

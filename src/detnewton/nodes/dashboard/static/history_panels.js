@@ -1,0 +1,83 @@
+// The panels that describe the selected model's retrains and versions.
+
+import { createBarChart, createLinearAxis, createLineChart } from "./charts.js";
+import { createBadge, createLink, createRow, createTable, getStateColor } from "./elements.js";
+import { formatDuration, formatFixed, formatPercent, formatTime } from "./format.js";
+
+const NO_MODEL = "No model has been published.";
+const ORIGIN_TEXTS = { revert: "revert to", override: "gate override of", promotion: "promotion of" };
+
+const listFinished = (retrains) => retrains.filter((retrain) => retrain.finished_at !== null).reverse();
+const listVersionLabels = (retrains) => retrains.map(({ version }) => (version === null ? "" : `v${version}`));
+const getEntropy = (retrain) => retrain.gate?.overall.candidate.normalized_entropy;
+
+export function describeOrigin({ origin, source_version: sourceVersion }) {
+  return origin !== "retrain" && createBadge(`${ORIGIN_TEXTS[origin]} v${sourceVersion}`, getStateColor(origin));
+}
+
+export function renderQuality({ retrains }) {
+  const scored = listFinished(retrains).filter((retrain) => getEntropy(retrain) != null);
+  if (scored.length === 0) return null;
+  const titles = scored.map((retrain) => `${retrain.snapshot}: ${formatFixed(getEntropy(retrain), 4)}`);
+  const seriesList = Object.entries({ published: "primary", candidate: "secondary", rejected: "bad" })
+    .map(([state, color]) => {
+      const values = scored.map((retrain) => (retrain.state === state ? getEntropy(retrain) : null));
+      return { state, color, values, titles, hasLine: state === "published" };
+    })
+    .filter(({ values }) => values.some((value) => value !== null));
+  const entropies = scored.map(getEntropy);
+  const axis = createLinearAxis(Math.max(0, Math.min(...entropies) - 0.005), Math.max(...entropies) + 0.005);
+  const options = { title: "Normalized entropy of recent retrains", labels: listVersionLabels(scored), axis };
+  const legend = seriesList.map(({ state, color }) => createBadge(state, color));
+  return [createLineChart(options, seriesList), createRow(legend)];
+}
+
+export function renderDurations({ retrains }) {
+  const finished = listFinished(retrains);
+  if (finished.length === 0) return null;
+  const options = {
+    title: "Duration of recent retrains",
+    labels: listVersionLabels(finished),
+    axis: createLinearAxis(0, Math.max(0.1, ...finished.map((retrain) => retrain.age_seconds))),
+    limit: { value: finished.at(-1).deadline_seconds, label: "deadline" },
+  };
+  const bars = finished.map(({ state, snapshot, age_seconds: seconds }) => ({
+    color: { published: "primary", candidate: "secondary" }[state] ?? "bad",
+    value: seconds,
+    title: `${snapshot}: ${state} after ${formatDuration(seconds)}`,
+  }));
+  return createBarChart(options, bars);
+}
+
+export function renderCoefficients({ publishedModel: model }) {
+  const terms = (model?.feature_names ?? []).map((name, index) => ({ name, value: model.coefficients[index] }));
+  terms.sort((a, b) => Math.abs(b.value) - Math.abs(a.value));
+  const columns = [
+    ["Feature", (term) => term.name, "text"],
+    ["Coefficient", (term) => term.value.toPrecision(4), "number"],
+  ];
+  return createTable("coefficients", columns, terms, { getKey: (term) => term.name });
+}
+
+export function renderRetrains({ retrains, retrain: selected }) {
+  const columns = [
+    ["Snapshot", ({ model, id, snapshot }) => createLink({ model, retrain: id }, snapshot), "text"],
+    ["State", (retrain) => createBadge(retrain.state)],
+    ["AUC", (retrain) => formatFixed(retrain.gate?.overall.candidate.auc, 3), "number"],
+    ["Rounds", (retrain) => retrain.round_count, "number"],
+    ["Duration", (retrain) => formatDuration(retrain.age_seconds), "number"],
+    ["Submitted (UTC)", (retrain) => formatTime(retrain.submitted_at), "number"],
+  ];
+  const emptyText = "No retrain has been submitted.";
+  return createTable("retrains", columns, retrains, { getKey: ({ id }) => id, selectedKey: selected?.id, emptyText });
+}
+
+export function renderVersions({ versions, modelName }) {
+  const columns = [
+    ["Version", (version) => [`v${version.version} `, describeOrigin(version)]],
+    ["Snapshot", (version) => createLink({ model: modelName, retrain: version.retrain_id }, version.snapshot), "text"],
+    ["Coverage", (version) => formatPercent(version.coverage), "number"],
+    ["Published (UTC)", (version) => formatTime(version.committed_at), "number"],
+  ];
+  return createTable("versions", columns, versions, { getKey: ({ version }) => version, emptyText: NO_MODEL });
+}

@@ -1,0 +1,64 @@
+"""The dashboard while workers are stopped or dead."""
+
+import re
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.support.shards import write_shards
+from tests.support.waiting import wait_until
+
+STUCK_SECONDS = 10
+"""The heartbeats of a stopped worker time out after 20 s at the earliest."""
+
+
+def get_row(page, panel, key):
+    return page.locator(f"#{panel} tr[data-key$='{key}']")
+
+
+def test_stopped_worker_and_dead_site_show_in_a_new_tab(tmp_path, start_cluster, page):
+    write_shards(tmp_path / "data" / "hour-1", shard_count=6)
+    cluster = start_cluster(tmp_path / "data", "--sites", 3, replica_count=1)
+    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    expect(get_row(page, "sites", "site-0")).to_contain_text("ready2 / 2")
+    cluster.pause_node("shard-0")
+    try:
+        retrain_id = cluster.client.submit_retrain("hour-1")
+        status = wait_until(lambda: (s := cluster.client.get_retrain(retrain_id)).state == "delayed" and s)
+        assert status.age_seconds < STUCK_SECONDS and "shard-0" in status.reason
+        for shard in ("shard-1", "shard-4"):
+            cluster.kill_node(shard)
+        page.reload()
+        expect(get_row(page, "sites", "site-0")).to_contain_text("degraded1 / 2")
+        expect(get_row(page, "sites", "site-1")).to_contain_text("down0 / 2")
+        expect(page.locator("#problems .problem").first).to_contain_text(re.compile("hour-1 is stuck.*shard-0"))
+        expect(page.locator("#workers tbody tr").first).to_contain_text("shard-0unresponsive")
+        expect(get_row(page, "workers", "shard-2")).to_contain_text("answered100%")
+    finally:
+        cluster.resume_node("shard-0")
+    expect(get_row(page, "sites", "site-0")).to_contain_text("ready2 / 2")
+
+
+def test_moved_splits_and_stages_remain_after_the_retrain(tmp_path, start_cluster, page):
+    write_shards(tmp_path / "data" / "hour-1" / "region=east", shard_count=8)
+    write_shards(tmp_path / "data" / "hour-1" / "region=west", shard_count=2, seed=1)
+    options = ["--workers", 3, "--sites", "east,west", "--set", "snapshots.site_partition=region"]
+    cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
+    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    cluster.pause_node("worker-1")  # Round 1 cannot close without the only worker of west.
+    try:
+        retrain_id = cluster.client.submit_retrain("hour-1")
+        expect(get_row(page, "workers", "worker-0")).to_contain_text("answered100%")
+        cluster.kill_node("worker-0")
+    finally:
+        cluster.resume_node("worker-1")
+    retrain = cluster.client.wait_for_retrain(retrain_id)
+    moves = [move for item in retrain.rounds for move in cluster.client.get_round(item.version).moves]
+    move = next(move for move in moves if move.worker == "pool-east:worker-0")
+    assert (retrain.state, move.cause, move.recipient_count) == ("published", "disconnected", 1)
+
+    page.reload()
+    expect(page.locator("#moves")).to_contain_text(f"pool-east:worker-0it disconnected{move.split_count} (")
+    expect(page.locator("#stages")).to_contain_text(re.compile("loading .*computing .*combining"))
+    widths = page.locator(".stages > div").evaluate_all("(bars) => bars.map((bar) => parseFloat(bar.style.width))")
+    assert sum(widths) == pytest.approx(100, abs=1)
