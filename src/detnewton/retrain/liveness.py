@@ -39,31 +39,37 @@ class LivenessMonitor:
         self._readers = readers
         self._timing = timing
         self._deadline = deadline
+        self._timeout_factor = 1.0
+        self._has_found_silence = False
         self._latencies: dict[Worker, float] = {}
         self._request_time = self._check_time = self._resume_time = -math.inf
 
-    def start_request(self, now: float) -> None:
+    def start_request(self, is_reopened: bool, now: float) -> None:
+        # A move may reopen the round, whose new replies may be late in turn, so the timeouts must outgrow any delay.
+        self._timeout_factor = self._timeout_factor * (4.0 if self._has_found_silence else 1.0) if is_reopened else 1.0
+        self._has_found_silence = False
         self._request_time, self._latencies = now, {}
 
     def record_response(self, worker: Worker, now: float) -> None:
         """`worker` has sent a report or an answer for the open round."""
         self._latencies.setdefault(worker, now - self._request_time)
 
-    def mark_silent_workers(self, current: Round, now: float) -> None:
+    def mark_silent_workers(self, now: float) -> None:
         """A worker is silent only by comparison: while no peer has responded, the leader may be the one cut off."""
         if now - self._check_time > SILENCE_SECONDS / 2:
             self._resume_time = now  # The leader itself was paused, and has messages to read.
         self._check_time = now
-        if not self._latencies:
+        if not self._latencies or now - self._resume_time <= SILENCE_SECONDS / 2:
             return
-        # Each move may reopen the round and void a late reply, so the timeouts must outgrow any steady delay.
-        factor = 2 ** min(current.reopen_count, 16)
-        latency = compute_lower_median(np.fromiter(self._latencies.values(), float))
-        timeout = factor * max(SILENCE_SECONDS, 2 * latency)
-        reply_timeout = max(timeout, factor * self._timing.disconnect_grace_seconds)
-        for worker in self._readers.workers if now - self._resume_time > SILENCE_SECONDS / 2 else ():
-            if now - worker.silent_since > timeout and worker.splits and not worker.is_blocked:
-                worker.is_silent |= not worker.has_completed or now - worker.silent_since > reply_timeout
+        timeout = max(SILENCE_SECONDS, 2 * compute_lower_median(np.fromiter(self._latencies.values(), float)))
+        reply_timeout = max(timeout, self._timing.disconnect_grace_seconds)
+        # Splits with another reader are moved before they could be excluded as overdue.
+        limit = 0.75 * self._timing.straggler_timeout_seconds
+        timeout, reply_timeout = (min(self._timeout_factor * value, limit) for value in (timeout, reply_timeout))
+        for worker in self._readers.workers:
+            if (silence := now - worker.silent_since) > timeout and not (worker.is_silent or worker.is_blocked):
+                worker.is_silent = bool(worker.splits) and (silence > reply_timeout or not worker.has_completed)
+                self._has_found_silence |= worker.is_silent
 
     def classify_splits(self, current: Round, projection: Projection, now: float) -> np.ndarray:
         table, readers = self._readers.table, self._readers

@@ -143,7 +143,7 @@ class RoundSupervisor:
     def _rebalance_splits(self, current: Round, now: float) -> np.ndarray:
         """Return each split's `SplitStatus`."""
         projection = self._costs.project_workers(self._readers.workers)
-        self._liveness.mark_silent_workers(current, now)
+        self._liveness.mark_silent_workers(now)
         moves = self.allocator.update_owners(projection, now)
         if not moves and now >= self._rebalance_time:
             self._rebalance_time = now + PROGRESS_INTERVAL_SECONDS / 2
@@ -184,7 +184,7 @@ class RoundSupervisor:
 
     def _send_request(self, current: Round, now: float) -> None:
         self._costs.start_request()
-        self._liveness.start_request(now)
+        self._liveness.start_request(current.reopen_count > 0, now)
         self.round_wait = RoundWait(self._timing, current.state.plan.is_awaited, now)
         for worker in self._readers.workers:
             worker.start_request(now)
