@@ -7,6 +7,7 @@ import random
 import pytest
 
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.listing import DataLocation, compute_listing_digest, list_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
@@ -27,6 +28,19 @@ async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
 
     assert (await leader.assign_window("hour-0", listing_digests={"": digest})).files is None
     assert (await leader.assign_window("hour-0", listing_digests={"site": "other", "": digest})).files == entries
+
+
+async def test_pool_worker_sends_the_fingerprints_of_its_own_shards_before_it_answers(start_worker, tmp_path, paths):
+    leader, files = start_worker(), list_files(DataLocation(str(tmp_path)), ["hour-0"])
+    digests = {"": compute_listing_digest(files)}
+    assert not (await leader.assign_window("hour-0", listing_digests=digests, needs_fingerprints=True)).fingerprints
+    entry = next(iter(files))
+    leader.allocate_splits({0: Split(entry)})
+
+    await leader.run_round(paths[:1])
+
+    assert leader.get_messages(Inventory)[-1].fingerprints == {"shard-0": compute_fingerprint([files[entry]])}
+    assert isinstance(leader.messages[-1], Submission)
 
 
 async def test_inventory_follows_late_files_and_the_marker(start_worker, tmp_path):

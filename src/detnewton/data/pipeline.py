@@ -6,6 +6,7 @@ full cache, and reads only the rest. See journal/split-cache.md.
 """
 
 import logging
+import math
 import threading
 from collections import deque
 from collections.abc import Callable, Collection, Iterator, Mapping
@@ -28,12 +29,11 @@ from detnewton.numerics.split_rows import SplitRows
 
 logger = logging.getLogger(__name__)
 
-_MIN_LOAD_COUNT = 2
-_MAX_REMOTE_LOAD_COUNT = 16
+_SPARE_LOAD_COUNT = 1
+"""Beyond the thread count, so that the threads decode while a load waits for storage."""
+_REMOTE_LOAD_COUNT = 16
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
-_THREAD_FILE_BYTES = 16 * 2**20
-"""Splits that are too small to occupy every thread are loaded side by side."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
@@ -250,10 +250,16 @@ class SplitPipeline:
 
     def _has_free_thread(self, candidate: _AllocatedSplit) -> bool:
         """The load of a split that is no longer allocated does not count, because it may be stalled."""
-        sizes = [allocated.split.byte_count for allocated in self._loading.values() if allocated.is_allocated]
-        max_count = self.thread_count if candidate.file and candidate.file.is_local else _MAX_REMOTE_LOAD_COUNT
-        is_small = sum(sizes) < max_count * _THREAD_FILE_BYTES
-        return len(sizes) < _MIN_LOAD_COUNT or (is_small and len(sizes) < max_count)
+        is_local = candidate.file is not None and candidate.file.is_local
+        max_count = max(self.thread_count + _SPARE_LOAD_COUNT, 0 if is_local else _REMOTE_LOAD_COUNT)
+        return sum(allocated.is_allocated for allocated in self._loading.values()) < max_count
+
+    def _choose_thread_count(self, cached: CachedSplit, chunk_byte_count: int) -> int:
+        """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
+        loading = [allocated.split.byte_count for allocated in self._loading.values() if allocated.is_allocated]
+        byte_share = self._loading[cached].split.byte_count / (sum(loading) or 1.0)
+        fitting_count = max(self.memory_limit // chunk_byte_count - 1, 1)
+        return max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
 
     def _run_load(self, allocated: _AllocatedSplit) -> None:
         file, split, cached = allocated.file, allocated.split, allocated.cached
@@ -313,10 +319,13 @@ class SplitPipeline:
                     break
             self._cache.reserve_bytes(byte_count)
             self._reserving.add(cached)
+            thread_count = self._choose_thread_count(cached, byte_count)
+            # A sole load needs a thread that waits for storage while the others decode.
+            thread_count += len(self._reserving) == 1 and not reader.file.has_read_ahead
         chunk = None
         try:
             report_progress = partial(self._record_progress, cached, index, span.row_count)
-            chunk = reader.load_chunk(span, self._cache.memory, self.thread_count, report_progress)
+            chunk = reader.load_chunk(span, self._cache.memory, thread_count, report_progress)
         finally:
             with self._condition:
                 self._reserving.remove(cached)

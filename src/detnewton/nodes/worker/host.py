@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+import traceback
 from dataclasses import dataclass
 
 import msgspec
@@ -50,12 +51,12 @@ class SplitHost:
         self._hessian_source = 0
         """Stands for the round and the allocated splits at the start of the last scan."""
 
-    async def list_files(self, assignment: Assignment) -> Listing:
+    async def list_files(self, assignment: Assignment, expected_digest: str | None) -> Listing:
         """A storage outage does not withdraw the files that were listed for the same retrain: they may be in memory."""
         if assignment.retrain_id != self._retrain_id:
             self._retrain_id, self._listing = assignment.retrain_id, Listing()
             self._step, self._answer = self._create_step(), None
-        arguments = assignment.snapshots, assignment.data_settings, assignment.needs_fingerprints
+        arguments = assignment.snapshots, assignment.data_settings, expected_digest, assignment.needs_fingerprints
         listing = await run_in_daemon_thread(self._storage.list_window, *arguments)
         listed_ages = {entry.age for entry in self._listing.files}
         errors = listing.listing_errors
@@ -67,7 +68,7 @@ class SplitHost:
         """Start loading the worker's own shard. Return False if some of its files may still be missing."""
         if self.identity.shard is None:
             return True
-        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings, False)
+        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings)
         self._load_shard(listing, preload.data_settings)
         return not any(isinstance(error, DataUnavailableError) for error in listing.listing_errors.values())
 
@@ -118,8 +119,12 @@ class SplitHost:
 
         task = decode_value(request.task, RoundTask)
         chunks = itertools.starmap(weigh_rows, self.pipeline.read_scan(scan))
-        with self._step_lock:
-            result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
+        try:
+            with self._step_lock:
+                result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
+        except Exception as error:
+            traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
+            raise
         return Answer(request.tag, scan.version, *result)
 
     def _create_step(self) -> WorkerStep:

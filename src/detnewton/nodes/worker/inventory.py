@@ -2,11 +2,17 @@
 
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from itertools import groupby
 
-from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files, measure_row_group
+from detnewton.data.listing import (
+    DataLocation,
+    compute_listing_digest,
+    has_marker,
+    list_snapshot_files,
+    measure_row_group,
+)
 from detnewton.data.loading import read_feature_names
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
@@ -22,6 +28,8 @@ _LISTING_THREAD_COUNT = 8
 @dataclass
 class Listing:
     files: dict[FileEntry, DataFile] = field(default_factory=dict)
+    is_expected: bool = False
+    """The files have the digest that the leader expects."""
     marked_ages: list[int] = field(default_factory=list)
     listing_errors: dict[int, DetnewtonError] = field(default_factory=dict)
     """By age."""
@@ -29,6 +37,16 @@ class Listing:
     schema_error: DetnewtonError | None = None
     row_group_byte_count: int = 0
     fingerprints: dict[str, str] = field(default_factory=dict)
+
+    def compute_fingerprints(self, shards: set[str]) -> dict[str, str]:
+        """Omit a shard of the newest snapshot that cannot be read. Loading it reports the cause."""
+        fingerprints = {}
+        selected = (entry for entry in self.files if entry.age == 0 and entry.shard in shards)
+        for name, entries in groupby(selected, lambda entry: entry.shard):
+            files = sorted((self.files[entry] for entry in entries), key=lambda file: file.path.split("/"))
+            with suppress(DetnewtonError):
+                fingerprints[name] = _compute_cached_fingerprint(tuple(files))
+        return fingerprints
 
     def find_error(self) -> DetnewtonError | None:
         """A snapshot that is absent from this disk is no error if another one is present."""
@@ -42,7 +60,13 @@ class Storage:
     identity: WorkerIdentity
     marker: str
 
-    def list_window(self, snapshots: list[str], settings: DataSettings, needs_fingerprints: bool) -> Listing:
+    def list_window(
+        self,
+        snapshots: list[str],
+        settings: DataSettings,
+        expected_digest: str | None = None,
+        needs_fingerprints: bool = False,
+    ) -> Listing:
         """Block until the storage has answered. Errors are part of the result."""
         listing = Listing()
         site, shard = self.identity.site, self.identity.shard
@@ -67,11 +91,17 @@ class Storage:
         _find_feature_names(listing, list(newest.values()), settings)
         if shard is None and (splittable := [file for entry, file in newest.items() if entry.is_splittable]):
             listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
-        for name, entries in groupby(newest if needs_fingerprints else (), lambda entry: entry.shard):
-            with suppress(DataUnavailableError):  # Loading the shard reports the cause.
-                files = sorted((newest[entry] for entry in entries), key=lambda file: file.path.split("/"))
-                listing.fingerprints[name] = compute_fingerprint(files)
+        listing.is_expected = compute_listing_digest(listing.files) == expected_digest
+        # Otherwise every member of a pool would hash every file. It hashes the shards that it is allocated instead.
+        if needs_fingerprints and not listing.is_expected:
+            listing.fingerprints = listing.compute_fingerprints({entry.shard for entry in newest})
         return listing
+
+
+@lru_cache(maxsize=4096)
+def _compute_cached_fingerprint(files: tuple[DataFile, ...]) -> str:
+    """A window is listed repeatedly while files may be missing."""
+    return compute_fingerprint(list(files))
 
 
 def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataSettings) -> None:

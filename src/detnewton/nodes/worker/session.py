@@ -5,8 +5,8 @@ import logging
 import time
 from collections.abc import Callable
 
-from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
-from detnewton.data.listing import EVERY_SITE, compute_listing_digest
+from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.data.listing import EVERY_SITE
 from detnewton.data.pipeline import LoadFailure, ScanAbortedError
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.splits import SplitSummary
@@ -55,6 +55,8 @@ class Session:
         self._reported: dict[int, SplitSummary | SplitFailure] = {}
         self._content_hashes: dict[int, str] = {}
         self._has_changed_split = False
+        self._fingerprints: dict[str, str] = {}
+        self._hashed_shards: set[str] = set()
         self._first_read_byte_count = host.pipeline.read_byte_count
         self._needs_listing, self._needs_report, self._needs_answer = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
@@ -95,28 +97,31 @@ class Session:
         while True:
             self._needs_listing.clear()
             start_time = time.monotonic()
-            self._listing = listing = await self._host.list_files(self._assignment)
+            self._listing = listing = await self._host.list_files(self._assignment, self._get_expected_digest())
             pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
             if self._allocation is None:
                 self._host.start_loading(self._assignment, listing)
-            inventory = self._build_inventory(listing)
-            if inventory != self._inventory:
-                self._inventory = inventory
-                self._send_message(inventory)
+            inventory = self._update_inventory(listing)
             self._apply_allocation()
             if self._is_listing_final(listing, inventory):
                 await self._needs_listing.wait()
             await asyncio.sleep(max(self._listing_backoff.draw_delay(), pause_seconds))
 
+    def _update_inventory(self, listing: Listing) -> Inventory:
+        inventory = self._build_inventory(listing)
+        if inventory != self._inventory:
+            self._inventory = inventory
+            self._send_message(inventory)
+        return inventory
+
     def _build_inventory(self, listing: Listing) -> Inventory:
         assignment, host, error = self._assignment, self._host, listing.find_error()
-        is_expected = compute_listing_digest(listing.files) == self._get_expected_digest()
         return Inventory(
             retrain_id=assignment.retrain_id,
             worker=host.identity.name,
-            files=None if is_expected else list(listing.files),
+            files=None if listing.is_expected else list(listing.files),
             marked_ages=listing.marked_ages,
-            fingerprints=listing.fingerprints,
+            fingerprints=self._fingerprints | listing.fingerprints,
             feature_names=listing.feature_names,
             cached_splits=(
                 self._inventory.cached_splits
@@ -241,10 +246,18 @@ class Session:
             answer = await self._host.evaluate_request(self._assignment, request, self._reference_blob)
         finally:
             reminder.cancel()
-        allocation = self._allocation
-        assert allocation is not None
+        allocation, listing = self._allocation, self._listing
+        assert allocation is not None and listing is not None
         if self._request is None or self._request.tag != request.tag or answer.version != self._host.pipeline.version:
             raise ScanAbortedError
+        shards = {split.file.shard for split in allocation.splits.values() if split.file.age == 0}
+        if self._assignment.needs_fingerprints and (
+            shards := shards - self._hashed_shards - listing.fingerprints.keys()
+        ):
+            self._fingerprints |= await run_in_daemon_thread(listing.compute_fingerprints, shards)
+            self._hashed_shards |= shards
+            self._update_inventory(self._listing or listing)
+            raise ScanAbortedError  # The host keeps the answer, which is checked again against the newest state.
         self._collect_results(allocation)
         if self._has_changed_split:
             self._needs_report.set()
