@@ -59,15 +59,20 @@ def run_pattern_mode(session: Session) -> None:
 
 
 def run_newest_snapshot_mode(session: Session) -> None:
-    """Without a pattern, the schedule takes the complete snapshot whose name sorts last."""
+    """Without a pattern, the schedule takes the newest complete snapshot of the previous one's form of name."""
     operator = session.operator
     snapshots = [Snapshot(f"next-{hour}", session.seed, hour, ROW_COUNTS) for hour in (1, 2, 3)]
     for snapshot in snapshots:
         session.write_snapshot(snapshot)
+    session.write_snapshot(Snapshot("rerun-9", session.seed, 0, ROW_COUNTS))
     marker_path = session.data_directory / "next-3" / "_SUCCESS"
     marker_path.unlink()
     operator.send("DELETE", "/v1/schedule").expect("documented_api")
-    operator.send("PUT", "/v1/schedule", {"enabled": True, "interval_seconds": 1}).expect("documented_api")
+    # One firing with a pattern changes the form of name that the schedule follows.
+    settings = {"enabled": True, "interval_seconds": 1}
+    operator.send("PUT", "/v1/schedule", settings | {"snapshot_pattern": "next-1"}).expect("documented_api")
+    wait_until(lambda: operator.send("GET", "/v1/schedule").answer["last_snapshot"] == "next-1", 60)
+    operator.send("PUT", "/v1/schedule", settings).expect("documented_api")
     for name in ("next-2", "next-3"):
         wait_until(lambda name=name: operator.send("GET", "/v1/models/published").answer["snapshot"] == name, 60)
         time.sleep(3)
