@@ -221,6 +221,7 @@ class ClusterStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Connected to the leader, or to the answering replica if the leader did not answer."""
     sites: list[SiteStatus]
     latest_version: int | None
+    """Of the newest model or candidate. A renewal may have a higher number."""
     """The highest version, of whichever model."""
     published_version: int | None
     """Of the model `default`, as is `schedule`."""

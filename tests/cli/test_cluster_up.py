@@ -31,7 +31,7 @@ def test_description_has_the_documented_form_and_its_commands_restart_nodes(tmp_
     assert [list(node) for node in description["coordinators"]] == [
         ["name", "url", "pid", "data_directory", "command"]
     ] * 3
-    assert [list(node) for node in description["workers"]] == [["shard", "pid", "command"]] * 2
+    assert [list(node) for node in description["workers"]] == [["name", "site", "shard", "pid", "command"]] * 2
     for url in cluster.urls:
         assert urllib.request.urlopen(f"{url}/readyz").status == 200
 
@@ -61,6 +61,8 @@ def test_later_snapshots_with_new_shards_are_served(tmp_path, start_cluster):
             )
             for index, count in enumerate(row_counts)
         ]
+        if hour == 2:  # It lacks shards of the earlier snapshots.
+            (tmp_path / "data/hour-2/_SUCCESS").touch()
         model = publish_snapshot(cluster, f"hour-{hour}")
         assert model.missing_shards == []
         assert compute_model_gap(model, paths) <= 1e-8
@@ -80,7 +82,7 @@ def test_a_bad_shard_is_declared_missing_or_keeps_the_last_model_in_service(tmp_
 
     result = run_command("retrain", "hour-1", "--wait", "--state-directory", cluster.state_directory)
     assert result.returncode == 2
-    assert "'bad'" in result.stderr and "'x0'" in result.stderr
+    assert "bad.parquet" in result.stderr and "'x0'" in result.stderr
     assert cluster.client.get_model() == model
 
 
@@ -127,6 +129,7 @@ def test_client_commands(tmp_path, start_cluster):
     write_shards(tmp_path / "data/hour-0", shard_count=2)
     rare_clicks = build_columns(4000) | {"label": np.arange(4000) % 200 == 0}
     write_columns(tmp_path / "data/hour-1/shard-0.parquet", rare_clicks)
+    (tmp_path / "data/hour-1/_SUCCESS").touch()
     cluster = start_cluster(tmp_path / "data", "--l2", "1e-3", replica_count=1)
     environment = {"DETNEWTON_URLS": cluster.urls[0], "DETNEWTON_TOKEN": cluster.operator_token}
 

@@ -7,13 +7,15 @@ import subprocess
 
 import numpy as np
 import psutil
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.feather
+import pyarrow.parquet as pq
 import pytest
 from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
 from detnewton import Model
-from tests.retrain.datasets import generate_rows
-from tests.retrain.simulation import split_rows
 from tests.support.commands import COMMAND, is_running, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -58,7 +60,28 @@ def test_one_file_is_divided_among_workers_with_named_columns(tmp_path, output_p
     model, result = train_model(path, output_path, *options)
     assert model.feature_names == ["x0", "x1", "x2"]
     assert compute_model_gap(model, [path], label="click", weight="importance") <= 1e-8
-    assert " of 3 " in result.stderr
+    effective_worker_counts = [row.split()[5] for row in result.stderr.splitlines() if "determinantal" in row]
+    assert float(effective_worker_counts[-1]) > 2
+
+
+@pytest.mark.parametrize("name", ["rows.csv", "_rows.csv", "rows.arrow"])
+def test_one_file_of_another_format_is_used_whole(tmp_path, output_path, name):
+    path = write_columns(tmp_path / "rows.parquet", build_columns(6000))
+    write_table = pyarrow.csv.write_csv if name.endswith(".csv") else pyarrow.feather.write_feather
+    table = pq.read_table(path)
+    write_table(table.cast(pa.schema(dict.fromkeys(table.column_names, pa.float64()))), tmp_path / name)
+    model, _ = train_model(tmp_path / name, output_path, "--workers", 3)
+    assert model.row_count == 6000
+    assert compute_model_gap(model, [path]) <= 1e-8
+
+
+def test_many_files_larger_than_the_memory_limit_share_few_workers(tmp_path, output_path):
+    paths = write_shards(tmp_path / "data", shard_count=60, row_count=2000, feature_count=20)
+    (tmp_path / "data/_manifest.json").write_text("stale")
+    model, _ = train_model(tmp_path / "data", output_path, "--memory-limit", "2MB", "--state-directory", tmp_path / "s")
+    assert compute_model_gap(model, paths) <= 1e-8
+    node_names = {json.loads(line)["node"] for line in (tmp_path / "s/nodes.log").read_text().splitlines()}
+    assert node_names == {"replica-0", "worker-0"}
 
 
 def test_train_reads_an_object_store(tmp_path, output_path, monkeypatch):
@@ -94,10 +117,11 @@ def test_a_later_run_continues_from_the_state_directory(tmp_path, output_path, r
     options = ["--state-directory", tmp_path / "state", "--replicas", replica_count]
     first_model, _ = train_model(tmp_path / "hour-0", output_path, *options)
     second_model, _ = train_model(tmp_path / "hour-1", output_path, *options)
-    assert second_model.version == first_model.version + second_model.round_count
+    renewal_count = second_model.version - first_model.version - second_model.round_count
+    assert renewal_count in (0, 1)
     assert compute_model_gap(second_model, paths) <= 1e-8
     audit = run_command("audit", "--state-directory", tmp_path / "state", "--json")
-    assert json.loads(audit.stdout)["replayed_count"] == second_model.version
+    assert json.loads(audit.stdout)["replayed_count"] in (second_model.version, second_model.version + 1)
 
     result = run_command("train", tmp_path / "hour-1", "--output", output_path, *options[:2], "--replicas", 5)
     assert result.returncode == 2
@@ -188,12 +212,10 @@ def test_data_without_clicks_exits_2(tmp_path, output_path):
 @pytest.fixture
 def blocked_training(tmp_path, output_path):
     """Yield a `train` process whose workers are paused, its descendants and its workers."""
-    # Determinantal rounds on separable data without a penalty never converge, so the run cannot end before the pause.
-    for name, rows in split_rows(generate_rows(400)[0], np.zeros(400), 2).items():
-        columns = {f"x{index}": column for index, column in enumerate(rows.features.T)}
-        write_columns(tmp_path / "data" / f"{name}.parquet", columns | {"label": columns["x0"] > 1})
+    # Reading the rows again in every round takes seconds, so the run cannot end before the pause.
+    write_shards(tmp_path / "data", shard_count=2, row_count=200_000, feature_count=20)
     (tmp_path / "temporary").mkdir()
-    options = ["--curvature", "determinantal", "--l2", "0", "--max-rounds", "10000"]
+    options = ["--workers", "2", "--memory-limit", "1MB"]
     arguments = ["train", tmp_path / "data", "--output", output_path, *options]
     environment = os.environ | {"TMPDIR": str(tmp_path / "temporary")}
     with subprocess.Popen([*COMMAND, *arguments], env=environment, stderr=subprocess.PIPE, text=True) as process:

@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import shutil
 from urllib.parse import urlsplit
 
 import pytest
@@ -76,8 +77,9 @@ def test_publication_with_an_outdated_revision_is_refused(start_cluster, data_di
         assert status == 409 and f"?revision={read_revision(cluster)}" in answer["message"]
     assert client.get_model().version == newest.version
     path, body = f"models/revert?revision={read_revision(cluster)}", {"version": first.version}
-    assert send_write(cluster, path, body) == send_write(cluster, path, body)
-    assert client.get_model().version == newest.version + 1
+    answer = send_write(cluster, path, body)
+    assert send_write(cluster, path, body) == answer
+    assert client.get_model().version == answer[1]["version"] > newest.version
 
 
 def test_repeated_submission_cancellation_and_schedule_do_not_undo_later_ones(start_cluster, data_directory):
@@ -111,9 +113,11 @@ def test_waiting_succeeds_only_if_the_retrains_model_is_in_service(start_cluster
         return run_command("retrain", *arguments, "--wait", "--state-directory", cluster.state_directory)
 
     good = run_retrain(client, "hour-1")
+    (data_directory / "hour-1").rename(data_directory / ".good")
     write_shards(data_directory / "hour-1", shard_count=2, seed=9)
     assert run_retrain(client, "hour-1").id != good.id
-    write_shards(data_directory / "hour-1", shard_count=2, seed=1)
+    shutil.rmtree(data_directory / "hour-1")
+    (data_directory / ".good").rename(data_directory / "hour-1")
     assert send_write(cluster, "retrains", {"snapshot": "hour-1"}) == (200, {"id": good.id})
     assert client.wait_for_retrain(good.id).version == client.get_model().version
 

@@ -37,7 +37,8 @@ def test_named_model_has_its_own_settings_schedule_and_channels(start_cluster, t
     assert client.get_retrain(small.retrain_id).gate.overall.current is None
     assert client.get_model().version == client.get_model("latest").version == default.version
     assert [item.version for item in client.list_versions()] == list(range(default.version, 0, -1))
-    assert [item.version for item in small_client.list_versions()] == list(range(small.version, default.version, -1))
+    small_versions = range(small.version, small.version - small.round_count, -1)
+    assert [item.version for item in small_client.list_versions()] == list(small_versions)
     with pytest.raises(NotFoundError, match="belongs to model 'default'"):
         small_client.get_model(default.version)
     run_client(cluster, "retrain", "hour-0", "--model", "other", "--wait")
@@ -92,6 +93,7 @@ def test_candidate_moves_no_channel_until_it_is_promoted(start_cluster, tmp_path
 def test_default_model_preempts_another_retrain_which_then_resumes(start_cluster, tmp_path, target):
     paths = write_shards(tmp_path / "data" / "hour-1", shard_count=2, feature_count=20)
     write_shards(tmp_path / "data" / "hour-2", shard_count=1, feature_count=20, seed=1)
+    (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
     cluster = start_cluster(tmp_path / "data", replica_count=1)
     client = cluster.client
     for attempt in range(20):

@@ -46,7 +46,7 @@ def queue():
 
 def submit_retrain(queue, snapshot, **options):
     retrain = replace(build_input(snapshot, **options), revision=queue.control.revision)
-    return queue.submit(retrain, now=0.0, head_version=0)
+    return queue.submit(retrain, now=0.0, head_version=0, waiting_reason="" if retrain.spec.manifest else "no shards")
 
 
 def build_published(snapshot):

@@ -17,13 +17,16 @@ def wait_for_state(client, retrain_id, state, reason=""):
     return next(status for status in statuses if status.state == state and reason in status.reason)
 
 
-def test_retrain_waits_for_a_snapshot_that_does_not_exist_yet(start_cluster, tmp_path):
-    write_shards(tmp_path / "data" / "hour-1")
+@pytest.mark.parametrize("is_first", [True, False])
+def test_retrain_waits_for_a_snapshot_that_does_not_exist_yet(start_cluster, tmp_path, is_first):
+    (tmp_path / "data").mkdir()
+    if not is_first:
+        write_shards(tmp_path / "data" / "hour-1")
     client = start_cluster(tmp_path / "data", replica_count=1).client
     waiting_id = client.submit_retrain("hour-2")
     assert client.submit_retrain("hour-2") == waiting_id
     write_shards(tmp_path / "data" / "hour-2", shard_count=1)
-    wait_for_state(client, waiting_id, "pending", "has no _SUCCESS file")
+    wait_for_state(client, waiting_id, "pending", "has no _SUCCESS file" if is_first else "lacks files of 3 of the 4")
     paths = write_shards(tmp_path / "data" / "hour-2")
     (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
     status = wait_for_state(client, waiting_id, "published")
@@ -81,8 +84,9 @@ def test_retrain_resumes_from_its_last_round_after_the_leader_dies(start_cluster
         cluster.restart_node(leader)
     status = wait_for_state(client, retrain_id, "published")
     assert status.rounds[: interrupted.round_count] == interrupted.rounds
-    assert [item.round_number for item in status.rounds] == list(range(1, status.version - head_version + 1))
-    assert client.get_round(status.version).epoch > client.get_round(head_version + 1).epoch
+    assert [item.round_number for item in status.rounds] == list(range(1, status.round_count + 1))
+    assert [item.version for item in status.rounds] == list(range(status.rounds[0].version, status.version + 1))
+    assert client.get_round(status.version).epoch > client.get_round(status.rounds[0].version).epoch
     assert compute_model_gap(client.get_model(), paths) <= 1e-8
     cluster.stop()
     assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0

@@ -24,7 +24,7 @@ class RetrainState(enum.StrEnum):
     FAILED = "failed"
 
 
-class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
+class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     exponent: float
     """1 is the paper's estimator, 0 the plain mean."""
     effective_sample_size: float
@@ -32,6 +32,8 @@ class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
     largest_weight: float
     log_determinant_range: float
     log_determinant_deviation: float
+    blend: float | None = None
+    """Only in the rounds of release 0.1.0."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):

@@ -222,7 +222,7 @@ class Readers:
             fingerprint = inventory.fingerprints[shard.shard]
             cause, is_final = f"the files have changed: fingerprint {fingerprint}, expected {shard.fingerprint}", True
         elif not expected:
-            cause, is_final = f"worker {worker.name!r} has no completion marker, so it may lack files", False
+            cause, is_final = f"worker {worker.name!r} found no _SUCCESS marker, so it may lack files", False
         elif files != expected:
             file = min(files - expected)
             cause = f"the files have changed: worker {worker.name!r} has {file.path} with {file.byte_count} bytes"

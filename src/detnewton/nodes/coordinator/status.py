@@ -155,7 +155,9 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         replicas=[_describe_replica(name, urls[name], healths[name], leader_name) for name in sorted(healths)],
         workers=workers,
         sites=_summarize_sites(workers),
-        latest_version=_get_version(stored.head),
+        latest_version=max(state.get_newest_version() for state in stored.head.models.values())
+        if stored.head
+        else None,
         published_version=_get_version(stored.published.get(DEFAULT_MODEL)),
         retrain=describe_retrain(replica, stored.current, view.live) if stored.current else None,
         queued_retrain_ids=[other for other in unfinished_ids if not stored.current or other != stored.current.id],

@@ -15,6 +15,7 @@ from detnewton.formats.splits import FileEntry
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.retrain.messages import WorkerIdentity
 
+_COMPARED_SCHEMA_COUNT = 3
 _MAX_SCHEMA_ATTEMPT_COUNT = 64
 _LISTING_THREAD_COUNT = 8
 
@@ -72,17 +73,25 @@ class Storage:
 
 
 def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataSettings) -> None:
-    """Prefer a file with rows, because the columns of an empty one need not match the others'."""
-    errors = []
-    for file in files:
+    """Take the columns of most of a few files, so that one file with other columns does not invalidate the rest.
+
+    The first file gives their order if it has them. The columns of an empty file need not match the others'.
+    """
+    errors, schemas = [], []
+    for file in files[:1] + sorted(files[1:], key=lambda file: -file.size):
         try:
             names, has_rows = read_feature_names(file, settings)
         except DetnewtonError as error:
             errors.append(error)
-            if len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
-                break
         else:
-            listing.feature_names = names if has_rows else listing.feature_names or names
-            if has_rows:
-                return
+            listing.feature_names = listing.feature_names or names
+            schemas += [(names, file.size)] * has_rows
+        if len(schemas) == _COMPARED_SCHEMA_COUNT or len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
+            break
+
+    def count_votes(names: list[str]) -> tuple[int, int]:
+        sizes = [size for other_names, size in schemas if set(other_names) == set(names)]
+        return len(sizes), sum(sizes)
+
+    listing.feature_names = max((names for names, _ in schemas), key=count_votes, default=listing.feature_names)
     listing.schema_error = errors[0] if errors and not listing.feature_names else None
