@@ -19,6 +19,8 @@ import time
 from pathlib import Path
 
 import numpy as np
+from detnewton.numerics.dense_shard import build_dense_shard
+from detnewton.retrain.evaluation import Evaluator
 from msgspec.structs import replace
 
 from benchmarks.verification import estimate_gap, sum_derivatives
@@ -32,8 +34,6 @@ from detnewton.formats.settings import ManifestEntry
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.transport.uplink import Uplink
-from detnewton.numerics.dense_shard import build_dense_shard
-from detnewton.retrain.evaluation import Evaluator
 from detnewton.retrain.messages import Announcement
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_worker_credentials
@@ -151,7 +151,7 @@ def run_benchmark(stack, arguments):
     )
     directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
     cluster = stack.enter_context(open_local_cluster(topology, directory / "state"))
-    cluster.start_nodes(str(directory), {})
+    cluster.start_servers(str(directory))
     cluster.wait_until_ready()
     workers = [(f"shard-{index:04}", topology.get_site_name(index)) for index in range(arguments.workers)]
     issue_credentials(cluster.state.credential_directory, workers={name: [name] for name, _ in workers})

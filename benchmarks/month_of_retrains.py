@@ -21,7 +21,7 @@ import pyarrow.parquet as pq
 from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton import Model
 from detnewton.cluster.local import LocalCluster, open_local_cluster
-from detnewton.cluster.shards import measure_shards
+from detnewton.cluster.shards import ShardWatcher
 from detnewton.cluster.topology import Topology
 from detnewton.config.history import HistoryConfig
 from detnewton.data.manifest import build_manifest
@@ -92,7 +92,8 @@ def run_month(data_directory: Path, retrain_count: int, replica_count: int, shar
     overrides = {"timing": {"disconnect_grace_seconds": 0.0}, "training": {"gate": False}}
     overrides["history"] = {"record_retention_hours": HistoryConfig().record_retention_hours * RETRAIN_SECONDS / 3600}
     with open_local_cluster(Topology(replica_count=replica_count, overrides=overrides), None) as cluster:
-        cluster.start_nodes(str(data_directory), measure_shards(str(data_directory / "hour-0")))
+        cluster.start_servers(str(data_directory))
+        cluster.start_workers(cluster.topology.plan_shard_workers({}, ShardWatcher(data_directory).find_new_shards()))
         cluster.wait_until_ready()
         print("retrains  version  median s  worst s", *(f"{name:>15}" for name in measure_sizes(cluster)), "  (MiB)")
         durations = []

@@ -17,12 +17,12 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from detnewton.numerics.dense_shard import warm_up_kernels
 
 from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.loading import load_shard
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.settings import DataSettings
-from detnewton.numerics.dense_shard import warm_up_kernels
 from detnewton.numerics.tile_memory import TileMemory
 
 LAYOUTS = {

@@ -1,4 +1,4 @@
-"""Two hourly retrains on a local cluster of 3 replicas and 8 workers, through the real commands."""
+"""Two hourly retrains on a local cluster of 3 replicas and a pool of 8 workers, through the real commands."""
 
 import contextlib
 import json
@@ -28,7 +28,7 @@ def run_command(directory, *arguments):
 @contextlib.contextmanager
 def run_cluster(directory):
     """Yield the content of cluster.json while `cluster up` runs."""
-    arguments = ["cluster", "up", "data", "--replicas", "3", "--state-directory", "state"]
+    arguments = ["cluster", "up", "data", "--workers", "8", "--replicas", "3", "--state-directory", "state"]
     print_command(arguments)
     description_path = directory / "state" / "cluster.json"
     with subprocess.Popen([*COMMAND, *arguments], cwd=directory) as process:

@@ -48,6 +48,15 @@ def test_cross_validation_of_a_pipeline():
     assert cross_val_score(pipeline, FRAME.to_numpy(), LABELS, cv=2, scoring="roc_auc").min() > 0.7
 
 
+def test_standardized_elastic_net_matches_scikit_learn_on_scaled_columns():
+    features = FRAME.astype(float) * [1, 10, 100, 0.1, 1]
+    estimator = LogisticRegression(0.01, l1=0.03, standardize=True, memory_limit="100MB").fit(features, LABELS)
+    expected = linear_model.LogisticRegression(C=1 / (0.04 * len(FRAME)), l1_ratio=0.75, solver="saga", tol=1e-10)
+    expected.set_params(random_state=0).fit(features / features.std() - (features / features.std()).mean(), LABELS)
+    np.testing.assert_allclose(estimator.coef_ * features.std().to_numpy(), expected.coef_, atol=3e-4)
+    assert 0 < np.count_nonzero(estimator.coef_) == np.count_nonzero(expected.coef_) < 5
+
+
 def test_round_limit_warns():
     with pytest.warns(ConvergenceWarning):
         assert not LogisticRegression(max_rounds=1).fit(FRAME, LABELS).model_.converged
@@ -57,6 +66,7 @@ def test_round_limit_warns():
     ("parameters", "labels", "weights", "message"),
     [
         ({"l2": -1}, LABELS, None, "l2"),
+        ({"memory_limit": "much"}, LABELS, None, "memory limit"),
         ({"worker_count": 0}, LABELS, None, "worker_count"),
         ({}, np.arange(6000) % 3, None, "Only binary"),
         ({}, LABELS, WEIGHTS[:5], r"shape \(6000,\), got \(5,\)"),

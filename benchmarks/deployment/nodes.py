@@ -48,6 +48,7 @@ def instrument_relay():
 def instrument_workers(plan):
     """Print each load and evaluation, and delay a random share of the replies in `plan.straggler_hours`."""
     from detnewton.nodes.worker.shard_host import ShardHost
+
     from tests.network_faults.faulty_worker import ReplyFaults, install_reply_filter
 
     load_snapshot, evaluate_request = ShardHost.load_snapshot, ShardHost.evaluate_request

@@ -16,6 +16,7 @@ from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
 from detnewton import Model
+from detnewton.storage.archive.index import VersionIndex
 from tests.support.commands import COMMAND, is_running, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -60,8 +61,8 @@ def test_one_file_is_divided_among_workers_with_named_columns(tmp_path, output_p
     model, result = train_model(path, output_path, *options)
     assert model.feature_names == ["x0", "x1", "x2"]
     assert compute_model_gap(model, [path], label="click", weight="importance") <= 1e-8
-    effective_worker_counts = [row.split()[5] for row in result.stderr.splitlines() if "determinantal" in row]
-    assert float(effective_worker_counts[-1]) > 2
+    effective_worker_counts = {row.split()[5] for row in result.stderr.splitlines() if "determinantal" in row}
+    assert max(map(float, effective_worker_counts - {"-"})) > 2
 
 
 @pytest.mark.parametrize("name", ["rows.csv", "_rows.csv", "rows.arrow"])
@@ -76,12 +77,13 @@ def test_one_file_of_another_format_is_used_whole(tmp_path, output_path, name):
 
 
 def test_many_files_larger_than_the_memory_limit_share_few_workers(tmp_path, output_path):
-    paths = write_shards(tmp_path / "data", shard_count=60, row_count=2000, feature_count=20)
+    paths = write_shards(tmp_path / "data", shard_count=30, row_count=2000, feature_count=20)
     (tmp_path / "data/_manifest.json").write_text("stale")
     model, _ = train_model(tmp_path / "data", output_path, "--memory-limit", "2MB", "--state-directory", tmp_path / "s")
     assert compute_model_gap(model, paths) <= 1e-8
-    node_names = {json.loads(line)["node"] for line in (tmp_path / "s/nodes.log").read_text().splitlines()}
-    assert node_names == {"replica-0", "worker-0"}
+    summary = VersionIndex(tmp_path / "s/replicas/replica-0").read_entry(model.version).entry.decode_summary()
+    assert summary.worker_count == 1
+    assert sum(summary.read_byte_counts.values()) > sum(path.stat().st_size for path in paths) / 2
 
 
 def test_train_reads_an_object_store(tmp_path, output_path, monkeypatch):

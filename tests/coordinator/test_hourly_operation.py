@@ -115,7 +115,7 @@ def test_schedule_set_over_http_survives_a_restart(start_cluster, tmp_path):
     cluster = start_cluster(tmp_path / "data", replica_count=1)
     url, token = f"{cluster.urls[0]}/v1", cluster.operator_token
     assert send_request(f"{url}/preload", token, "POST", {"snapshot": "hour-1"})[1]["preloaded_snapshot"] == "hour-1"
-    wait_until(lambda: any("shard loaded" in path.read_text() for path in cluster.state_directory.glob("*.log")))
+    wait_until(lambda: '"hour-1","file_count":1' in (cluster.state_directory / "nodes.log").read_text())
     assert send_request(f"{url}/schedule", token, "PUT", {"enabled": True, "interval_seconds": 0.1})[0] == 200
     (tmp_path / "data" / "hour-1" / "_SUCCESS").touch()
     first = cluster.client.wait_for_model(timeout_seconds=60)

@@ -35,7 +35,7 @@ def test_renewal_moves_no_channel_and_gives_the_next_retrain_its_reference(start
         index.read_entry(second.version - 1).entry.models["default"].published_checkpoint.version == first.version + 1
     )
     report = audit_directory(cluster.state_directory)
-    assert report["replayed_count"] == report["version_count"] >= second.version
+    assert report.replayed_count == report.version_count >= second.version
 
 
 def build_entries(**changes):

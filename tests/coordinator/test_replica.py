@@ -12,15 +12,18 @@ from detnewton.cluster.ports import PortReservations
 from detnewton.config.coordinator import CoordinatorConfig, ScheduleSettings, SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.security import SecurityConfig
+from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator import operations, schedule
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
 from detnewton.nodes.coordinator.survey import survey_window
+from detnewton.retrain.instructions import CloseRound
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
 from detnewton.storage.archive.log import ResumeState, VersionLog
+from tests.history.replicas import build_commit
 from tests.support.waiting import wait_until_async
 
 HOUR = 3600
@@ -81,6 +84,35 @@ async def test_unreadable_checkpoint_does_not_fail_the_retrain(start_replica, mo
         await operations.submit_retrain(replica.leader.term, replica.config.snapshots, retrain)
         progress = await wait_until_async(lambda: replica.leader.get_live_state(False).progress, 10)
         assert progress.awaited_shards == ["a"]
+
+
+async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start_replica, monkeypatch):
+    """The machine publishes in its first round, and then never finishes."""
+    instructions = [CloseRound()]
+    monkeypatch.setattr(RetrainMachine, "poll", lambda *_: instructions.pop() if instructions else None)
+    monkeypatch.setattr(RetrainMachine, "confirm_commit", lambda *_: None)
+    monkeypatch.setattr(
+        RetrainMachine,
+        "build_commit",
+        lambda machine, version: build_commit(
+            version, state=RetrainState.PUBLISHED, retrain_id=machine.assignment.retrain_id
+        ),
+    )
+    async with start_replica(snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
+
+        async def submit_snapshot(snapshot):
+            spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings())
+            return await operations.submit_retrain(
+                replica.leader.term, replica.config.snapshots, RetrainInput(spec=spec)
+            )
+
+        first_id = await submit_snapshot("hour-8")
+        await wait_until_async(lambda: replica.leader.term.queue.records[first_id].is_finished)
+        second_id = await submit_snapshot("hour-9")
+        assert replica.leader.get_live_state(False).progress is None
+        await wait_until_async(lambda: replica.leader.get_live_state(False).progress, 10)
+        assert replica.leader.get_live_state(False).retrain_id == second_id
+        assert (await read_retrain_status(replica, first_id)).state == "published"
 
 
 async def test_each_due_time_fires_once_across_restarts_and_clock_jumps(start_replica, monkeypatch):

@@ -6,6 +6,8 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from detnewton.nodes.worker.shard_host import ShardHost
+from detnewton.nodes.worker.state import StateStore
 from numpy.testing import assert_array_equal
 
 from detnewton.data.fingerprint import FULL_HASH_BYTES
@@ -13,8 +15,6 @@ from detnewton.data.loading import load_shard
 from detnewton.data.manifest import build_manifest
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, RetrainSpec, TrainingSettings
-from detnewton.nodes.worker.shard_host import ShardHost
-from detnewton.nodes.worker.state import StateStore
 from detnewton.numerics.tile_memory import TileMemory
 from tests.support.shards import build_columns, write_columns
 

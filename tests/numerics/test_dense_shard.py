@@ -5,10 +5,10 @@ import sys
 
 import numpy as np
 import pytest
+from detnewton.numerics.dense_shard import build_dense_shard
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.special import expit
 
-from detnewton.numerics.dense_shard import build_dense_shard
 from detnewton.numerics.row_block import InvalidValueError
 from detnewton.numerics.sampling import sample_rows
 

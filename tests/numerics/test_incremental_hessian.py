@@ -2,15 +2,15 @@
 
 import numpy as np
 import pytest
+from detnewton.numerics.dense_shard import build_dense_shard
+from detnewton.numerics.incremental_hessian import CURVATURE_TOLERANCE, IncrementalHessian
+from detnewton.retrain.task import Scalar
 from numpy.testing import assert_allclose, assert_array_equal
 from scipy.linalg import eigvalsh
 
 from detnewton.data.synthetic_spec import Layout
 from detnewton.formats.codec import decode_value
-from detnewton.numerics.dense_shard import build_dense_shard
-from detnewton.numerics.incremental_hessian import CURVATURE_TOLERANCE, IncrementalHessian
 from detnewton.retrain.records import RoundRecord
-from detnewton.retrain.task import Scalar
 from tests.numerics.test_dense_shard import compute_expected, generate_arguments, generate_rows
 from tests.retrain.datasets import assert_optimal, generate_hour
 from tests.retrain.simulation import Simulation

@@ -99,7 +99,7 @@ class LocalCluster:
                 raise DetnewtonError(f"the cluster did not start: {exits[0]}")
             if time.monotonic() > deadline:
                 raise DetnewtonError(f"the cluster is not ready after {START_TIMEOUT_SECONDS:g} s: {problem}")
-            time.sleep(POLL_INTERVAL_SECONDS)
+            time.sleep(POLL_INTERVAL_SECONDS * (1 + len(self._workers) / 100))  # The status lists every worker.
 
     def _find_start_problem(self) -> str | None:
         if not (self.worker_group.has_started_all() and self.server_group.has_started_all()):

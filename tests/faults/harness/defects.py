@@ -1,9 +1,9 @@
 """Deliberately broken builds. Each function patches the product inside one node's process, before the node starts."""
 
+from detnewton.retrain.optimizer import update
 from msgspec.structs import replace
 
 from detnewton.retrain.collector import Collector
-from detnewton.retrain.optimizer import update
 from detnewton.retrain.waiting import WaitPolicy
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog

@@ -1,6 +1,7 @@
 """What a worker keeps across assignments: its splits, its listing and its last answer."""
 
 import itertools
+import logging
 import threading
 from dataclasses import dataclass
 
@@ -20,6 +21,8 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Allocation, Assignment, RoundRequest, RoundTag, Submission
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -69,6 +72,7 @@ class SplitHost:
             return True
         listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings, False)
         self._load_shard(listing, preload.data_settings)
+        logger.info("preloading", extra={"snapshot": preload.snapshots[0], "file_count": len(listing.files)})
         return not any(isinstance(error, DataUnavailableError) for error in listing.listing_errors.values())
 
     def start_loading(self, assignment: Assignment, listing: Listing) -> None:
