@@ -50,6 +50,7 @@ class Session:
         """The allocation under which the request was answered."""
         self._is_answer_stale = False
         self._repetition_backoff = Backoff()
+        self._listing_backoff = Backoff()
         self._needs_repetition = False
         self._reported: dict[int, SplitSummary | SplitFailure] = {}
         self._content_hashes: dict[int, str] = {}
@@ -91,7 +92,6 @@ class Session:
 
     async def _refresh_listing(self) -> None:
         """List the files, and again while some may be missing or a split has failed, which is then tried again."""
-        backoff = Backoff()
         while True:
             self._needs_listing.clear()
             start_time = time.monotonic()
@@ -106,7 +106,7 @@ class Session:
             self._apply_allocation()
             if self._is_listing_final(listing, inventory):
                 await self._needs_listing.wait()
-            await asyncio.sleep(max(backoff.draw_delay(), pause_seconds))
+            await asyncio.sleep(max(self._listing_backoff.draw_delay(), pause_seconds))
 
     def _build_inventory(self, listing: Listing) -> Inventory:
         assignment, host, error = self._assignment, self._host, listing.find_error()
@@ -123,6 +123,7 @@ class Session:
                 if self._inventory and self._allocation
                 else host.list_cached_splits(listing, assignment.data_settings)
             ),
+            row_group_byte_count=listing.row_group_byte_count,
             thread_count=host.pipeline.thread_count,
             memory_limit=host.pipeline.memory_limit,
             error=_describe_error(error) if error else "",
@@ -159,6 +160,7 @@ class Session:
         failures = {index: result for index, result in changes.items() if isinstance(result, SplitFailure)}
         for failure in failures.values():
             logger.warning("cannot load a split: %s", failure.message)
+            self._listing_backoff.reset()
         if any(isinstance(result, SplitFailure) for result in results.values()):
             self._needs_listing.set()
         is_answered = self._answered_number is not None
@@ -176,6 +178,7 @@ class Session:
                     completed_share=(
                         1.0 if self._answered_number == allocation.number else pipeline.compute_completed_share()
                     ),
+                    allocation_number=allocation.number,
                     busy_seconds=end_time - self._request_time if self._request else 0.0,
                     read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
                     allocation_number=allocation.number,
