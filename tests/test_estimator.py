@@ -1,16 +1,21 @@
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
 import pytest
+from scipy import sparse
 from sklearn import linear_model
 from sklearn.base import clone
 from sklearn.exceptions import ConvergenceWarning, NotFittedError
 from sklearn.model_selection import cross_val_score
 from sklearn.pipeline import make_pipeline
 from sklearn.preprocessing import StandardScaler
+from sklearn.utils.estimator_checks import check_estimator
+from threadpoolctl import threadpool_info, threadpool_limits
 
 from detnewton.estimator import LogisticRegression
+from tests.support.reference import Dataset, compute_gap
 from tests.support.shards import build_columns
 
 FRAME = pd.DataFrame(build_columns(row_count=6000))
@@ -46,6 +51,40 @@ def test_warm_start_matches_features_by_name():
 def test_cross_validation_of_a_pipeline():
     pipeline = make_pipeline(StandardScaler(), LogisticRegression(np.float64(1e-4)))
     assert cross_val_score(pipeline, FRAME.to_numpy(), LABELS, cv=2, scoring="roc_auc").min() > 0.7
+
+
+@pytest.mark.parametrize("convert", [sparse.csr_matrix, sparse.csc_array, sparse.coo_array])
+def test_sparse_rows_give_the_model_of_dense_rows(convert):
+    features = FRAME.to_numpy() * (FRAME.to_numpy() > 1)
+    expected = LogisticRegression(l1=1e-3, worker_count=2).fit(features, LABELS, WEIGHTS)
+    estimator = clone(expected).fit(convert(features), LABELS, WEIGHTS)
+    assert estimator.model_ == expected.model_
+    np.testing.assert_allclose(estimator.predict_proba(convert(features)), expected.predict_proba(features))
+
+
+def test_sparse_rows_above_the_feature_limit_are_refused():
+    with pytest.raises(ValueError, match="1000000 features"):
+        LogisticRegression().fit(sparse.csr_array((len(LABELS), 10**6)), LABELS)
+
+
+@pytest.mark.parametrize("worker_count", [None, 3])
+def test_fits_do_not_depend_on_threads_and_restore_the_blas_limit(worker_count):
+    *columns, labels = build_columns(100_003).values()
+    features = np.column_stack(columns)
+
+    def fit_model(_=None):
+        return LogisticRegression(worker_count=worker_count).fit(features, labels).model_
+
+    with threadpool_limits(1, "blas"):
+        model = fit_model()
+    assert compute_gap(Dataset(features, labels), model.l2, model.coefficients, model.intercept) <= 1e-8
+    with threadpool_limits(3, "blas"), ThreadPoolExecutor(4) as executor:
+        assert list(executor.map(fit_model, range(4))) == [model] * 4
+        assert {library["num_threads"] for library in threadpool_info() if library["user_api"] == "blas"} == {3}
+
+
+def test_estimator_passes_the_checks_of_scikit_learn():
+    check_estimator(LogisticRegression(1e-2), on_skip=None)
 
 
 def test_round_limit_warns():

@@ -1,32 +1,35 @@
-"""A scikit-learn classifier that trains on a local cluster. It needs the `export` extra."""
+"""A scikit-learn classifier that trains in the calling process. It needs the `export` extra."""
 
-import os
-import tempfile
+import math
+import time
 import warnings
-from pathlib import Path
 from typing import Any, Self
 
 import msgspec
 import numpy as np
-import pyarrow as pa
 from numpy.typing import ArrayLike
+from scipy import sparse
 from sklearn.base import BaseEstimator, ClassifierMixin
 from sklearn.exceptions import ConvergenceWarning
 from sklearn.utils.multiclass import check_classification_targets
 from sklearn.utils.validation import check_array, check_is_fitted, validate_data
 
-from detnewton.cluster.training import train_model
+from detnewton.api import RoundOverview
 from detnewton.errors import InputError
-from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.settings import MAX_FEATURE_COUNT, TrainingSettings
 from detnewton.model import Model
+from detnewton.numerics.blas_threads import borrow_blas_threads
+from detnewton.numerics.limits import MAX_MAGNITUDE
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.split_rows import SplitRows, build_split_rows
+from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.model_builder import build_model, convert_scalar
+from detnewton.optimizer.start import create_state
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.update import Update, apply_round
 from detnewton.scoring import compute_probabilities
 
-_MINIMUM_ROWS_PER_WORKER = 50_000
-
-
-def _list_positional_names(feature_count: int) -> list[str]:
-    """Return the names under which features are trained. Unlike a user's, they cannot collide with `label`."""
-    return [f"x{index}" for index in range(feature_count)]
+_CHUNK_ROW_COUNT = 32_768
 
 
 def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarray:
@@ -35,25 +38,65 @@ def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarra
     )
     if weights.shape != labels.shape:
         raise ValueError(f"sample_weight must have shape {labels.shape}, got {weights.shape}")
+    if weights.max() > MAX_MAGNITUDE:
+        raise ValueError(f"sample_weight must be at most {MAX_MAGNITUDE}, got {weights.max()}")
     if not np.bincount(labels, weights).all():
         raise ValueError("sample_weight is zero for every row of a class")
     return weights
 
 
-def _write_shards(columns: dict[str, np.ndarray], shard_count: int, output_directory: Path) -> None:
-    """Assign the rows round-robin, so that sorted input still gives shards with one distribution."""
-    for index in range(shard_count):
-        table = pa.table({name: np.ascontiguousarray(values[index::shard_count]) for name, values in columns.items()})
-        with pa.ipc.new_file(output_directory / f"part-{index:05d}.arrow", table.schema) as writer:
-            writer.write_table(table)
+def _build_splits(
+    features: Any, labels: np.ndarray, weights: np.ndarray, split_count: int, thread_count: int
+) -> list[Split]:
+    """Assign the rows round-robin, so that sorted input still gives splits with one distribution."""
+    step = split_count * math.ceil(len(labels) / split_count / math.ceil(len(labels) / split_count / _CHUNK_ROW_COUNT))
+    starts = range(0, len(labels), step)
+    selections = [slice(start + index, start + step, split_count) for start in starts for index in range(split_count)]
+
+    def build_chunk(rows: slice) -> SplitRows:
+        values = features[rows].toarray(order="F") if sparse.issparse(features) else features[rows]
+        return build_split_rows(values, labels[rows], weights[rows])
+
+    chunks = list(map_in_threads(build_chunk, selections, min(thread_count, len(starts))))
+    return [Split("default", chunks[index::split_count]) for index in range(split_count)]
+
+
+def _run_rounds(state: OptimizerState, workers: InMemoryWorkers) -> tuple[Update, list[RoundOverview]]:
+    reference = None
+    rounds: list[RoundOverview] = []
+    while True:
+        started_at = time.monotonic()
+        inputs = workers.collect_inputs(state, reference)
+        gathered_at = time.monotonic()
+        update, gather_seconds = apply_round(state, reference, inputs), gathered_at - started_at
+        overview = RoundOverview(
+            version=len(rounds) + 1,
+            round_number=len(rounds) + 1,
+            kind=state.plan.kind,
+            uses_reference=reference is not None,
+            shard_count=len(inputs.responses),
+            absent_shard_count=0,
+            coverage=1.0,
+            loss=convert_scalar(update.loss),
+            gap_estimate=convert_scalar(update.gap_estimate),
+            weights=update.weights,
+            rejections={},
+            contribution_bytes=0,
+            timings={"quorum": gather_seconds, "gather": gather_seconds, "combine": time.monotonic() - gathered_at},
+            committed_at=time.time(),
+        )
+        rounds.append(overview)
+        if update.gap_bound is not None or update.failure is not None:
+            return update, rounds
+        state, reference = update.state, update.reference
 
 
 class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
     """Binary logistic regression that minimizes the weighted mean log-loss + `l2` / 2 * |w|^2 + `l1` * |w|_1.
 
     With `standardize`, the penalties apply to the coefficients of standardized columns.
-    scikit-learn's `C` corresponds to `l2 = 1 / (C * sum(sample_weight))`. `worker_count` defaults to one worker for
-    each 50,000 rows, up to the CPU count. With `warm_start`, `fit` starts from the previous `fit`'s result.
+    scikit-learn's `C` corresponds to `l2 = 1 / (C * sum(sample_weight))`. `worker_count` divides the rows among
+    that many workers (default: 1), whose steps are averaged. With `warm_start`, `fit` starts from the previous result.
     After `fit`, `model_` is the `detnewton.Model` and `rounds_` holds each round's summary.
     """
 
@@ -64,7 +107,6 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         l1: float = 0.0,
         standardize: bool = False,
         worker_count: int | None = None,
-        memory_limit: int | str | None = None,
         curvature: str = "auto",
         max_rounds: int = 50,
         warm_start: bool = False,
@@ -74,7 +116,6 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         self.l1 = l1
         self.standardize = standardize
         self.worker_count = worker_count
-        self.memory_limit = memory_limit
         self.curvature = curvature
         self.max_rounds = max_rounds
         self.warm_start = warm_start
@@ -83,76 +124,65 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
     def __sklearn_tags__(self) -> Any:
         tags = super().__sklearn_tags__()
         tags.classifier_tags.multi_class = False
+        tags.input_tags.sparse = True
         return tags
 
     def fit(self, X: ArrayLike, y: ArrayLike, sample_weight: ArrayLike | None = None) -> Self:
-        """Train on dense rows. No process or file remains afterwards. Invalid input raises `ValueError`."""
-        settings = self._build_settings(has_weights=sample_weight is not None)
-        features, targets = validate_data(self, X, y, dtype=[np.float64, np.float32])
+        """Train on dense or sparse rows, with as many threads as BLAS has. Invalid input raises `ValueError`."""
+        settings = self._build_settings()
+        features, targets = validate_data(self, X, y, accept_sparse="csr", dtype=[np.float64, np.float32])
+        if self.n_features_in_ > MAX_FEATURE_COUNT:
+            raise ValueError(f"X has {self.n_features_in_} features, and the limit is {MAX_FEATURE_COUNT}")
         check_classification_targets(targets)
         classes, labels = np.unique(targets, return_inverse=True)
         if len(classes) != 2:
             raise ValueError(f"Only binary classification is supported. y has {len(classes)} class(es)")
-        positional_names = _list_positional_names(self.n_features_in_)
-        feature_names = list(getattr(self, "feature_names_in_", positional_names))
-        columns = dict(zip(positional_names, features.T, strict=True)) | {"label": labels.astype(np.int8)}
-        if sample_weight is not None:
-            columns["weight"] = _validate_weights(sample_weight, labels)
-        with tempfile.TemporaryDirectory(prefix="detnewton-") as directory:
-            worker_count = self._choose_worker_count(len(labels))
-            _write_shards(columns, worker_count, Path(directory))
+        weights = np.ones(len(labels)) if sample_weight is None else _validate_weights(sample_weight, labels)
+        names = list(getattr(self, "feature_names_in_", (f"x{index}" for index in range(self.n_features_in_))))
+        initial_model = getattr(self, "model_", None) if self.warm_start else None
+        state = create_state(settings, names, initial_model=initial_model, published_model=None, previous=None)
+        with borrow_blas_threads() as thread_count:
+            splits = _build_splits(features, labels, weights, self._choose_worker_count(len(labels)), thread_count)
             try:
-                result = train_model(
-                    Path(directory),
-                    settings,
-                    worker_count=worker_count,
-                    memory_limit=self.memory_limit,
-                    initial_model=self._get_initial_model(feature_names),
-                )
+                update, rounds = _run_rounds(state, InMemoryWorkers(splits, thread_count))
             except InputError as error:
                 raise ValueError(str(error)) from error
         self.classes_ = classes
-        self.model_: Model = msgspec.structs.replace(result.model, feature_names=feature_names, snapshot="")
+        self.model_: Model = build_model(
+            update, names, version=len(rounds), snapshot="", coverage=1.0, missing_shards=[], row_count=len(labels)
+        )
         self.coef_ = np.array([self.model_.coefficients])
         self.intercept_ = np.array([self.model_.intercept])
         self.n_iter_ = np.array([self.model_.round_count])
-        self.rounds_ = result.rounds
-        if not self.model_.converged:
-            warnings.warn(result.reason, ConvergenceWarning, stacklevel=2)
+        self.rounds_ = rounds
+        if update.failure is not None:
+            warnings.warn(update.failure, ConvergenceWarning, stacklevel=2)
         return self
 
-    def _build_settings(self, *, has_weights: bool) -> TrainingSettings:
+    def _build_settings(self) -> TrainingSettings:
         names = ("l2", "l1", "standardize", "curvature", "max_rounds", "standard_errors")
         fields = {name: getattr(self, name) for name in names}
         # A parameter grid holds NumPy scalars.
         fields = {name: value.item() if isinstance(value, np.generic) else value for name, value in fields.items()}
         try:
-            return msgspec.convert(fields | {"weight": "weight" if has_weights else None}, TrainingSettings)
+            return msgspec.convert(fields | {"gate": False}, TrainingSettings)
         except msgspec.ValidationError as error:
             raise ValueError(f"invalid parameter: {error}") from error
 
     def _choose_worker_count(self, row_count: int) -> int:
         if self.worker_count is None:
-            return max(1, min(os.cpu_count() or 1, row_count // _MINIMUM_ROWS_PER_WORKER))
+            return 1
         if self.worker_count < 1:
             raise ValueError(f"worker_count must be at least 1, got {self.worker_count}")
         return min(self.worker_count, row_count)
 
-    def _get_initial_model(self, feature_names: list[str]) -> Model | None:
-        if not (self.warm_start and hasattr(self, "model_")):
-            return None
-        coefficients = dict(self.model_.list_terms())
-        return msgspec.structs.replace(
-            self.model_,
-            feature_names=_list_positional_names(len(feature_names)),
-            coefficients=[coefficients.get(name, 0.0) for name in feature_names],
-            standard_errors=None,
-        )
-
     def decision_function(self, X: ArrayLike) -> np.ndarray:
         """Return the log-odds of `classes_[1]`, of shape (row_count,)."""
         check_is_fitted(self, "model_")
-        return self.model_.compute_margins(validate_data(self, X, reset=False))
+        features = validate_data(self, X, accept_sparse=("csr", "csc"), reset=False)
+        if sparse.issparse(features):
+            return np.asarray(features @ np.array(self.model_.coefficients) + self.model_.intercept)
+        return self.model_.compute_margins(features)
 
     def predict_proba(self, X: ArrayLike) -> np.ndarray:
         """Return the probabilities of `classes_`, of shape (row_count, 2)."""

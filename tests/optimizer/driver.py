@@ -10,15 +10,16 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.numerics.split_rows import build_split_rows
+from detnewton.numerics.split_rows import build_split_rows, limit_blas_threads
+from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.model_builder import build_model
 from detnewton.optimizer.replay import verify_step
 from detnewton.optimizer.request import build_task
-from detnewton.optimizer.responses import Response, RoundInputs
+from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import ContributionLayout, is_bounded
 from detnewton.optimizer.update import apply_round
-from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 
 
 @dataclass
@@ -63,6 +64,7 @@ class Driver:
     """Runs consecutive hours, with one worker and one split for each shard."""
 
     def __init__(self, *, thread_count=1, should_verify=True):
+        limit_blas_threads()
         self.published = None
         self._state = self._reference = None
         self._thread_count = thread_count
@@ -72,7 +74,8 @@ class Driver:
         """`find_absent(round_number)` returns the indices of the shards that miss a round unless it is awaited."""
         self._sites = [str(shard.site) for shard in shards]
         self._splits = self._map_items(lambda s: build_split_rows(s.features, s.labels, s.weights, s.offsets), shards)
-        self._workers = [WorkerStep(f"worker-{index:04}", site, 1) for index, site in enumerate(self._sites)]
+        splits = [Split(site, [rows]) for site, rows in zip(self._sites, self._splits, strict=True)]
+        self._workers = InMemoryWorkers(splits, self._thread_count)
         names = [f"x{index:04}" for index in range(shards[0].features.shape[1])]
         state = create_state(
             TrainingSettings(**settings),
@@ -88,7 +91,8 @@ class Driver:
             result.rounds.append(self._run_round(state, reference, set() if state.plan.is_awaited else absent))
             update = result.updates[-1]
             state, reference = decode_value(encode_value(update.state), OptimizerState), update.reference
-        result.model = Model.decode_json(_build_model(update, names).encode_json())
+        model = build_model(update, names, version=1, snapshot="hour", coverage=1.0, missing_shards=[])
+        result.model = Model.decode_json(model.encode_json())
         if result.model.converged:
             if renewal := plan_renewal(state):
                 update = self._run_round(renewal, reference, set(find_absent(state.round_count + 1))).update
@@ -96,25 +100,11 @@ class Driver:
         return result
 
     def _run_round(self, state, reference, absent):
-        task, blob = build_task(state), reference and encode_value(reference)
-
-        def evaluate_shard(index):
-            rows = self._splits[index]
-            return self._workers[index].evaluate(task, blob, 0, rows.row_count, [WeightedRows(index, rows, 1.0)])
-
-        indices = [index for index in range(len(self._splits)) if index not in absent]
-        responses, hessian_sums, absent_weights, layout = [], {}, {}, ContributionLayout(task)
-        for index, (contribution, hessian) in zip(indices, self._map_items(evaluate_shard, indices), strict=True):
-            site = self._sites[index]
-            assert layout.is_well_formed(contribution, [index], self._splits[index].moments.weight_sum)
-            assert all(map(is_bounded, contribution.get_arrays()))
-            responses.append(Response(site, [index], contribution))
-            if hessian is not None:
-                hessian_sums[site] = hessian_sums.get(site, 0) + hessian.astype(np.float64)
-        for index in absent:
-            site = self._sites[index]
-            absent_weights[site] = absent_weights.get(site, 0.0) + self._splits[index].moments.weight_sum
-        inputs = RoundInputs(responses, hessian_sums, sorted(map(int, absent)), absent_weights)
+        inputs, layout = self._workers.collect_inputs(state, reference, absent), ContributionLayout(build_task(state))
+        for response in inputs.responses:
+            weight_sum = self._splits[response.splits[0]].moments.weight_sum
+            assert layout.is_well_formed(response.contribution, response.splits, weight_sum)
+            assert all(map(is_bounded, response.contribution.get_arrays()))
         update = apply_round(state, reference, inputs)
         if self._should_verify:
             verify_step(state, reference, inputs, update.step, update.coefficients, update.intercept, update.reference)
@@ -125,23 +115,6 @@ class Driver:
             return list(map(function, items))
         with ThreadPoolExecutor(self._thread_count) as executor:
             return list(executor.map(function, items))
-
-
-def _build_model(update, feature_names):
-    return Model(
-        version=1,
-        snapshot="hour",
-        feature_names=feature_names,
-        coefficients=update.coefficients.tolist(),
-        intercept=update.intercept,
-        l2=update.state.settings.l2,
-        converged=update.gap_bound is not None,
-        coverage=1.0,
-        missing_shards=[],
-        round_count=update.state.round_count,
-        pooled_round_count=update.state.pooled_round_count,
-        gap_bound=update.gap_bound,
-    )
 
 
 def describe_rounds(result):

@@ -12,6 +12,8 @@ from detnewton.errors import DetnewtonError, InputError
 
 COMMANDS = {
     "train": "Train one model on a temporary local cluster",
+    "sweep": "Compare penalties on held-out rows",
+    "evaluate": "Measure a model on labelled data",
     "predict": "Score a file with a model",
     "generate": "Write seeded synthetic click data",
     "cluster": "Run a local cluster in the foreground",
@@ -31,7 +33,7 @@ COMMANDS = {
 }
 
 # These import NumPy but need no BLAS threads, which spin for a while after they start.
-SINGLE_THREADED_BLAS_COMMANDS = ("train", "cluster", "worker", "relay", "manifest", "init")
+SINGLE_THREADED_BLAS_COMMANDS = ("train", "sweep", "evaluate", "cluster", "worker", "relay", "manifest", "init")
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:

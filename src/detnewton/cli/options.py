@@ -1,6 +1,7 @@
 """Options shared by several commands."""
 
 import argparse
+import os
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -9,6 +10,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from detnewton.config.worker import parse_byte_count
+from detnewton.data.names import parse_file_name
 from detnewton.errors import InputError
 from detnewton.formats.settings import Curvature, TrainingSettings
 
@@ -81,6 +83,25 @@ def add_memory_limit_option(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_pool_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--workers",
+        type=parse_positive_integer,
+        metavar="N",
+        help="worker processes (default: by the data's size and the cores)",
+    )
+    add_memory_limit_option(parser)
+
+
+def check_output_path(path: Path) -> None:
+    if path.exists() and not path.is_file():
+        raise InputError(f"cannot write {path}: it is not a regular file")
+    if path.exists() and parse_file_name(path.name)[1]:
+        raise InputError(f"the model's JSON would replace the data file {path}: pass another --output")
+    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK | os.X_OK)):
+        raise InputError(f"cannot write {path}: {path.parent} is not a writable directory")
+
+
 def _split_list(text: str) -> list[str]:
     return text.split(",")
 
@@ -104,12 +125,15 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def add_optimizer_options(parser: argparse.ArgumentParser) -> None:
+def add_optimizer_options(parser: argparse.ArgumentParser, *, has_penalties: bool = True) -> None:
     add_data_options(parser)
     defaults = TrainingSettings()
     group = parser.add_argument_group("optimizer")
-    group.add_argument("--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})")
-    group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
+    if has_penalties:
+        group.add_argument(
+            "--l2", type=float, metavar="X", help=f"penalty on the mean log-loss (default: {defaults.l2:g})"
+        )
+        group.add_argument("--l1", type=float, metavar="X", help="penalty on the coefficients' 1-norm (default: 0)")
     group.add_argument(
         "--standardize",
         action=argparse.BooleanOptionalAction,

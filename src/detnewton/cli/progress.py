@@ -27,6 +27,9 @@ class ProgressPrinter:
                     print_progress(HEADER)
                 print_progress(_format_round(overview, status.submitted_at))
                 self._printed_version, self._printed_at = overview.version, time.monotonic()
+        self.print_delay(status)
+
+    def print_delay(self, status: RetrainStatus) -> None:
         is_waiting = status.state in (RetrainState.PENDING, RetrainState.DELAYED)
         if is_waiting and status.reason != self._printed_reason and time.monotonic() - self._printed_at > QUIET_SECONDS:
             print_progress(f"{status.state}: {status.reason}")

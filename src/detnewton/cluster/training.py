@@ -1,20 +1,22 @@
-"""One retrain on a local cluster that exists only for it."""
+"""Retrains of one input, on a local cluster that exists only for them."""
 
+import contextlib
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
 
 from msgspec import structs
 
-from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, RetrainStatus, RoundOverview
-from detnewton.client import UnavailableError
+from detnewton.api import FINISHED_STATES, MAX_LIST_LENGTH, RetrainStatus
+from detnewton.client import Client, UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.reports import Evaluation
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
@@ -31,10 +33,50 @@ class TrainingResult:
     """Check `converged`."""
     reason: str
     """Why the retrain ended."""
-    rounds: list[RoundOverview]
+    held_out: Evaluation | None
+    """None unless the model has converged and rows were held out."""
 
 
-def train_model(
+def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
+    """Return the result of a finished retrain, or raise its error if it ended without a model."""
+    if status.is_input_error:
+        raise InputError(status.reason)
+    if status.version is None:
+        raise DetnewtonError(status.reason)
+    held_out = None
+    if status.gate is not None and status.gate.is_held_out:
+        overall = status.gate.overall
+        held_out = Evaluation.from_metrics(overall.candidate, overall.row_count, overall.click_rate)
+    return TrainingResult(client.get_model(status.version), status.reason, held_out)
+
+
+@dataclass(frozen=True)
+class LocalTrainer:
+    """The workers keep their rows between retrains."""
+
+    cluster: LocalCluster
+    snapshot: str
+
+    def run_retrain(
+        self, on_status: Callable[[RetrainStatus], None] = lambda status: None, **fields: object
+    ) -> TrainingResult:
+        """`fields` are those of `RetrainRequest`. `on_status` is called after each round."""
+        cluster, client = self.cluster, self.cluster.client
+
+        def submit_retrain() -> str:
+            retrain_id = client.submit_retrain(self.snapshot, allow_older=True, allow_label_change=True, **fields)
+            # An interrupted run may have left a retrain that these workers cannot serve.
+            for other in client.list_retrains(limit=MAX_LIST_LENGTH):
+                if other.id != retrain_id and other.state not in FINISHED_STATES:
+                    client.cancel_retrain(other.id)
+            return retrain_id
+
+        status = _follow_retrain(cluster, _call_with_retries(cluster, submit_retrain), on_status)
+        return _call_with_retries(cluster, lambda: fetch_result(client, status))
+
+
+@contextlib.contextmanager
+def open_trainer(
     location: Path | str,
     settings: TrainingSettings,
     *,
@@ -42,13 +84,10 @@ def train_model(
     memory_limit: int | str | None = None,
     replica_count: int = 1,
     state_directory: Path | None = None,
-    initial_model: Model | None = None,
-    on_status: Callable[[RetrainStatus], None] = lambda status: None,
-) -> TrainingResult:
-    """Train on every row of `location`, the local path or object store URI of a directory or of one file.
+) -> Iterator[LocalTrainer]:
+    """Yield a trainer for every row of `location`, the local path or object store URI of a directory or of one file.
 
     A pool of `worker_count` workers shares the files; `memory_limit` applies to each. Bad data raises `InputError`.
-    `on_status` is called after each round. The caller is not forked, so it may have threads.
     """
     check_separation(Path(location), state_directory)
     settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
@@ -57,14 +96,7 @@ def train_model(
         overrides["worker"] = {"memory_limit": memory_limit}
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
-        retrain_id = _start_retrain(cluster, str(location), initial_model)
-        status = _follow_retrain(cluster, retrain_id, on_status)
-        if status.is_input_error:
-            raise InputError(status.reason)
-        if (version := status.version) is None:
-            raise DetnewtonError(status.reason)
-        model = _call_with_retries(cluster, lambda: cluster.client.get_model(version))
-    return TrainingResult(model, status.reason, status.rounds)
+        yield LocalTrainer(cluster, _start_nodes(cluster, str(location)))
 
 
 def _choose_worker_count(byte_count: int) -> int:
@@ -72,7 +104,8 @@ def _choose_worker_count(byte_count: int) -> int:
     return max(1, min(len(os.sched_getaffinity(0)) // THREADS_PER_WORKER, byte_count // MINIMUM_BYTES_PER_WORKER))
 
 
-def _start_retrain(cluster: LocalCluster, location: str, initial_model: Model | None) -> str:
+def _start_nodes(cluster: LocalCluster, location: str) -> str:
+    """Return the name of the snapshot that `location` is."""
     # This module loads pyarrow. It is imported late, so that the launchers start meanwhile.
     from detnewton.cluster.source import prepare_source
 
@@ -85,18 +118,7 @@ def _start_retrain(cluster: LocalCluster, location: str, initial_model: Model | 
     cluster.start_workers(cluster.topology.plan_pool(pool_size or busy_count, busy_count))
     # A retrain allocates its splits among the workers that are connected when it starts.
     cluster.wait_until_ready()
-
-    def submit_retrain() -> str:
-        retrain_id = cluster.client.submit_retrain(
-            source.snapshot, initial_model=initial_model, allow_older=True, allow_label_change=True
-        )
-        # An interrupted run may have left a retrain that these workers cannot serve.
-        for other in cluster.client.list_retrains(limit=MAX_LIST_LENGTH):
-            if other.id != retrain_id and other.state not in FINISHED_STATES:
-                cluster.client.cancel_retrain(other.id)
-        return retrain_id
-
-    return _call_with_retries(cluster, submit_retrain)
+    return source.snapshot
 
 
 def _follow_retrain(

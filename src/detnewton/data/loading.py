@@ -17,6 +17,7 @@ import xxhash
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, format_names, get_role_columns, select_features
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import RowSpan, open_table
@@ -83,7 +84,7 @@ class SplitReader:
     def __init__(self, file: DataFile, split: Split, settings: DataSettings, feature_names: Sequence[str]) -> None:
         self.file, self._split, self._settings = file, split, settings
         self._feature_count = len(feature_names)
-        self._negative_labels: set[int] = set()
+        self._roles = RoleReader(settings)
         with translate_read_errors(f"file {file.path}"):
             self._table = table = open_table(file)
         self._context = f"file {table.path}"
@@ -141,7 +142,7 @@ class SplitReader:
             report_progress(len(task_names) / len(names))
 
         with translate_read_errors(self._context):
-            labels, weights, offsets = self._read_role_columns(span)
+            labels, weights, offsets = self._roles.read_columns(span)
             fraction = self._settings.holdout_fraction
             is_held_out = sample_rows(span.first_row, span.row_count, fraction, self._holdout_seed)
             builder = RowBlockBuilder(
@@ -190,15 +191,3 @@ class SplitReader:
             )
         check_columns(self._table, [*get_role_columns(self._settings), *self._columns])
         return mismatch
-
-    def _read_role_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        settings = self._settings
-        labels = cells.read_labels(span, settings.label)
-        self._negative_labels.update(value for value in (0, -1) if (labels == value).any())
-        if len(self._negative_labels) > 1:
-            raise InputError(f"column {settings.label!r} has both 0 and -1: labels must be 0/1, -1/+1 or boolean")
-        weights = np.ones(span.row_count) if settings.weight is None else cells.read_weights(span, settings.weight)
-        offsets = np.full(span.row_count, -math.log(settings.negative_sampling_rate))
-        if settings.offset is not None:
-            offsets += cells.read_finite_values(span, settings.offset)
-        return labels > 0, weights, offsets

@@ -46,11 +46,33 @@ def _multiply_columns(span: RowSpan, terms: Sequence[tuple[str, float]]) -> np.n
     return products
 
 
-def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
+def find_input_files(input_path: str) -> list[DataFile]:
+    try:
+        return find_files(input_path)
+    except DataUnavailableError as error:
+        raise InputError(str(error)) from error
+
+
+def open_input(model: Model, file: DataFile, *, keep_empty_rows: bool) -> tuple[TableFile, list[str]]:
+    """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
+    table, input_columns = open_table(file, keep_empty_rows=keep_empty_rows), [name for name, _ in model.list_terms()]
+    check_columns(table, input_columns)
+    return table, input_columns
+
+
+def create_executor() -> Executor:
+    return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1))
+
+
+def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:
     terms = model.list_terms()
     tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
-    margins = sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
-    return pa.Array.from_buffers(pa.float64(), span.row_count, [None, pa.py_buffer(compute_probabilities(margins))])
+    return sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
+
+
+def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
+    probabilities = compute_probabilities(compute_span_margins(model, span, executor))
+    return pa.Array.from_buffers(pa.float64(), span.row_count, [None, pa.py_buffer(probabilities)])
 
 
 def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema:
@@ -82,12 +104,10 @@ def _score_files(
     model: Model, files: list[DataFile], keep_columns: list[str], executor: Executor
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
-    input_columns = [name for name, _ in model.list_terms()]
     schema = None
     for file in files:
         with translate_read_errors(f"file {file.path}"):
-            table = open_table(file, keep_empty_rows=True)
-            check_columns(table, input_columns)
+            table, input_columns = open_input(model, file, keep_empty_rows=True)
             file_schema = _build_output_schema(table, keep_columns)
             if schema is None:
                 schema = file_schema
@@ -114,16 +134,13 @@ def score_file(model: Model, input_path: str, output_path: Path | None, keep_col
     `input_path` is a file or a directory, local or an object store URI. The suffix of `output_path` selects the
     format, and the file appears only if every row was scored. With None, CSV goes to standard output.
     """
-    try:
-        files = find_files(input_path)
-    except DataUnavailableError as error:
-        raise InputError(str(error)) from error
+    files = find_input_files(input_path)
     kept_names = list(dict.fromkeys(keep_columns))
     _check_output(output_path, files, kept_names)
     create_writer = _WRITERS[output_path.suffix.lower() if output_path else ".csv"]
     row_count = 0
     with (
-        ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1)) as executor,
+        create_executor() as executor,
         replace_atomically(output_path) if output_path else nullcontext(sys.stdout.buffer) as destination,
     ):
         tables = _score_files(model, files, kept_names, executor)

@@ -1,6 +1,7 @@
 """What the state machines report. These are served as JSON by the HTTP API."""
 
 import enum
+from typing import Self
 
 import msgspec
 
@@ -74,6 +75,17 @@ class Metrics(msgspec.Struct, frozen=True, kw_only=True):
     normalized_entropy: float | None
     calibration: float | None
     auc: float | None
+
+
+class Evaluation(Metrics, frozen=True, kw_only=True):
+    """A model's metrics, with the rows that they were measured on."""
+
+    row_count: int
+    click_rate: float
+
+    @classmethod
+    def from_metrics(cls, metrics: Metrics, row_count: int, click_rate: float) -> Self:
+        return cls(**msgspec.structs.asdict(metrics), row_count=row_count, click_rate=click_rate)
 
 
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):

@@ -12,11 +12,15 @@ STATISTIC_COUNT = 3 + 2 * _BIN_COUNT
 
 def compute_statistics(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, bin_center: float) -> np.ndarray:
     """Return one model's statistics. Histogram bins are symmetric about the margin `bin_center`."""
-    softplus = np.maximum(margins, 0) + np.log1p(np.exp(-np.abs(margins)))
     bins = np.clip((margins - bin_center) / _BIN_WIDTH + _BIN_COUNT / 2, 0, _BIN_COUNT - 1).astype(np.intp)
     histograms = np.bincount(bins + _BIN_COUNT * (labels > 0), weights, 2 * _BIN_COUNT)
-    sums = [len(labels), weights @ (softplus - labels * margins), weights @ np.exp(margins - softplus)]
-    return np.concatenate([sums, histograms])
+    return np.concatenate([compute_sums(margins, labels, weights), histograms])
+
+
+def compute_sums(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> list[float]:
+    """Return the statistics that precede the histograms."""
+    softplus = np.maximum(margins, 0) + np.log1p(np.exp(-np.abs(margins)))
+    return [len(labels), weights @ (softplus - labels * margins), weights @ np.exp(margins - softplus)]
 
 
 def compute_entropy(rate: float) -> float:
@@ -26,13 +30,13 @@ def compute_entropy(rate: float) -> float:
 
 def compute_class_weights(statistics: np.ndarray) -> tuple[float, float]:
     """Return the sample weight sums of non-clicks and of clicks."""
-    non_click_weight, click_weight = statistics[3:].reshape(2, _BIN_COUNT).sum(axis=1).tolist()
+    non_click_weight, click_weight = statistics[3:].reshape(2, -1).sum(axis=1).tolist()
     return non_click_weight, click_weight
 
 
 def compute_auc(statistics: np.ndarray) -> float:
     """Return the area under the ROC curve; rows in one bin count as ties."""
-    non_clicks, clicks = statistics[3:].reshape(2, _BIN_COUNT)
+    non_clicks, clicks = statistics[3:].reshape(2, -1)
     return float(clicks @ (np.cumsum(non_clicks) - non_clicks / 2) / (clicks.sum() * non_clicks.sum()))
 
 

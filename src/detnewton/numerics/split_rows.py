@@ -51,7 +51,6 @@ class RowSlice:
 
 class SplitRows:
     def __init__(self, builders: list[RowBlockBuilder], feature_count: int) -> None:
-        limit_blas_threads()
         blocks = [builder.finish_block() for builder in builders]
         self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)
         self.row_count = sum(block.row_count for block in blocks)

@@ -1,6 +1,5 @@
 """From a closed round to the commit that records it."""
 
-import math
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -10,12 +9,13 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import Model
+from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.gate import evaluate_gate
 from detnewton.retrain.instructions import Commit
-from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, count_training_rows, find_file_order
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, count_training_rows
 from detnewton.retrain.round import Round
 from detnewton.retrain.split_table import SplitTable
 
@@ -117,37 +117,18 @@ class ClosedRound:
         return replace(checkpoint, gate_baseline=baseline), outcome
 
     def _build_model(self, update: Update, version: int) -> Model:
-        checkpoint, settings, table = self.round.parent.checkpoint, update.state.settings, self.frozen.table
-        file_order, is_included = (
-            find_file_order(checkpoint.feature_names),
-            table.build_mask(self.round.included_splits),
-        )
-        model = Model(
+        checkpoint, table = self.round.parent.checkpoint, self.frozen.table
+        is_included = table.build_mask(self.round.included_splits)
+        return build_model(
+            update,
+            checkpoint.feature_names,
             version=version,
             snapshot=checkpoint.snapshots[0],
-            feature_names=checkpoint.feature_names,
-            coefficients=update.coefficients[file_order].tolist(),
-            intercept=update.intercept,
-            l2=settings.l2,
-            converged=update.gap_bound is not None,
             coverage=self.frozen.coverage.compute_share(is_included),
             missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
-            round_count=update.state.round_count,
-            pooled_round_count=update.state.pooled_round_count,
             retrain_id=checkpoint.retrain_id,
-            offset_column=settings.offset,
-            gap_bound=_convert_scalar(update.gap_bound),
-            label=settings.label,
             row_count=count_training_rows(table, self.round.included_splits),
-            l1=settings.l1,
-            standardize=settings.standardize,
-            window=settings.window,
-            half_life=settings.half_life,
         )
-        if update.standard_errors is None:
-            return model
-        errors = [error if math.isfinite(error) else None for error in update.standard_errors.tolist()]
-        return replace(model, standard_errors=[errors[i] for i in file_order], intercept_standard_error=errors[-1])
 
     def _build_summary(self, update: Update, version: int) -> RoundSummary:
         collector, table, plan = self.round.collector, self.frozen.table, self.round.state.plan
@@ -164,8 +145,8 @@ class ClosedRound:
             shards=table.get_shard_names(~is_absent),
             absent_shards=table.get_shard_names(is_absent),
             coverage=self.frozen.coverage.compute_share(is_covered),
-            loss=_convert_scalar(update.loss),
-            gap_estimate=_convert_scalar(update.gap_estimate),
+            loss=convert_scalar(update.loss),
+            gap_estimate=convert_scalar(update.gap_estimate),
             weights=update.weights,
             rejections=self.rejection_counts,
             contribution_bytes=collector.byte_count,
@@ -176,8 +157,3 @@ class ClosedRound:
             moved_split_count=self.round.moved_split_count,
             reopen_count=self.round.reopen_count,
         )
-
-
-def _convert_scalar(value: float | None) -> float | None:
-    """JSON can encode neither a NumPy scalar nor an infinite value."""
-    return float(value) if value is not None and math.isfinite(value) else None

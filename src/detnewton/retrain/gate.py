@@ -11,11 +11,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.gate_baseline import GateBaseline, remove_sampling
-from detnewton.formats.reports import Comparison, GateReport, Metrics
+from detnewton.formats.metrics import compute_metrics
+from detnewton.formats.reports import Comparison, GateReport
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.metrics import (
     STATISTIC_COUNT,
-    compute_auc,
     compute_class_weights,
     compute_entropy,
     compute_unsampled_loss,
@@ -116,20 +116,8 @@ def _compare_models(statistics: np.ndarray) -> Comparison:
     return Comparison(
         row_count=round(candidate[0]),
         click_rate=click_weight / (click_weight + non_click_weight),
-        candidate=_compute_metrics(candidate),
-        current=_compute_metrics(current[0]) if current else None,
-    )
-
-
-def _compute_metrics(statistics: np.ndarray) -> Metrics:
-    non_click_weight, click_weight = compute_class_weights(statistics)
-    weight_sum = non_click_weight + click_weight
-    log_loss, has_both_classes = float(statistics[1]) / weight_sum, 0 < click_weight / weight_sum < 1
-    return Metrics(
-        log_loss=log_loss,
-        normalized_entropy=log_loss / compute_entropy(click_weight / weight_sum) if has_both_classes else None,
-        calibration=float(statistics[2]) / click_weight if click_weight > 0 else None,
-        auc=compute_auc(statistics) if has_both_classes else None,
+        candidate=compute_metrics(candidate),
+        current=compute_metrics(current[0]) if current else None,
     )
 
 

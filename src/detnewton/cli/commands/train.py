@@ -1,22 +1,23 @@
 """`detnewton train`"""
 
 import argparse
-import os
 from pathlib import Path
 
+import msgspec
+
+from detnewton.cli.metrics import describe_evaluation
 from detnewton.cli.options import (
     add_json_option,
-    add_memory_limit_option,
     add_optimizer_options,
+    add_pool_options,
     build_settings,
-    parse_positive_integer,
+    check_output_path,
 )
 from detnewton.cli.output import print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
-from detnewton.cluster.training import train_model
-from detnewton.data.names import parse_file_name
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.cluster.training import open_trainer
+from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
@@ -30,13 +31,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
     )
-    parser.add_argument(
-        "--workers",
-        type=parse_positive_integer,
-        metavar="N",
-        help="worker processes (default: by the data's size and the cores)",
-    )
-    add_memory_limit_option(parser)
+    add_pool_options(parser)
     parser.add_argument(
         "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
     )
@@ -50,28 +45,23 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
 
 
 def run_training(arguments: argparse.Namespace) -> None:
-    _check_output_path(arguments.output)
-    result = train_model(
+    check_output_path(arguments.output)
+    initial_model = arguments.initial_model and Model.load(arguments.initial_model)
+    with open_trainer(
         arguments.location,
         build_settings(arguments, TrainingSettings),
         worker_count=arguments.workers,
         memory_limit=arguments.memory_limit,
         replica_count=arguments.replicas,
         state_directory=arguments.state_directory,
-        initial_model=arguments.initial_model and Model.load(arguments.initial_model),
-        on_status=ProgressPrinter().print_changes,
-    )
+    ) as trainer:
+        result = trainer.run_retrain(ProgressPrinter().print_changes, initial_model=initial_model)
     model = result.model
     model.save(arguments.output)
-    print_result(model, f"wrote {arguments.output}, {describe_model(model)}", as_json=arguments.json)
+    fields, text = msgspec.structs.asdict(model), f"wrote {arguments.output}, {describe_model(model)}"
+    if arguments.holdout_fraction and model.converged:
+        fields["held_out"] = held_out = result.held_out
+        text += "\n" + (describe_evaluation(held_out, "held-out rows") if held_out else "no row is held out")
+    print_result(fields, text, as_json=arguments.json)
     if not model.converged:
         raise DetnewtonError(f"training did not converge: {result.reason}")
-
-
-def _check_output_path(path: Path) -> None:
-    if path.exists() and not path.is_file():
-        raise InputError(f"cannot write {path}: it is not a regular file")
-    if path.exists() and parse_file_name(path.name)[1]:
-        raise InputError(f"the model's JSON would replace the data file {path}: pass another --output")
-    if not (path.parent.is_dir() and os.access(path.parent, os.W_OK | os.X_OK)):
-        raise InputError(f"cannot write {path}: {path.parent} is not a writable directory")

@@ -1,0 +1,131 @@
+"""`detnewton sweep`"""
+
+import argparse
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+from detnewton.cli.connection import add_connection_options, add_model_option, create_client
+from detnewton.cli.metrics import METRIC_NAMES, format_metrics
+from detnewton.cli.options import (
+    add_json_option,
+    add_optimizer_options,
+    add_pool_options,
+    build_settings,
+    check_output_path,
+    get_given_options,
+)
+from detnewton.cli.output import format_table, print_progress, print_result
+from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
+from detnewton.client import Client
+from detnewton.cluster import sweep
+from detnewton.cluster.training import TrainingResult, fetch_result, open_trainer
+from detnewton.errors import InputError
+from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.model import Model
+
+
+def configure_parser(parser: argparse.ArgumentParser) -> None:
+    parser.epilog = f"--holdout-fraction defaults to {sweep.DEFAULT_HOLDOUT_FRACTION} here. Nothing is published."
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("location", nargs="?", metavar="DATA", help="a directory or a single file, as for `train`")
+    target.add_argument("--snapshot", help="train candidates of this snapshot on a running cluster")
+    for name, text in (("l2", "each power of 10 from 1e-1 to 1e-8"), ("l1", "0")):
+        parser.add_argument(
+            f"--{name}",
+            dest=f"{name}_values",
+            type=_parse_numbers,
+            action="extend",
+            metavar="X,...",
+            help=f"the values to try (default: {text})",
+        )
+    parser.add_argument("--output", type=Path, metavar="MODEL_JSON", help="write the best model")
+    parser.add_argument(
+        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
+    )
+    add_pool_options(parser)
+    add_model_option(parser)
+    add_optimizer_options(parser, has_penalties=False)
+    add_connection_options(parser)
+    add_json_option(parser)
+    parser.set_defaults(run=run_sweep, holdout_fraction=sweep.DEFAULT_HOLDOUT_FRACTION)
+
+
+def _parse_numbers(text: str) -> list[float]:
+    try:
+        return [float(item) for item in text.split(",")]
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"expected comma-separated numbers, got {text!r}") from None
+
+
+def run_sweep(arguments: argparse.Namespace) -> None:
+    grid = sweep.order_grid(arguments.l2_values or sweep.DEFAULT_L2_VALUES, arguments.l1_values or [0.0])
+    _check_arguments(arguments, grid)
+    initial_model, results = arguments.initial_model and Model.load(arguments.initial_model), []
+    with _open_cluster(arguments) as run_retrain:
+        for result in sweep.train_candidates(grid, run_retrain, initial_model):
+            results.append(result)
+            print_progress(f"{len(results)}/{len(grid)} {_describe_penalties(result.model)}: {result.reason}")
+    best = sweep.select_best(results)
+    if arguments.output:
+        best.model.save(arguments.output)
+    report = sweep.SweepReport(list(map(sweep.summarize_candidate, results)), sweep.summarize_candidate(best))
+    print_result(report, _describe_report(report, arguments), as_json=arguments.json)
+
+
+def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties]) -> None:
+    for penalties in grid:
+        build_settings(argparse.Namespace(**vars(arguments), **penalties._asdict()), TrainingSettings)
+    if arguments.holdout_fraction == 0:
+        raise InputError("--holdout-fraction must be positive: the candidates are compared on held-out rows")
+    if arguments.snapshot is None and (arguments.state_directory or arguments.url or arguments.model != DEFAULT_MODEL):
+        raise InputError("--state-directory, --url and --model refer to a running cluster: pass --snapshot, not DATA")
+    if arguments.snapshot is not None and (arguments.workers or arguments.memory_limit):
+        raise InputError("--workers and --memory-limit apply to DATA, not to the running cluster of --snapshot")
+    if arguments.output:
+        check_output_path(arguments.output)
+
+
+@contextlib.contextmanager
+def _open_cluster(arguments: argparse.Namespace) -> Iterator[Callable[..., TrainingResult]]:
+    """Yield a function that runs a retrain with the command's settings and the given request fields."""
+    if arguments.snapshot is not None:
+        client = create_client(arguments, arguments.model)
+        yield partial(_run_on_cluster, client, arguments.snapshot, **get_given_options(arguments, TrainingSettings))
+        return
+    settings = build_settings(arguments, TrainingSettings)
+    with open_trainer(
+        arguments.location, settings, worker_count=arguments.workers, memory_limit=arguments.memory_limit
+    ) as trainer:
+        yield trainer.run_retrain
+
+
+def _run_on_cluster(client: Client, snapshot: str, /, **fields: object) -> TrainingResult:
+    printer = ProgressPrinter()
+    for status in client.follow_retrain(client.submit_retrain(snapshot, **fields), interval_seconds=QUIET_SECONDS):
+        printer.print_delay(status)
+    return fetch_result(client, status)
+
+
+def _describe_penalties(item: Model | sweep.Candidate) -> str:
+    return f"--l2 {item.l2:g}" + f" --l1 {item.l1:g}" * (item.l1 > 0)
+
+
+def _describe_report(report: sweep.SweepReport, arguments: argparse.Namespace) -> str:
+    best, has_versions = report.best, arguments.snapshot is not None
+    assert best.held_out is not None
+    header = ["l2", "l1", *METRIC_NAMES, "nonzero", "rounds", *["version"] * has_versions]
+    rows = [
+        [f"{c.l2:g}", f"{c.l1:g}", *format_metrics(c.held_out), c.nonzero_count, c.round_count, c.version]
+        for c in report.candidates
+    ]
+    lines = [
+        format_table(header, [row[: len(header)] for row in rows]),
+        f"best log-loss on {best.held_out.row_count} held-out rows: {_describe_penalties(best)}",
+    ]
+    if has_versions:
+        lines.append(f"`detnewton model promote {best.version}` publishes it")
+    if arguments.output:
+        lines.append(f"wrote {arguments.output}")
+    return "\n".join(lines)

@@ -1,0 +1,85 @@
+"""A sweep over penalties: consecutive candidates on one snapshot, compared on the same held-out rows."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import NamedTuple
+
+import msgspec
+
+from detnewton.cluster.training import TrainingResult
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.reports import Evaluation
+from detnewton.model import Model
+
+DEFAULT_L2_VALUES = (1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8)
+DEFAULT_HOLDOUT_FRACTION = 0.1
+
+
+class Penalties(NamedTuple):
+    l2: float
+    l1: float
+
+
+class Candidate(msgspec.Struct, frozen=True, kw_only=True):
+    l2: float
+    l1: float
+    version: int
+    retrain_id: str
+    converged: bool
+    reason: str
+    round_count: int
+    nonzero_count: int
+    held_out: Evaluation | None
+    """None unless it converged."""
+
+
+class SweepReport(msgspec.Struct, frozen=True):
+    candidates: list[Candidate]
+    best: Candidate
+
+
+def order_grid(l2_values: Iterable[float], l1_values: Iterable[float]) -> list[Penalties]:
+    """Return every pair, starting from the strongest penalties, so that consecutive pairs are adjacent in the grid."""
+    l2_order, grid = sorted(set(l2_values), reverse=True), []
+    for l1 in sorted(set(l1_values), reverse=True):
+        grid += [Penalties(l2, l1) for l2 in l2_order]
+        l2_order.reverse()
+    return grid
+
+
+def train_candidates(
+    grid: list[Penalties], run_retrain: Callable[..., TrainingResult], initial_model: Model | None
+) -> Iterator[TrainingResult]:
+    """Start each candidate from the last one that converged. `run_retrain` takes the fields of a request."""
+    for penalties in grid:
+        # Held-out rows are scored by the workers that answer a round, so a comparison needs all of them in each.
+        result = run_retrain(**penalties._asdict(), publish=False, minimum_coverage=1.0, initial_model=initial_model)
+        if result.model.converged:
+            if result.held_out is None:
+                raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")
+            initial_model = result.model
+        yield result
+
+
+def summarize_candidate(result: TrainingResult) -> Candidate:
+    model = result.model
+    return Candidate(
+        l2=model.l2,
+        l1=model.l1,
+        version=model.version,
+        retrain_id=model.retrain_id,
+        converged=model.converged,
+        reason=result.reason,
+        round_count=model.round_count,
+        nonzero_count=sum(coefficient != 0 for coefficient in model.coefficients),
+        held_out=result.held_out,
+    )
+
+
+def select_best(results: list[TrainingResult]) -> TrainingResult:
+    """Return the converged result with the lowest held-out log-loss; of equal ones, the first."""
+    scored = [(result.held_out, result) for result in results if result.held_out]
+    if not scored:
+        raise DetnewtonError(f"no candidate converged; the last one ended with: {results[-1].reason}")
+    if len({(held_out.row_count, result.model.row_count) for held_out, result in scored}) > 1:
+        raise DetnewtonError("the candidates have different row counts, so the data has changed: repeat the sweep")
+    return min(scored, key=lambda item: item[0].log_loss)[1]

@@ -1,0 +1,40 @@
+"""Streaming evaluation of a model on labelled files."""
+
+import msgspec
+import numpy as np
+
+from detnewton.data.columns import check_columns, get_role_columns
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.roles import RoleReader
+from detnewton.errors import InputError
+from detnewton.export.predictions import compute_span_margins, create_executor, find_input_files, open_input
+from detnewton.formats.metrics import compute_metrics
+from detnewton.formats.reports import Evaluation
+from detnewton.formats.settings import DataSettings
+from detnewton.model import Model
+from detnewton.numerics.margin_histogram import MarginHistogram
+from detnewton.numerics.metrics import compute_class_weights, compute_sums
+
+
+def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Evaluation:
+    """Return the metrics on every row of a file or a directory. `settings.offset` replaces the model's column."""
+    if settings.offset is not None:
+        model = msgspec.structs.replace(model, offset_column=None)
+    role_columns, sums, histogram = get_role_columns(settings), np.zeros(3), MarginHistogram()
+    with create_executor() as executor:
+        for file in find_input_files(input_path):
+            with translate_read_errors(f"file {file.path}"):
+                table, input_columns = open_input(model, file, keep_empty_rows=False)
+                check_columns(table, role_columns)
+                roles = RoleReader(settings)
+                for span in table.read_spans(list(dict.fromkeys(input_columns + role_columns))):
+                    labels, weights, offsets = roles.read_columns(span)
+                    margins = compute_span_margins(model, span, executor) + offsets
+                    sums += compute_sums(margins, labels, weights)
+                    histogram.add_rows(margins, labels, weights)
+    statistics = np.append(sums, histogram.compute_weights())
+    if not statistics[len(sums) :].any():
+        raise InputError("the data has no row with a positive sample weight")
+    non_click_weight, click_weight = compute_class_weights(statistics)
+    click_rate = click_weight / (click_weight + non_click_weight)
+    return Evaluation.from_metrics(compute_metrics(statistics), round(sums[0]), click_rate)

@@ -1,0 +1,43 @@
+"""The model of a round's update."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+from msgspec.structs import replace
+
+from detnewton.model import Model
+from detnewton.optimizer.update import Update
+
+
+def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any) -> Model:
+    """List the features in the order of `feature_names`. `data_fields` are those that the optimizer does not know."""
+    state, settings = update.state, update.state.settings
+    indices_by_name = {name: index for index, name in enumerate(state.feature_names)}
+    order = [indices_by_name[name] for name in feature_names]
+    model = Model(
+        feature_names=list(feature_names),
+        coefficients=update.coefficients[order].tolist(),
+        intercept=update.intercept,
+        l2=settings.l2,
+        converged=update.gap_bound is not None,
+        round_count=state.round_count,
+        pooled_round_count=state.pooled_round_count,
+        offset_column=settings.offset,
+        gap_bound=convert_scalar(update.gap_bound),
+        label=settings.label,
+        l1=settings.l1,
+        standardize=settings.standardize,
+        window=settings.window,
+        half_life=settings.half_life,
+        **data_fields,
+    )
+    if update.standard_errors is None:
+        return model
+    errors = list(map(convert_scalar, update.standard_errors.tolist()))
+    return replace(model, standard_errors=[errors[index] for index in order], intercept_standard_error=errors[-1])
+
+
+def convert_scalar(value: float | None) -> float | None:
+    """JSON can encode neither a NumPy scalar nor an infinite value."""
+    return float(value) if value is not None and math.isfinite(value) else None

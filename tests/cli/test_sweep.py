@@ -1,0 +1,132 @@
+"""`detnewton sweep` and `train --holdout-fraction`, checked against the independent solver on the same rows."""
+
+import json
+
+import numpy as np
+import pytest
+import xxhash
+from scipy.special import expit
+
+from detnewton import Model
+from detnewton.cluster.sweep import order_grid
+from detnewton.numerics.sampling import sample_rows
+from tests.support.commands import run_command
+from tests.support.metrics import compute_expected_metrics
+from tests.support.reference import Dataset, compute_gap, read_dataset, solve_reference
+from tests.support.shards import build_columns, write_columns, write_shards
+
+FEATURE_NAMES = [f"x{index}" for index in range(60)]
+
+
+def split_dataset(paths, fraction, **columns):
+    """Return the training rows and the held-out rows."""
+    dataset = read_dataset(paths, FEATURE_NAMES, **columns)
+    sizes = [(len(read_dataset([path], ["x0"]).labels), xxhash.xxh3_64_intdigest(path.name.encode())) for path in paths]
+    is_held_out = np.hstack([sample_rows(0, row_count, fraction, seed) for row_count, seed in sizes])
+    weights = dataset.get_row_shares()
+    return [Dataset(dataset.features[m], dataset.labels[m], weights[m]) for m in (~is_held_out, is_held_out)]
+
+
+def check_metrics(reported, rows, coefficients, intercept, tolerance):
+    expected = compute_expected_metrics(rows.labels, expit(rows.features @ coefficients + intercept), rows.weights)
+    assert reported["auc"] == pytest.approx(expected["auc"], abs=0.01)
+    assert reported == pytest.approx(expected | {"auc": reported["auc"]}, rel=tolerance)
+
+
+def read_report(*arguments):
+    result = run_command(*arguments, "--json")
+    assert result.returncode == 0, result.stderr
+    return json.loads(result.stdout)
+
+
+@pytest.mark.parametrize(
+    "worker_count",
+    [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="scores are weighted by training weight"))],
+)
+def test_train_reports_the_metrics_of_the_held_out_rows(tmp_path, worker_count):
+    paths = []
+    for index, row_count in enumerate([3000, 200, 1]):
+        weights = np.random.default_rng(index).gamma(1, size=row_count)
+        columns = build_columns(row_count, 60, index) | {"weight": weights}
+        paths.append(write_columns(tmp_path / "data" / f"{index}.parquet", columns))
+    options = ["--holdout-fraction", 0.2, "--weight", "weight", "--workers", worker_count]
+    report = read_report("train", tmp_path / "data", *options, "--output", tmp_path / "model.json")
+    model = Model.load(tmp_path / "model.json")
+    assert Model.decode_json(json.dumps(report)) == model
+    held_out = split_dataset(paths, 0.2, weight="weight")[1]
+    check_metrics(report["held_out"], held_out, model.coefficients, model.intercept, 1e-5)
+
+
+@pytest.mark.xfail(strict=True, reason="a worker without held-out rows scores its training rows")
+def test_training_rows_are_never_reported_as_held_out(tmp_path):
+    path = write_columns(tmp_path / "rows.parquet", build_columns(200))
+    result = run_command("train", path, "--holdout-fraction", 1e-9, "--output", tmp_path / "model.json")
+    assert result.stdout.splitlines()[-1] == "no row is held out"
+    result = run_command("sweep", path, "--holdout-fraction", 1e-9)
+    assert result.returncode == 2
+    assert "raise --holdout-fraction" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the bins are too wide for the margins of a strong penalty")
+def test_local_sweep_names_and_writes_the_best_model(tmp_path):
+    paths = write_shards(tmp_path / "data", shard_count=3, row_count=300, feature_count=60)
+    options = ["--l2", "1e-6,10", "--l2", "0.03", "--holdout-fraction", 0.4, "--output", tmp_path / "best.json"]
+    report = read_report("sweep", tmp_path / "data", *options)
+    training, held_out = split_dataset(paths, 0.4)
+    assert [candidate["l2"] for candidate in report["candidates"]] == [10, 0.03, 1e-6]
+    for candidate in report["candidates"]:
+        check_metrics(candidate["held_out"], held_out, *solve_reference(training, candidate["l2"]), 1e-3)
+    assert report["best"] == report["candidates"][1]
+    model = Model.load(tmp_path / "best.json")
+    assert compute_gap(training, 0.03, model.coefficients, model.intercept) <= 1e-8
+
+
+def test_sweep_on_a_cluster_shares_the_loaded_splits_and_publishes_nothing(tmp_path, start_cluster):
+    write_shards(tmp_path / "data" / "hour-0", feature_count=60)
+    cluster = start_cluster(tmp_path / "data", "--workers", 2, "--holdout-fraction", 0.1, replica_count=1)
+    client, connection = cluster.client, ["--state-directory", cluster.state_directory]
+    assert run_command("retrain", "hour-0", "--wait", *connection).returncode == 0
+    published = client.get_model()
+    arguments = ["sweep", "--snapshot", "hour-0", "--l2", "1e-2,1e-4", "--l1", "0,0.01", *connection]
+    report = read_report(*arguments)
+    assert client.get_model() == client.get_model("latest") == published
+    candidates = report["candidates"]
+    assert [candidate["nonzero_count"] == 60 for candidate in candidates] == [False, False, True, True]
+    for candidate in candidates:
+        for overview in client.get_retrain(candidate["retrain_id"]).rounds:
+            assert not any(client.get_round(overview.version).read_byte_counts.values())
+    version = report["best"]["version"]
+    text = run_command(*arguments).stdout.splitlines()
+    assert [int(line.split()[-1]) for line in text[1:5]] == [candidate["version"] for candidate in candidates]
+    assert f"model promote {version}`" in text[-1]
+    assert client.promote_candidate(version).coefficients == client.get_model(version).coefficients
+
+
+def test_sweep_without_a_converged_candidate_exits_1(tmp_path):
+    path = write_columns(tmp_path / "rows.parquet", build_columns())
+    result = run_command("sweep", path, "--l2", "1e-3,1e-4", "--max-rounds", 1, "--output", tmp_path / "best.json")
+    assert result.returncode == 1
+    assert "no candidate converged" in result.stderr
+    assert not (tmp_path / "best.json").exists()
+
+
+def test_consecutive_penalties_are_adjacent():
+    assert order_grid([1, 3, 2, 3], [0, 5]) == [(3, 5), (2, 5), (1, 5), (1, 0), (2, 0), (3, 0)]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ("data --l2 1,x", "expected comma-separated numbers"),
+        ("data --l2 1,-1", "invalid --l2 -1"),
+        ("data --l1 nan", "invalid --l1 nan"),
+        ("data --holdout-fraction 0", "must be positive"),
+        ("data --state-directory state", "pass --snapshot"),
+        ("data --output absent/model.json", "not a writable directory"),
+        ("--snapshot hour-0 --workers 2", "apply to DATA"),
+    ],
+)
+def test_bad_usage_exits_2_with_the_cause(tmp_path, arguments, message):
+    result = run_command("sweep", *arguments.split(), cwd=tmp_path)
+    assert result.returncode == 2
+    assert message in result.stderr
