@@ -8,9 +8,7 @@ import numpy as np
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.liveness import SplitStatus
 from detnewton.retrain.readers import Readers
-
-_GRACE_RATIO = 0.5
-"""Time allowed to late workers after the minimum coverage, as a multiple of the time taken to reach it."""
+from detnewton.retrain.workers import Worker
 
 
 class Verdict(enum.Enum):
@@ -18,22 +16,32 @@ class Verdict(enum.Enum):
     CLOSE = enum.auto()
     REOPEN = enum.auto()
     EXCLUDE_OVERDUE = enum.auto()
+    ABANDON = enum.auto()
 
 
 class InventoryWait:
     """The first assignment is the only one that costs nothing to get right, so it waits briefly for every worker."""
 
     def __init__(self, readers: Readers, timing: TimingSettings, expected_worker_count: int, now: float) -> None:
+        self.awaited_workers: set[Worker] = set()
         self._readers = readers
         self._timing = timing
         self._expected_worker_count = expected_worker_count
-        self._start_time = self._last_arrival_time = now
+        self._last_arrival_time = now
         self._majority_time = math.inf
         self._are_workers_arriving = False
 
-    def record_connection(self, now: float) -> None:
-        """A worker has connected after the start, as all do after a change of leader."""
-        self._are_workers_arriving, self._last_arrival_time = True, now
+    def record_connection(self, worker: Worker, is_late: bool, now: float) -> None:
+        """`is_late` if the retrain had started, as it has for most workers after a change of leader."""
+        self.awaited_workers.add(worker)
+        if is_late:
+            self._are_workers_arriving, self._last_arrival_time = True, now
+
+    def record_inventory(self, worker: Worker) -> bool:
+        """Return True if it was the last that was outstanding."""
+        is_last = len(self.awaited_workers) == 1 and worker in self.awaited_workers
+        self.awaited_workers.discard(worker)
+        return is_last
 
     def is_over(self, now: float) -> bool:
         connected = [worker for worker in self._readers.workers if worker.is_connected]
@@ -63,21 +71,20 @@ class InventoryWait:
 
 
 class RoundWait:
-    """Times one request."""
+    """Times one request. Late workers get a grace period after the last one that was on schedule has answered."""
 
     def __init__(self, timing: TimingSettings, is_awaited: bool, now: float) -> None:
         self.quorum_time: float | None = None
         self._timing = timing
         self._is_awaited = is_awaited
-        self._start_time = now
+        self._activity_time = now
+        self._covered_count = 0
 
-    def choose_verdict(
-        self, statuses: np.ndarray, has_quorum: bool, has_shortage: bool, max_wait: float, now: float
-    ) -> Verdict:
+    def choose_verdict(self, statuses: np.ndarray, has_quorum: bool, max_wait: float, now: float) -> Verdict:
         """`statuses` are those of the included splits."""
         counts = np.bincount(statuses, minlength=len(SplitStatus))
-        if has_shortage:
-            self._start_time = now
+        if counts[SplitStatus.EXPECTED] or counts[SplitStatus.COVERED] > self._covered_count:
+            self._activity_time, self._covered_count = now, counts[SplitStatus.COVERED]
         if not has_quorum:
             self.quorum_time = None
         elif self.quorum_time is None:
@@ -88,8 +95,8 @@ class RoundWait:
             return Verdict.REOPEN
         if self.quorum_time is None:
             return Verdict.WAIT
-        grace = max(self._timing.straggler_grace_seconds, _GRACE_RATIO * (self.quorum_time - self._start_time))
-        if (counts[SplitStatus.LATE] or counts[SplitStatus.OVERDUE]) and now < self.quorum_time + grace:
+        is_in_grace = now < max(self.quorum_time, self._activity_time) + self._timing.straggler_grace_seconds
+        if (counts[SplitStatus.LATE] or counts[SplitStatus.OVERDUE]) and is_in_grace:
             return Verdict.WAIT
         if self._is_awaited and counts[SplitStatus.COVERED] < len(statuses):
             return Verdict.EXCLUDE_OVERDUE if counts[SplitStatus.OVERDUE] else Verdict.WAIT
