@@ -9,7 +9,8 @@ import time
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-from acceptance.cluster import PROGRAM, Cluster, Node, build_environment, wait_until
+from acceptance.cluster import PROGRAM, Cluster, Node, build_environment
+from acceptance.processes import wait_until
 from acceptance.record import Exchange, Record, read_clock
 
 FINAL_STATES = ("published", "rejected", "failed")

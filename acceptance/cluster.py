@@ -1,50 +1,19 @@
 """A local cluster, controlled through `detnewton cluster up`, `cluster.json` and signals."""
 
-import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
-import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
 
+from acceptance.processes import is_running, kill_processes, list_descendants, send_signal, wait_until
+
 PROGRAM = [sys.executable, "-m", "detnewton"]
 START_TIMEOUT_SECONDS = 180
-
-
-def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
-    """Return whether `condition` became true within `timeout_seconds`."""
-    deadline = time.monotonic() + timeout_seconds
-    while not condition():
-        if time.monotonic() > deadline:
-            return False
-        time.sleep(0.05)
-    return True
-
-
-def is_running(process: psutil.Process) -> bool:
-    try:
-        return process.is_running() and (process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1)
-    except psutil.NoSuchProcess:
-        return False
-
-
-def list_descendants(process: psutil.Process) -> list[psutil.Process]:
-    try:
-        return process.children(recursive=True)
-    except psutil.NoSuchProcess:
-        return []
-
-
-def kill_processes(processes: list[psutil.Process]) -> None:
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.kill()
-    wait_until(lambda: not any(map(is_running, processes)), 30)
 
 
 @dataclass
@@ -93,12 +62,8 @@ class Cluster:
         """Stop every process of the cluster. Return the ids of those that had to be killed after SIGTERM."""
         roots = [process for process in [self._supervisor, *self._restarted_processes] if process]
         processes = roots + [descendant for root in roots for descendant in list_descendants(root)]
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.resume()
-        for root in roots:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                root.terminate()
+        send_signal(processes, signal.SIGCONT)
+        send_signal(roots, signal.SIGTERM)
         wait_until(lambda: not any(map(is_running, processes)), 40)
         remaining_processes = list(filter(is_running, processes))
         kill_processes(remaining_processes)
@@ -121,7 +86,7 @@ class Cluster:
         data_directory = Path(entry["data_directory"]) if role == "replica" else None
         process = psutil.Process(entry["pid"])
         return Node(
-            role, name, entry.get("shard", name), entry["command"], process, entry.get("url", ""), data_directory
+            role, name, entry.get("shard") or name, entry["command"], process, entry.get("url", ""), data_directory
         )
 
 

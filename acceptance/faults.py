@@ -1,19 +1,16 @@
 """Node failures. Each is a context manager: the fault lasts for the `with` block, and is added to the record."""
 
 import contextlib
-import os
 import random
-import shutil
-import subprocess
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
-import psutil
-
 from acceptance.client import Client
-from acceptance.cluster import Node, is_running, kill_processes, list_descendants, wait_until
+from acceptance.cluster import Node
+from acceptance.disks import copy_directory, corrupt_directory, erase_directory
+from acceptance.processes import is_running, kill_processes, list_descendants, pause_processes, wait_until
 from acceptance.record import Fault, read_clock
 
 DISK_FAULTS = ("empty_disk", "old_disk", "corrupt_disk")
@@ -140,41 +137,14 @@ class FaultInjector:
             fault.end = read_clock()
 
 
-@contextlib.contextmanager
-def pause_processes(processes: list[psutil.Process]) -> Iterator[None]:
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.suspend()
-            wait_until(lambda process=process: process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE), 10)
-    try:
-        yield
-    finally:
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.resume()
-
-
 def change_disk(data_directory: Path, disk_fault: str | None, rng: random.Random) -> None:
     """Apply `disk_fault` to a stopped replica. The first call also keeps a copy, which `old_disk` restores."""
     old_copy = data_directory.parents[2] / f"old-{data_directory.name}"
     if not old_copy.exists() and data_directory.exists():
         copy_directory(data_directory, old_copy)
-    if disk_fault in ("empty_disk", "old_disk"):
-        shutil.rmtree(data_directory)
-    if disk_fault == "old_disk":
+    if disk_fault == "empty_disk":
+        erase_directory(data_directory)
+    elif disk_fault == "old_disk":
         copy_directory(old_copy, data_directory)
-    if disk_fault == "corrupt_disk":
-        paths = sorted(path for path in data_directory.rglob("*") if path.is_file() and path.stat().st_size)
-        large_paths = [path for path in paths if path.stat().st_size > 16384 and "consensus" in path.parts]
-        for path in rng.sample(paths, min(5, len(paths))) + rng.sample(large_paths, min(1, len(large_paths))):
-            corrupt_file(path, rng)
-
-
-def copy_directory(source: Path, destination: Path) -> None:
-    subprocess.run(["cp", "--archive", "--sparse=always", source, destination], check=True)
-
-
-def corrupt_file(path: Path, rng: random.Random) -> None:
-    """Overwrite 16 bytes within the first 32 KiB of the file."""
-    with path.open("r+b") as file:
-        os.pwrite(file.fileno(), rng.randbytes(16), rng.randrange(min(path.stat().st_size, 32768)))
+    elif disk_fault == "corrupt_disk":
+        corrupt_directory(data_directory, rng)

@@ -9,9 +9,10 @@ from functools import partial
 from pathlib import Path
 
 from acceptance.client import Client, run_command
-from acceptance.cluster import Cluster, is_running
+from acceptance.cluster import Cluster
 from acceptance.data import Snapshot, build_table, write_table
 from acceptance.faults import FaultInjector
+from acceptance.processes import is_running
 from acceptance.readers import follow_channel, poll_replica
 from acceptance.record import FINAL_CLIENT, Record
 

@@ -6,7 +6,7 @@ import time
 
 from acceptance.client import run_command
 from acceptance.data import Snapshot, compute_zipf_row_counts
-from acceptance.faults import corrupt_file
+from acceptance.disks import corrupt_file
 from acceptance.session import Session
 
 

@@ -7,8 +7,8 @@ import time
 from datetime import UTC, datetime
 from functools import partial
 
-from acceptance.cluster import wait_until
 from acceptance.data import Snapshot, compute_zipf_row_counts
+from acceptance.processes import wait_until
 from acceptance.record import ScheduleWindow, read_clock
 from acceptance.session import Session, run_in_background
 

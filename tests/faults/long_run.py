@@ -13,7 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness.schedule import draw_episodes, prolong_faults
+from tests.faults.harness.schedule import add_moves, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 
@@ -21,19 +21,20 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--replicas", type=int, nargs="+", default=[3, 5])
-    parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count")
+    parser.add_argument("--workers", nargs="+", choices=["shards", "pool"], default=["shards", "pool"])
+    parser.add_argument("--clusters", type=int, default=8, help="clusters for each replica count and kind of workers")
     parser.add_argument("--only", type=int, nargs="+", metavar="INDEX", help="run only these of the clusters")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 4), help="clusters that run at a time")
     parser.add_argument("--output-directory", type=Path, help="where the files of a failed cluster are kept")
     return parser.parse_args()
 
 
-def run_cluster(directory, seed, replica_count, part_index, part_count):
+def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
-    episodes = prolong_faults(episodes, f"{seed}/{replica_count}/{part_index}")
-    result = run_trial(
-        directory, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed * 100 + part_index
-    )
+    schedule_seed = f"{seed}/{replica_count}/{part_index}"
+    episodes = prolong_faults(add_moves(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
+    options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
+    result = run_trial(directory, lambda trial: trial.run_episodes(episodes), **options)
     if not result.findings.violations:
         shutil.rmtree(directory)
     return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts
@@ -63,15 +64,19 @@ def main():
     results = []
     with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as executor:
         directories = {}
-        for index, replica_count in itertools.product(arguments.only or range(arguments.clusters), arguments.replicas):
-            directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-cluster-{index}"
-            future = executor.submit(run_cluster, directory, arguments.seed, replica_count, index, arguments.clusters)
-            directories[future] = directory
+        indices = arguments.only or range(arguments.clusters)
+        for index, replica_count, workers in itertools.product(indices, arguments.replicas, arguments.workers):
+            directory = root / f"seed-{arguments.seed}-replicas-{replica_count}-{workers}-{index}"
+            options = (arguments.seed, replica_count, workers == "pool", index, arguments.clusters)
+            directories[executor.submit(run_cluster, directory, *options)] = directory
         for future in as_completed(directories):
             results.append(future.result())
             findings, injected, *_ = results[-1]
             outcome = f"FAILED\n{findings.describe_violations()}" if findings.violations else "passed"
-            print(f"{directories[future]}: {len(injected)} faults, {outcome}", flush=True)
+            print(
+                f"{directories[future]}: {len(injected)} faults, {findings.counts['versions']} versions, {outcome}",
+                flush=True,
+            )
     print_summary(results)
     return int(any(findings.violations for findings, *_ in results))
 

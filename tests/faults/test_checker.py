@@ -1,4 +1,4 @@
-"""The checker can fail. Each scenario here also runs on the unmodified product, in test_promises.py."""
+"""The checker can fail. Each scenario here also runs on the unmodified product, in test_promises.py or test_pool.py."""
 
 import pytest
 
@@ -12,8 +12,20 @@ BROKEN_BUILDS = [
     (defects.acknowledge_before_majority, scenarios.lose_leader_disk_after_isolated_commit, "P2", "is lost"),
     (defects.commit_at_89_percent, scenarios.stop_worker_of_11_percent, "P3", "committed at coverage 0.89"),
     (defects.serve_stale_reads, scenarios.isolate_follower, "P4", "started after version"),
-    (defects.round_step_to_float32, scenarios.run_two_retrains, "P5", "has the error"),
+    (defects.round_step_to_float32, scenarios.run_two_retrains, "P5", "the step of version"),
+    (defects.round_model_to_float32, scenarios.run_two_retrains, "P5", "the model of version"),
+    (defects.count_moved_split_twice, scenarios.answer_from_old_and_new_owners, "P1", "counts a row twice"),
+    (defects.overstate_coverage, scenarios.retrain_without_reader_of_8_percent, "P3", "declares coverage 1.0"),
 ]
+POOL_DEFECTS = (defects.count_moved_split_twice, defects.overstate_coverage)
+AUDITED_DEFECTS = (
+    defects.remove_duplicate_check,
+    defects.commit_at_89_percent,
+    defects.round_step_to_float32,
+    defects.round_model_to_float32,
+    *POOL_DEFECTS,
+)
+"""These leave their evidence in the records, under valid checksums."""
 
 
 @pytest.mark.parametrize(
@@ -22,8 +34,8 @@ BROKEN_BUILDS = [
     ids=[install_defect.__name__ for install_defect, *_ in BROKEN_BUILDS],
 )
 def test_checker_catches_broken_build(tmp_path, install_defect, scenario, promise, expected_text):
-    findings = run_trial(tmp_path, scenario, install_defect=install_defect, awaits_recovery=False).findings
+    options = {"install_defect": install_defect, "has_pool": install_defect in POOL_DEFECTS, "awaits_recovery": False}
+    findings = run_trial(tmp_path, scenario, **options).findings
     assert any(expected_text in message for message in findings.violations[promise]), findings.describe_violations()
-    if install_defect in (defects.remove_duplicate_check, defects.commit_at_89_percent, defects.round_step_to_float32):
-        # These defects leave their evidence in the records, under valid checksums.
+    if install_defect in AUDITED_DEFECTS:
         assert promise in findings.violations["audit"][0]

@@ -1,7 +1,6 @@
 """One test for each promise, on a running cluster. Every trial is also checked against all the other promises."""
 
 import asyncio
-import itertools
 
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.archive import Archive
@@ -88,7 +87,8 @@ def test_p5_steps_match_an_independent_recomputation_in_any_arrival_order(tmp_pa
     result = run_passing_trial(tmp_path, retrain_with_delayed_submissions)
     assert result.findings.counts["rounds with absent shards"] > 0
     records = [stored.record for stored in Archive(tmp_path).read_rounds()]
-    batches = [[batch["contributions"] for batch in record["inputs"]["submissions"]] for record in records]
-    assert len({tuple(item[0] for item in itertools.chain(*round_batches)) for round_batches in batches}) > 5
+    # A record lists its responses by name, so the order of arrival is taken from the response times.
+    response_times = [record["summary"]["slowest_shards"] for record in records]
+    assert len({tuple(sorted(times, key=times.get)) for times in response_times}) > 5
     audit = run_command("audit", "--state-directory", tmp_path, env={"OPENBLAS_CORETYPE": "Nehalem"})
     assert audit.returncode == 0, audit.stderr

@@ -4,18 +4,21 @@ import itertools
 
 import pytest
 
-from tests.faults.harness.schedule import REPLICA_FAULTS, STAGED_FAULTS, draw_episodes
+from tests.faults.harness.schedule import REPLICA_FAULTS, STAGED_FAULTS, add_moves, draw_episodes
 from tests.faults.harness.stages import Stage
 from tests.faults.harness.trial import run_passing_trial
 
 EPISODE_COUNT = 4
 
 
-@pytest.mark.parametrize(("replica_count", "seed"), [(3, 1), (3, 2), (5, 3)])
-def test_seeded_faults_violate_no_promise(tmp_path, replica_count, seed):
-    episodes = list(itertools.islice(draw_episodes(seed, replica_count), EPISODE_COUNT))
+@pytest.mark.parametrize(
+    ("replica_count", "seed", "has_pool"), [(3, 1, False), (3, 2, False), (5, 3, False), (3, 4, True)]
+)
+def test_seeded_faults_violate_no_promise(tmp_path, replica_count, seed, has_pool):
+    episodes = draw_episodes(seed, replica_count)
+    episodes = list(itertools.islice(add_moves(episodes, seed) if has_pool else episodes, EPISODE_COUNT))
     result = run_passing_trial(
-        tmp_path, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed
+        tmp_path, lambda trial: trial.run_episodes(episodes), replica_count=replica_count, seed=seed, has_pool=has_pool
     )
     assert len(result.injected) == sum(len(episode.faults) for episode in episodes)
     assert result.findings.counts["retrains"] > EPISODE_COUNT

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import zlib
 from dataclasses import dataclass
 
 from tests.faults.harness.decoding import decode_plain
@@ -16,6 +17,11 @@ class StoredRound:
     parent_reference: dict | None
     result: dict
     result_reference: dict | None
+
+    @property
+    def splits(self):
+        """The split table: each is [[age, shard, path, byte_count, is_splittable], part, part_count], or None."""
+        return [record[1] for record in decode_plain(zlib.decompress(self.result["split_table"]))["splits"]]
 
 
 class Archive:
@@ -41,7 +47,7 @@ class Archive:
         """Raise `LookupError` if no replica has one of the blobs."""
         record = self._read_blob(record_digest)
         parent, result = (self._read_blob(record[key]) for key in ("parent_checkpoint_digest", "checkpoint_digest"))
-        references = [self._read_blob(checkpoint["reference_digest"]) for checkpoint in (parent, result)]
+        references = [self._read_blob(item["optimizer"]["reference_digest"]) for item in (parent, result)]
         return StoredRound(record, parent, references[0], result, references[1])
 
     def read_rounds(self):

@@ -5,14 +5,11 @@ import itertools
 import json
 import math
 from collections import Counter, defaultdict
-from functools import cache
-
-import pyarrow.parquet as pq
 
 from tests.faults.harness.archive import Archive
 from tests.faults.harness.history import Kind
 from tests.faults.harness.recomputation import compute_errors
-from tests.support.reference import compute_objective, read_dataset, solve_reference
+from tests.faults.harness.training_data import compute_gap, find_window
 
 MINIMUM_COVERAGE = 0.9
 STEP_TOLERANCE = 1e-9
@@ -49,9 +46,9 @@ def check_history(cluster, final_models, findings):
     _check_fencing(history, entries, findings)
     previous_summary = None
     for version, (entry, *_) in entries.items():
-        paths = cluster.snapshots.get_paths(entry["model"]["snapshot"])
+        window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
         if entry["models"]["default"]["published_version"] == version:
-            _check_optimum(entry["model"], paths, findings)
+            _check_optimum(entry["model"], window, findings)
         if entry["record_digest"] is None:
             continue
         try:
@@ -60,8 +57,9 @@ def check_history(cluster, final_models, findings):
             findings.require(False, "P2", f"version {version}: {error}")
             continue
         _check_sequence(entry["summary"], previous_summary, findings)
-        _check_admission(stored.record, history, findings)
-        _check_coverage(stored.record, paths, findings)
+        _check_admission(stored, history, findings)
+        _check_hessians(stored.record, cluster.workers, history, findings)
+        _check_coverage(stored, window, findings)
         _check_step(stored, entry["model"], findings)
         previous_summary = entry["summary"]
     for response in history.unexpected_responses:
@@ -90,6 +88,7 @@ def _check_read_order(history, entries, findings):
         for version, (entry, *_) in entries.items()
         if entry["models"]["default"]["published_version"] == version
     }
+    renewals = {version for version, (entry, *_) in entries.items() if entry["is_renewal"]}
     found = sorted((item for item in history.operations if item.is_found), key=lambda item: item.end_time)
     end_times = [item.end_time for item in found]
     highest = [0, *itertools.accumulate((item.version for item in found), max)]
@@ -98,8 +97,12 @@ def _check_read_order(history, entries, findings):
         floor = highest[bisect.bisect_left(end_times, item.start_time)]
         if item.kind in (Kind.PUBLISHED, Kind.ACKNOWLEDGEMENT) and item.is_found:
             findings.require(item.version in published, "P4", f"{item} names a version that is not published")
+        if item.kind is Kind.LATEST and item.is_found:
+            findings.require(item.version not in renewals, "P4", f"{item} names a renewal")
         if item.kind is Kind.PUBLISHED:
             floor = entries[floor][0]["models"]["default"]["published_version"] if floor in entries else 0
+        while item.kind is Kind.LATEST and floor in renewals:
+            floor -= 1
         if item.kind in (Kind.LATEST, Kind.PUBLISHED) or not item.is_found:
             findings.require(item.version >= floor, "P4", f"{item} started after version {floor} was known")
 
@@ -145,61 +148,76 @@ def _check_sequence(summary, previous, findings):
         findings.counts["leader changes"] += summary["epoch"] != previous["epoch"]
 
 
-def _check_admission(record, history, findings):
-    """Each contribution was sent by its worker, with the round's tag, in answer to the recorded request."""
-    summary, request = record["summary"], record["inputs"]["request"]
-    tag, label = tuple(request["tag"]), f"version {summary['version']}"
+def _check_admission(stored, history, findings):
+    """Each contribution was sent by its worker, with the round's tag, for the recorded request and splits."""
+    summary, request, responses = (
+        stored.record["summary"],
+        stored.record["request"],
+        stored.record["inputs"]["responses"],
+    )
+    tag, label, table = tuple(request["tag"]), f"version {summary['version']}", stored.splits
     is_own_tag = tag[:3] == (summary["retrain_id"], summary["round_number"], summary["epoch"])
     findings.require(is_own_tag, "P1", f"{label} has the request of another round")
-    contributions = _list_contributions(record)
-    for position, name in enumerate(("shard", "worker")):
-        repeated = [key for key, count in Counter(item[position] for item in contributions).items() if count > 1]
-        findings.require(not repeated, "P1", f"{label} counts the {name}s {repeated} more than once")
-    is_listed = sorted(item[0] for item in contributions) == summary["shards"]
-    findings.require(is_listed, "P1", f"the summary of {label} does not list its contributions")
-    for submission in record["inputs"]["submissions"]:
-        hessian_choices = []
-        for item in submission["contributions"]:
-            findings.counts["contributions"] += 1
-            worker = item[1]
-            sent = [batch for batch in history.submissions[worker, tag] if batch["contributions"] == [item]]
-            findings.require(sent, "P1", f"{label} counts a contribution that {worker} did not send with the tag {tag}")
-            is_answer = history.requests[worker, tag] == {request["task"]}
-            findings.require(is_answer, "P1", f"{worker} did not receive exactly the request of {label}")
-            hessian_choices.append({batch["hessian"] for batch in sent})
-        if submission["hessian"] and all(hessian_choices):
-            is_sum = any(_is_sum(submission["hessian"], terms) for terms in itertools.product(*hessian_choices))
-            findings.require(is_sum, "P1", f"a Hessian of {label} is not the sum of those that its workers sent")
+    counted = {
+        "splits": [index for _, indices, _ in responses for index in indices],
+        "workers": [contribution[0] for _, _, contribution in responses],
+    }
+    for name, keys in counted.items():
+        repeated = [key for key, count in Counter(keys).items() if count > 1]
+        findings.require(not repeated, "P1", f"{label} counts the {name} {repeated} more than once")
+    findings.counts["moved splits"] += summary["moved_split_count"]
+    findings.counts["reopened rounds"] += summary["reopen_count"] > 0
+    for _, indices, contribution in responses:
+        findings.counts["contributions"] += 1
+        worker, allocation_number = contribution[:2]
+        is_sent = _find_submissions(history, tag, contribution)
+        findings.require(is_sent, "P1", f"{label} counts a contribution that {worker} did not send with the tag {tag}")
+        is_answer = history.requests[worker, tag] == {request["task"]}
+        findings.require(is_answer, "P1", f"{worker} did not receive exactly the request of {label}")
+        received = history.allocations[worker, tag[0], tag[2], allocation_number]
+        is_allocated = received and all(splits == {index: table[index] for index in indices} for splits in received)
+        findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
+
+
+def _find_submissions(history, tag, contribution):
+    return [item for item in history.submissions[contribution[0], tag] if item["contributions"] == [contribution]]
+
+
+def _check_hessians(record, workers, history, findings):
+    """Each site's recorded Hessian is the sum of those that its counted workers sent."""
+    tag, label, sums = (
+        tuple(record["request"]["tag"]),
+        f"version {record['summary']['version']}",
+        record["inputs"]["hessian_sums"],
+    )
+    choices = defaultdict(list)
+    for site, _, contribution in record["inputs"]["responses"]:
+        findings.require(site == workers[contribution[0]].site, "P1", f"{label} counts {contribution[0]} in {site}")
+        if hessians := {item["hessian"] for item in _find_submissions(history, tag, contribution)} - {None}:
+            choices[site].append(hessians)
+    for site in choices.keys() | sums.keys():
+        is_sum = site in choices and site in sums
+        is_sum = is_sum and any(_is_sum(sums[site], terms) for terms in itertools.product(*choices[site]))
+        findings.require(is_sum, "P1", f"the Hessian of {site} in {label} is not the sum of those that were sent")
 
 
 def _is_sum(total, terms):
     return math.dist(total, list(map(math.fsum, zip(*terms, strict=True)))) <= 1e-13 * math.hypot(*total)
 
 
-def _list_contributions(record):
-    return [item for submission in record["inputs"]["submissions"] for item in submission["contributions"]]
-
-
-def _check_coverage(record, paths, findings):
-    summary, shards = record["summary"], {item[0] for item in _list_contributions(record)}
-    coverage, label = _compute_coverage(paths, shards), f"version {summary['version']}"
-    findings.counts["rounds with absent shards"] += len(shards) < len(paths)
+def _check_coverage(stored, window, findings):
+    """The rows are counted from the files, so two splits that share a row are detected whatever their indices."""
+    summary, table = stored.record["summary"], stored.splits
+    splits = (table[index] for _, indices, _ in stored.record["inputs"]["responses"] for index in indices)
+    row_counts = window.count_rows((file[0], file[1], part, part_count) for file, part, part_count in splits)
+    coverage, label = window.compute_coverage(row_counts), f"version {summary['version']}"
+    findings.require(all(counts.max() <= 1 for counts in row_counts.values()), "P1", f"{label} counts a row twice")
+    shards = sorted(name for name, counts in row_counts.items() if counts.all())
+    is_listed = (sorted(summary["shards"]), set(summary["absent_shards"])) == (shards, set(row_counts) - set(shards))
+    findings.require(is_listed, "P1", f"the summary of {label} does not list its contributions")
+    findings.counts["rounds with absent shards"] += len(shards) < len(row_counts)
     findings.require(coverage >= MINIMUM_COVERAGE, "P3", f"{label} was committed at coverage {coverage:.4f}")
     findings.require(math.isclose(coverage, summary["coverage"]), "P3", f"{label} misstates its coverage {coverage}")
-
-
-def _compute_coverage(paths, shards):
-    return min(
-        sum(_measure_shard(paths[shard])[index] for shard in shards)
-        / sum(_measure_shard(path)[index] for path in paths.values())
-        for index in range(2)
-    )
-
-
-@cache
-def _measure_shard(path):
-    weights = pq.read_table(path, columns=["weight"])["weight"].to_pylist()
-    return len(weights), math.fsum(weights)
 
 
 def _check_step(stored, served_model, findings):
@@ -216,20 +234,19 @@ def _check_step(stored, served_model, findings):
         findings.largest_step_error = max(findings.largest_step_error, error)
 
 
-def _check_optimum(model, paths, findings):
-    label, declared = f"version {model['version']}", sorted(set(paths) - set(model["missing_shards"]))
+def _check_optimum(model, window, findings):
+    label, declared = (
+        f"version {model['version']}",
+        [file for file in window.files if file.name not in model["missing_shards"]],
+    )
     findings.counts["published models"] += 1
-    findings.counts["published models with missing shards"] += len(declared) < len(paths)
-    coverage = _compute_coverage(paths, declared)
+    findings.counts["published models with missing shards"] += len(declared) < len(window.files)
+    row_counts = window.count_rows((file.age, file.shard, 0, 1) for file in declared)
+    coverage = window.compute_coverage(row_counts)
     is_declared = coverage >= MINIMUM_COVERAGE and math.isclose(coverage, model["coverage"])
     findings.require(is_declared, "P3", f"{label} declares coverage {model['coverage']}, and has {coverage}")
-    dataset, optimum = _solve_optimum(tuple(map(paths.get, declared)), tuple(model["feature_names"]), model["l2"])
-    gap = compute_objective(dataset, model["l2"], model["coefficients"], model["intercept"]) / optimum - 1
+    row_count = sum(counts.sum() for counts in row_counts.values())
+    findings.require(model["row_count"] == row_count, "P3", f"{label} misstates its {row_count} rows")
+    gap = compute_gap(declared, model)
     findings.require(model["converged"] and gap <= GAP_TOLERANCE, "optimum", f"{label} has the gap {gap:.3g}")
     findings.largest_gap = max(findings.largest_gap, gap)
-
-
-@cache
-def _solve_optimum(paths, feature_names, l2):
-    dataset = read_dataset(paths, feature_names, weight="weight")
-    return dataset, compute_objective(dataset, l2, *solve_reference(dataset, l2))

@@ -84,9 +84,10 @@ class Clients:
             else:
                 await asyncio.sleep(_READ_INTERVAL_SECONDS)
 
-    async def submit_retrain(self, **settings):
+    async def submit_retrain(self, unreadable_shards=(), **settings):
         """Submit a new snapshot, repeating the request until a replica accepts it. Return the retrain's id."""
-        body = {"snapshot": self._cluster.snapshots.create_snapshot(), **settings}
+        body = {"snapshot": self._cluster.snapshots.create_snapshot(unreadable_shards), **settings}
+        self._history.requested_settings[body["snapshot"]] = body
         created = await wait_until(
             lambda: self.fetch_json(self._choose_replica(), "/v1/retrains", body),
             f"a replica accepts the retrain of {body['snapshot']}",
@@ -114,8 +115,10 @@ class Clients:
 
     async def retrain_continuously(self, is_stopping):
         while not is_stopping():
-            cold_start = {"warm_start": False} if self._random.random() < 0.2 else {}
-            status = await self.run_retrain(**cold_start)
+            settings = {"warm_start": False} if self._random.random() < 0.2 else {}
+            if self._cluster.has_pool and self._cluster.snapshots.hour_count >= 2 and self._random.random() < 0.2:
+                settings |= {"window": 3, "half_life": 2.0}
+            status = await self.run_retrain(**settings)
             if status["state"] == "published" and self._random.random() < _REVERT_PROBABILITY:
                 replica, start_time = self._choose_replica(), time.monotonic()
                 if model := await self.fetch_json(replica, "/v1/models/revert", {"version": status["version"]}):

@@ -1,10 +1,11 @@
-"""A cluster of real processes behind proxies: replicas, two relays, a worker for each shard, and a standby."""
+"""A cluster of real processes behind proxies: replicas, two relays, and either a pool or the shards' workers."""
 
 import asyncio
 import contextlib
 import json
 import os
 import time
+from pathlib import Path
 
 from detnewton.cluster.nodes import CoordinatorNode, RelayNode, WorkerNode
 from detnewton.cluster.ports import PortReservations
@@ -32,6 +33,10 @@ RELAYS = ["relay-0", "relay-1"]
 STANDBY = "standby"
 WORKERS = [*SHARDS, STANDBY]
 """A primary worker has the name of its shard. The standby is in site-2 and holds the largest shard."""
+POOL = [f"pool-{get_site(index)}:worker-{index}" for index in range(6)]
+"""Each has a disk of its own."""
+RESTRICTED_READERS = {SHARDS[2]: POOL[:2], SHARDS[-1]: POOL[:1]}
+"""The pool's disks that hold these shards, of 10.7% and 2.7%. Every disk holds the others."""
 
 # Shorter than the defaults, so that a fault of a few seconds makes the leader declare shards missing.
 _TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0.5, straggler_timeout_seconds=2.0)
@@ -40,23 +45,25 @@ _TIMING = TimingSettings(straggler_grace_seconds=0.1, disconnect_grace_seconds=0
 class Cluster:
     """Create it with `open_cluster`."""
 
-    def __init__(self, directory, replica_count, seed, ports):
+    def __init__(self, directory, replica_count, seed, ports, has_pool):
         self.directory = directory
         self.replicas = [f"replica-{index}" for index in range(replica_count)]
         self.history = History()
-        self.snapshots = Snapshots(directory, seed)
+        self.has_pool = has_pool
+        self.workers = _plan_pool(directory) if has_pool else _plan_shard_workers()
+        """By the name that the leader knows."""
+        self.snapshots = Snapshots(directory, seed, self._plan_disks() if has_pool else None)
         self.worker_links = WorkerLinks(self.history, seed)
         self.network = Network(self._find_socket_owner, self.worker_links)
         self.nodes = {}
         self._http_ports = {name: ports.reserve_free_port() for name in self.replicas + RELAYS}
         self._etcd_ports = {name: ports.reserve_free_port() for name in self.replicas}
-        self._workers = [WorkerNode(shard, shard, get_site(index)) for index, shard in enumerate(SHARDS)]
-        self._workers.append(WorkerNode(STANDBY, SHARDS[0], get_site(2)))
         create_credentials(
             directory / "credentials",
             replicas={name: [PROXY_HOST] for name in self.replicas},
             relays={name: [PROXY_HOST] for name in RELAYS},
-            workers={worker.name: [worker.shard] for worker in self._workers},
+            workers={worker.name: [worker.shard] for worker in self.workers.values() if worker.shard},
+            pools={worker.name: worker.site for worker in self.workers.values() if not worker.shard},
         )
         self.operator_token = read_token(directory / "credentials", Role.OPERATOR)
 
@@ -78,11 +85,18 @@ class Cluster:
 
     def create_nodes(self, log_connection, install_defect):
         config = self._build_config()
-        for node in (*map(CoordinatorNode, self.replicas), *map(RelayNode, RELAYS), *self._workers):
-            process = self.nodes[node.name] = NodeProcess(node, config, log_connection, install_defect)
+        servers = {node.name: node for node in (*map(CoordinatorNode, self.replicas), *map(RelayNode, RELAYS))}
+        for name, node in (servers | self.workers).items():
+            process = self.nodes[name] = NodeProcess(name, node, config, log_connection, install_defect)
             for service, ports in (("http", self._http_ports), ("etcd", self._etcd_ports)):
-                if node.name in ports:
-                    process.listeners.append(Listener(self.network, node.name, service, ports[node.name]))
+                if name in ports:
+                    process.listeners.append(Listener(self.network, name, service, ports[name]))
+
+    def _plan_disks(self):
+        return {
+            Path(worker.data_directory): [shard for shard in SHARDS if name in RESTRICTED_READERS.get(shard, POOL)]
+            for name, worker in self.workers.items()
+        }
 
     def _build_config(self):
         coordinators = tuple(
@@ -104,7 +118,7 @@ class Cluster:
             coordinators=coordinators,
             relays=relays,
             security=SecurityConfig(directory=str(self.directory / "credentials"), tls=False),
-            worker=WorkerConfig(state_directory=str(self.directory / "workers"), thread_count=1),
+            worker=WorkerConfig(thread_count=1),
             snapshots=SnapshotSettings(root=str(self.snapshots.root)),
             training=TrainingSettings(weight="weight", l2=1e-5),
             timing=_TIMING,
@@ -120,12 +134,31 @@ class Cluster:
         return CLIENT if has_socket(os.getpid(), inode) else None
 
 
+def _plan_shard_workers():
+    workers = {shard: WorkerNode(shard, shard, get_site(index)) for index, shard in enumerate(SHARDS)}
+    return workers | {STANDBY: WorkerNode(STANDBY, SHARDS[0], get_site(2))}
+
+
+def _plan_pool(directory):
+    """The last worker has the lowest memory limit that is allowed."""
+    return {
+        name: WorkerNode(
+            name.partition(":")[0],
+            site=get_site(index),
+            data_directory=str(directory / "disks" / str(index)),
+            memory_limit=10**6 if name == POOL[-1] else None,
+            worker_name=name.partition(":")[2],
+        )
+        for index, name in enumerate(POOL)
+    }
+
+
 @contextlib.asynccontextmanager
-async def open_cluster(directory, replica_count, seed, install_defect=None):
+async def open_cluster(directory, replica_count, seed, install_defect=None, has_pool=False):
     """Start every node. Each first calls `install_defect`, if given. All log to `directory`/nodes.log."""
     loop = asyncio.get_running_loop()
     async with contextlib.AsyncExitStack() as stack:
-        cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()))
+        cluster = Cluster(directory, replica_count, seed, stack.enter_context(PortReservations()), has_pool)
         # The log goes through a pipe, which a full disk does not affect.
         log_reader, log_writer = map(stack.enter_context, CONTEXT.Pipe(duplex=False))
         loop.add_reader(log_reader.fileno(), lambda: cluster.append_log(os.read(log_reader.fileno(), 1 << 16)))

@@ -1,10 +1,14 @@
 """Deliberately broken builds. Each function patches the product inside one node's process, before the node starts."""
 
+from unittest.mock import patch
+
+import numpy as np
 from msgspec.structs import replace
 
+from detnewton.retrain import commit
 from detnewton.retrain.collector import Collector
-from detnewton.retrain.optimizer import update
-from detnewton.retrain.waiting import WaitPolicy
+from detnewton.retrain.coverage import Coverage
+from detnewton.retrain.round import Round
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
 
@@ -20,14 +24,35 @@ def remove_fence():
 
 
 def remove_duplicate_check():
+    """Each submission is checked as if it were the round's first."""
     add_submission = Collector.add_submission
 
     def add_submission_again(self, *arguments):
-        self._shards.clear()
-        self._workers.clear()
-        return add_submission(self, *arguments)
+        workers, splits = self.workers, self.covered_splits
+        self.workers, self.covered_splits = set(), set()
+        rejections = add_submission(self, *arguments)
+        self.workers |= workers
+        self.covered_splits |= splits
+        return rejections
 
     Collector.add_submission = add_submission_again
+
+
+def count_moved_split_twice():
+    """Each worker still counts once, but the old owner of a split counts beside the new one."""
+    find_claim, check_contribution = Round._find_claim, Collector._check_contribution
+
+    def find_claim_of_any_allocation(self, contribution):
+        if (worker := self._readers.workers_by_name.get(contribution.worker)) is None:
+            return find_claim(self, contribution)
+        with patch.object(worker, "splits", [index for splits in worker.allocations for index in splits]):
+            return find_claim(self, contribution)
+
+    def check_contribution_alone(self, *arguments):
+        with patch.object(self, "covered_splits", set()):
+            return check_contribution(self, *arguments)
+
+    Round._find_claim, Collector._check_contribution = find_claim_of_any_allocation, check_contribution_alone
 
 
 def remove_tag_check():
@@ -42,7 +67,23 @@ def remove_tag_check():
 
 
 def commit_at_89_percent():
-    WaitPolicy.has_coverage = lambda self, mask: self._roster.compute_coverage(mask) >= 0.89
+    def round_up(compute_share):
+        return lambda *arguments: max(share, 0.9) if (share := compute_share(*arguments)) >= 0.89 else share
+
+    Coverage.compute_share = round_up(Coverage.compute_share)
+    Coverage.compute_attainable_share = round_up(Coverage.compute_attainable_share)
+
+
+def overstate_coverage():
+    """A shard of unknown size is left out of the denominator once other shards have been loaded."""
+    initialize = Coverage.__init__
+
+    def initialize_without_unknown_shards(self, table):
+        initialize(self, table)
+        if np.isinf(self._totals).any(axis=0).sum() == 1:
+            self._totals = np.nan_to_num(self._totals, posinf=0.0)
+
+    Coverage.__init__ = initialize_without_unknown_shards
 
 
 def acknowledge_before_majority():
@@ -66,10 +107,17 @@ def serve_stale_reads():
 
 
 def round_step_to_float32():
-    compute_step = update.compute_step
+    _alter_updates(lambda update: replace(update, step=replace(update.step, step=_round_to_float32(update.step.step))))
 
-    def compute_rounded_step(*arguments):
-        step, *others = compute_step(*arguments)
-        return step.astype("float32").astype("float64"), *others
 
-    update.compute_step = compute_rounded_step
+def round_model_to_float32():
+    _alter_updates(lambda update: replace(update, coefficients=_round_to_float32(update.coefficients)))
+
+
+def _alter_updates(alter_update):
+    apply_round = commit.apply_round
+    commit.apply_round = lambda *arguments: alter_update(apply_round(*arguments))
+
+
+def _round_to_float32(values):
+    return values.astype(np.float32).astype(np.float64)

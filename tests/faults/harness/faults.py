@@ -2,11 +2,10 @@
 
 import asyncio
 import resource
-import shutil
 import signal
 from contextlib import asynccontextmanager
 
-from tests.faults.harness import disks
+from acceptance import disks
 from tests.faults.harness.network import Partition
 from tests.faults.harness.waiting import wait_until
 
@@ -62,7 +61,7 @@ async def partition_node(cluster, name, others, *, direction="both", services=("
 @asynccontextmanager
 async def empty_disk(cluster, name):
     async with kill_node(cluster, name):
-        shutil.rmtree(cluster.get_data_directory(name), ignore_errors=True)
+        disks.erase_directory(cluster.get_data_directory(name))
         yield
 
 
@@ -70,21 +69,24 @@ async def empty_disk(cluster, name):
 async def restore_old_disk(cluster, name):
     """The node returns with the copy of its disk that `save_disk` made."""
     async with kill_node(cluster, name):
-        shutil.rmtree(cluster.get_data_directory(name))
-        await disks.copy_directory(cluster.directory / "old-disks" / name, cluster.get_data_directory(name))
+        await asyncio.to_thread(disks.copy_directory, _get_old_disk(cluster, name), cluster.get_data_directory(name))
         yield
 
 
 async def save_disk(cluster, name):
     async with pause_machine(cluster, name):
-        await disks.copy_directory(cluster.get_data_directory(name), cluster.directory / "old-disks" / name)
+        await asyncio.to_thread(disks.copy_directory, cluster.get_data_directory(name), _get_old_disk(cluster, name))
+
+
+def _get_old_disk(cluster, name):
+    return cluster.directory / "old-disks" / name
 
 
 @asynccontextmanager
 async def corrupt_disk(cluster, name, generator):
     async with kill_node(cluster, name):
-        damaged_contents = disks.corrupt_files(cluster.get_data_directory(name), generator)
-        cluster.log_event(f"corrupted {', '.join(map(str, damaged_contents))}")
+        damaged_contents = disks.corrupt_directory(cluster.get_data_directory(name), generator)
+        cluster.log_event(f"corrupted, among others, {', '.join(map(str, damaged_contents))}")
         yield
     await wait_until(lambda: disks.is_archive_repaired(damaged_contents), f"{name} repairs its archive", 0.05)
 
@@ -131,3 +133,21 @@ async def disturb_submissions(cluster, fault, probability):
     cluster.worker_links.probabilities[fault] = probability
     yield
     cluster.worker_links.clear_fault(fault)
+
+
+@asynccontextmanager
+async def withhold_submissions(cluster, name):
+    """The worker lists, loads and reports its progress, but its answers do not arrive. In a pool, its splits move."""
+    with cluster.worker_links.hold_messages(lambda node, message: node == name and message["type"] == "Submission"):
+        yield
+
+
+@asynccontextmanager
+async def withhold_moves(cluster, name):
+    """The worker receives its first allocation and every request, but no later allocation of the same assignment."""
+
+    def is_move(node, message):
+        return node == name and message["type"] == "Allocation" and message["number"] > 1
+
+    with cluster.worker_links.hold_messages(is_move):
+        yield

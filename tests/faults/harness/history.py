@@ -1,6 +1,7 @@
 """What the clients and the workers sent and received during one run."""
 
 import enum
+import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
@@ -35,10 +36,14 @@ class History:
     unexpected_responses: list[str] = field(default_factory=list)
     retrains: dict[str, dict] = field(default_factory=dict)
     """The final status of each retrain, by id."""
+    requested_settings: dict[str, dict] = field(default_factory=dict)
+    """The body of each submitted retrain, by snapshot."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
     """By (sending node, tag), as sent: before any message fault."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
+    allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
+    """The splits received, by (receiving worker, retrain id, epoch, allocation number)."""
     rejection_counts: Counter = field(default_factory=Counter)
     disturbance_counts: Counter = field(default_factory=Counter)
     """How many submissions each message fault affected."""
@@ -54,8 +59,25 @@ class History:
     def record_submission(self, node_name, message):
         self.submissions[node_name, tuple(message["tag"])].append(message)
 
+    def find_overlapping_answers(self):
+        """Return (tag, worker, worker) for each pair of answers to one request whose allocations share a split."""
+        answers = defaultdict(dict)
+        for (node_name, tag), messages in self.submissions.items():
+            for worker, number, *_ in (item for message in messages for item in message["contributions"]):
+                for splits in self.allocations.get((node_name, tag[0], tag[2], number), ()):
+                    answers[tag].setdefault(worker, set()).update(splits)
+        return [
+            (tag, first, second)
+            for tag, splits in answers.items()
+            for first, second in itertools.permutations(splits, 2)
+            if splits[first] & splits[second]
+        ]
+
     def record_received(self, node_name, message):
         if message["type"] == "RoundRequest":
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
+        elif message["type"] == "Allocation" and message["worker"] == node_name:
+            key = (node_name, message["retrain_id"], message["epoch"], message["number"])
+            self.allocations[key].append(message["splits"])
         elif message["type"] == "Rejection":
             self.rejection_counts[message["reason"]] += 1

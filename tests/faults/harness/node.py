@@ -7,17 +7,17 @@ import signal
 
 import psutil
 
+from acceptance.processes import is_running, is_stopped, send_signal
 from tests.faults.harness import launcher
 from tests.faults.harness.waiting import wait_until
-from tests.support.commands import is_running
 
 CONTEXT = multiprocessing.get_context("forkserver")
 CONTEXT.set_forkserver_preload([launcher.__name__])
 
 
 class NodeProcess:
-    def __init__(self, node, config, log_connection, install_defect):
-        self.name = node.name
+    def __init__(self, name, node, config, log_connection, install_defect):
+        self.name = name
         self.control = CONTEXT.RawValue(launcher.Control)
         self.listeners = []
         """The proxies in front of the node. They refuse connections while it is not running."""
@@ -76,10 +76,4 @@ class NodeProcess:
                 process.rlimit(resource.RLIMIT_FSIZE, (byte_count, resource.RLIM_INFINITY))
 
     def is_stopped(self):
-        return any(process.status() == psutil.STATUS_STOPPED for process in self.list_processes()[:1])
-
-
-def send_signal(processes, signal_number):
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(signal_number)
+        return any(map(is_stopped, self.list_processes()[:1]))

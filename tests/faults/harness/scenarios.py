@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 
 from tests.faults.harness import faults
+from tests.faults.harness.cluster import POOL
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import ShieldedTransaction, Stage
 from tests.faults.harness.waiting import wait_until
@@ -88,6 +89,33 @@ async def stop_worker_of_11_percent(trial):
         status = await trial.wait_for_status(retrain_id, lambda status: status["state"] in ("delayed", "published"))
     await trial.clients.wait_for_retrain(retrain_id)
     return status
+
+
+async def answer_from_old_and_new_owners(trial, is_old_owner_first=True):
+    """A worker misses the move of its splits, and answers the same request as their new owners. Return the id."""
+    links, old_owner = trial.cluster.worker_links, POOL[2]
+
+    def is_answer_after_move(node, message):
+        return node in POOL and message["type"] == "Submission" and message["contributions"][0][1] > 1
+
+    def find_new_owner():
+        answers = trial.history.find_overlapping_answers()
+        return next((new for tag, old, new in answers if (tag[0], old) == (retrain_id, old_owner)), None)
+
+    async with faults.withhold_moves(trial.cluster, old_owner), faults.withhold_submissions(trial.cluster, old_owner):
+        with links.hold_messages(is_answer_after_move):
+            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
+            new_owner = await wait_until(find_new_owner, "two owners of one split answer the same request")
+            for name in (old_owner, new_owner) if is_old_owner_first else (new_owner, old_owner):
+                links.release_messages(lambda node, message, name=name: node == name and "contributions" in message)
+                await asyncio.sleep(0.1)
+        await trial.wait_for_versions()
+    return retrain_id
+
+
+async def retrain_without_reader_of_8_percent(trial):
+    """The leader lists a shard that no worker's disk holds."""
+    return await trial.clients.run_retrain(unreadable_shards=[SHARDS[3]])
 
 
 async def isolate_follower(trial):

@@ -8,15 +8,16 @@ from dataclasses import dataclass, replace
 from functools import partial
 
 from tests.faults.harness import faults
-from tests.faults.harness.cluster import RELAYS, STANDBY, WORKERS
+from tests.faults.harness.cluster import POOL, RELAYS, STANDBY, WORKERS
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import Stage
+from tests.faults.harness.stages import MoveStage, Stage
 from tests.faults.harness.worker_links import MessageFault
 
 PROCESS_FAULTS = {"kill": faults.kill_node, "pause": faults.pause_node}
 MEMBER_FAULTS = {"kill etcd": faults.kill_member, "pause etcd": faults.pause_member}
 PARTITIONS = {"partition": "both", "partition outbound": "outbound", "partition inbound": "inbound"}
 DISK_FAULTS = {"empty disk": faults.empty_disk, "old disk": faults.restore_old_disk}
+LINK_FAULTS = {"withhold submissions": faults.withhold_submissions, "withhold moves": faults.withhold_moves}
 _PLAIN_FAULTS = (
     PROCESS_FAULTS
     | MEMBER_FAULTS
@@ -44,7 +45,7 @@ _MAX_START_SECONDS = 1.0
 class Fault:
     kind: str
     role: str
-    """One of leader, follower, replicas (all of them), worker, relay and submissions."""
+    """One of leader, follower, replicas (all of them), worker, second worker, old owner, relay and submissions."""
     start_seconds: float
     duration_seconds: float
     seed: int
@@ -52,7 +53,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Episode:
-    stage: Stage
+    stage: Stage | MoveStage
     """The first fault is injected while the leader is stopped at this stage."""
     faults: list[Fault]
 
@@ -69,6 +70,26 @@ def draw_episodes(seed, replica_count, part_index=0, part_count=1):
         if index % 2 == 0:
             first_fault = (next(restarts), "replicas") if index % 8 == 0 else next(replica_faults)
             yield _draw_episode(generator, replica_count, generator.choice(list(Stage)), first_fault, replica_faults)
+
+
+def add_moves(episodes, seed):
+    """Adapt `episodes` to a pool: a second worker fails in each, and every third starts in the middle of a move."""
+    generator = random.Random(f"moves/{seed}")
+
+    def draw_fault(kind, role):
+        start_seconds, duration_seconds = generator.uniform(0, _MAX_START_SECONDS), generator.choice(_DURATIONS_SECONDS)
+        return Fault(kind, role, start_seconds, duration_seconds, generator.getrandbits(32))
+
+    for index, episode in enumerate(episodes):
+        added = [draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS, "withhold submissions"]), "second worker")]
+        if generator.random() < 0.5:
+            added.append(draw_fault("withhold moves", "old owner"))
+        yield Episode(episode.stage, episode.faults[:-1] + added + episode.faults[-1:])
+        if index % 2:
+            first_fault = replace(
+                draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS]), "leader"), start_seconds=0
+            )
+            yield Episode(generator.choice(list(MoveStage)), [first_fault, *added, episode.faults[-1]])
 
 
 def prolong_faults(episodes, seed):
@@ -116,6 +137,9 @@ async def run_episode(trial, episode):
     """Inject and heal the episode's faults. Roles are resolved at its start."""
     cluster = trial.cluster
     async with contextlib.AsyncExitStack() as breakpoint_stack, asyncio.TaskGroup() as tasks:
+        if isinstance(episode.stage, MoveStage):
+            old_owner = random.Random(episode.faults[0].seed).choice(POOL[2:])
+            await breakpoint_stack.enter_async_context(faults.withhold_submissions(cluster, old_owner))
         leader = await breakpoint_stack.enter_async_context(trial.stop_leader_at(episode.stage))
         followers = [name for name in cluster.replicas if name != leader]
         random.Random(episode.faults[0].seed).shuffle(followers)
@@ -135,16 +159,25 @@ async def run_episode(trial, episode):
                 cluster.log_event(f"healing: {fault.kind} of {fault.role} {name}")
 
         is_released = asyncio.Event()
+        targets = {}
         for fault in episode.faults:
-            tasks.create_task(run_fault(fault, _choose_target(fault, leader, followers)))
+            targets[fault.role] = _choose_target(cluster, fault, leader, followers, targets)
+            tasks.create_task(run_fault(fault, targets[fault.role]))
 
 
-def _choose_target(fault, leader, followers):
+def _choose_target(cluster, fault, leader, followers, targets):
+    """`targets` holds the earlier choices of the episode, by role."""
     if fault.role == "follower":
         return followers.pop()
-    # The three largest shards each hold over 10%, so a fault of their worker can delay rounds.
-    names = {"leader": [leader], "worker": [*WORKERS, STANDBY, SHARDS[0]], "relay": RELAYS}.get(fault.role, [""])
-    return random.Random(fault.seed).choice(names)
+    names = {
+        "leader": [leader],
+        # The three largest shards each hold over 10%, so a fault of their worker can delay rounds.
+        "worker": POOL if cluster.has_pool else [*WORKERS, STANDBY, SHARDS[0]],
+        "second worker": [name for name in POOL if name != targets.get("worker")],
+        "old owner": [targets.get("second worker")],
+        "relay": RELAYS,
+    }
+    return random.Random(fault.seed).choice(names.get(fault.role, [""]))
 
 
 def _create_fault(cluster, fault, name, generator):
@@ -156,7 +189,7 @@ def _create_fault(cluster, fault, name, generator):
         return _create_partition(cluster, name, PARTITIONS[fault.kind], generator)
     if fault.kind in _RANDOMIZED_FAULTS:
         return _RANDOMIZED_FAULTS[fault.kind](cluster, name, generator)
-    return _PLAIN_FAULTS[fault.kind](cluster, name)
+    return (_PLAIN_FAULTS | LINK_FAULTS)[fault.kind](cluster, name)
 
 
 def _create_partition(cluster, name, direction, generator):
@@ -165,7 +198,7 @@ def _create_partition(cluster, name, direction, generator):
     if name not in cluster.replicas:
         return partition(cluster.nodes)
     peers = [other for other in cluster.replicas if other != name]
-    others = generator.choice([cluster.nodes, peers, peers, [generator.choice(peers)], WORKERS + RELAYS])
+    others = generator.choice([cluster.nodes, peers, peers, [generator.choice(peers)], [*cluster.workers, *RELAYS]])
     return partition(others, services=generator.choice([("http", "etcd"), ("http", "etcd"), ("http",), ("etcd",)]))
 
 

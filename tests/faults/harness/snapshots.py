@@ -21,24 +21,29 @@ def get_site(index):
 class Snapshots:
     """The hours repeat a few distinct contents through hard links, so that a long run needs little disk space."""
 
-    def __init__(self, directory, seed):
+    def __init__(self, directory, seed, disks=None):
+        """`disks` maps further roots, such as a worker's disk, to the shards that they hold."""
         self.root = directory / "snapshots"
+        self._disks = (disks or {}) | {self.root: SHARDS}
         self._content_directory = directory / "contents"
-        self._hour_count = 0
+        self.hour_count = 0
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
                 write_columns(path, _build_columns(seed, hour, index))
-        self.root.mkdir()
+        for root in self._disks:
+            root.mkdir(parents=True)
 
-    def create_snapshot(self):
-        """Return the name of a new snapshot, which follows all earlier ones."""
-        snapshot = f"hour-{self._hour_count}"
-        self._hour_count += 1
-        (self.root / snapshot).mkdir()
-        for path in self.get_paths(snapshot).values():
-            (self.root / snapshot / path.name).hardlink_to(path)
-        (self.root / snapshot / "_SUCCESS").touch()
+    def create_snapshot(self, unreadable_shards=()):
+        """Return the name of a new snapshot, which follows all earlier ones. Only `root` has `unreadable_shards`."""
+        snapshot = f"hour-{self.hour_count}"
+        self.hour_count += 1
+        for root, shards in self._disks.items():
+            (root / snapshot).mkdir()
+            for shard, path in self.get_paths(snapshot).items():
+                if shard in shards and (root == self.root or shard not in unreadable_shards):
+                    (root / snapshot / path.name).hardlink_to(path)
+            (root / snapshot / "_SUCCESS").touch()
         return snapshot
 
     def get_paths(self, snapshot):

@@ -23,6 +23,13 @@ class Stage(enum.IntEnum):
     COMMIT_CONFIRMED = enum.auto()
 
 
+class MoveStage(enum.IntEnum):
+    """The stages of a move of splits between the workers of a pool."""
+
+    MOVE_DECIDED = len(Stage) + 1
+    MOVE_SENT = enum.auto()
+
+
 class ShieldedTransaction(enum.IntEnum):
     """The state of a commit transaction that reaches etcd even if its sender has learned that it no longer leads."""
 
@@ -70,14 +77,20 @@ def install_breakpoints(control):
 
         setattr(owner, name, run_with_breakpoints)
 
-    set_request = Hub.set_request
+    set_request, send_allocation = Hub.set_request, Hub.send_allocation
+
+    def send_allocation_with_breakpoints(hub, allocation):
+        if allocation.number > 1:
+            stop_at(MoveStage.MOVE_DECIDED)
+            stop_soon(MoveStage.MOVE_SENT)
+        send_allocation(hub, allocation)
 
     def set_request_with_breakpoint(hub, request, *arguments):
         set_request(hub, request, *arguments)
         if request is not None:
             stop_soon(Stage.REQUEST_SENT)
 
-    Hub.set_request = set_request_with_breakpoint
+    Hub.set_request, Hub.send_allocation = set_request_with_breakpoint, send_allocation_with_breakpoints
     wrap_coroutine(RetrainRunner, "_commit_round", before=Stage.ROUND_CLOSED, after=Stage.COMMIT_CONFIRMED)
     wrap_coroutine(VersionLog, "append_commit", before=Stage.STEP_COMPUTED)
     wrap_coroutine(appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED)

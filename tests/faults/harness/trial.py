@@ -10,7 +10,7 @@ import uvloop
 from tests.faults.harness import faults
 from tests.faults.harness.checker import Findings, check_history
 from tests.faults.harness.clients import Clients
-from tests.faults.harness.cluster import WORKERS, open_cluster
+from tests.faults.harness.cluster import open_cluster
 from tests.faults.harness.history import History
 from tests.faults.harness.schedule import run_episode
 from tests.faults.harness.waiting import LivenessError, wait_until
@@ -58,7 +58,7 @@ class Trial:
             answers = await asyncio.gather(*(self.clients.send_request(n, "/readyz") for n in self.cluster.replicas))
             problems[:] = [answer for answer in answers if answer[0] != HTTPStatus.OK]
             status = None if problems else await self.clients.fetch_json(self.cluster.replicas[0], "/v1/status")
-            return status and status["leader"] and len(status["workers"]) == len(WORKERS)
+            return status and status["leader"] and len(status["workers"]) == len(self.cluster.workers)
 
         try:
             await wait_until(is_healthy, "all replicas are ready and all workers connected", _POLL_INTERVAL_SECONDS)
@@ -148,7 +148,9 @@ class Trial:
         return self._tasks[-1]
 
 
-def run_trial(directory, scenario, *, replica_count=3, seed=0, install_defect=None, awaits_recovery=True):
+def run_trial(
+    directory, scenario, *, replica_count=3, seed=0, has_pool=False, install_defect=None, awaits_recovery=True
+):
     """Await `scenario(trial)` on a new cluster with readers on every replica, then check the recorded history.
 
     Without `awaits_recovery`, the cluster is stopped as the scenario leaves it: a broken build may never recover.
@@ -157,7 +159,7 @@ def run_trial(directory, scenario, *, replica_count=3, seed=0, install_defect=No
 
     async def run_cluster():
         async with (
-            open_cluster(directory, replica_count, seed, install_defect) as cluster,
+            open_cluster(directory, replica_count, seed, install_defect, has_pool) as cluster,
             contextlib.aclosing(Clients(cluster, seed)) as clients,
         ):
             trial = Trial(cluster, clients)

@@ -6,6 +6,7 @@ import enum
 import random
 import struct
 from collections import defaultdict
+from functools import partial
 
 import msgspec
 
@@ -34,9 +35,40 @@ class WorkerLinks:
         self._random = random.Random(seed)
         self._sent = defaultdict(list)
         self._held = defaultdict(list)
+        self._hold_predicates = []
+        self._withheld = []
+        """(node name, message, function that delivers it), in the order of sending."""
 
     def open_link(self, source, write_upstream, write_downstream):
         return _Link(self, self._history, source, write_upstream, write_downstream)
+
+    @contextlib.contextmanager
+    def hold_messages(self, predicate):
+        """Withhold the submissions and the leader's messages for which `predicate(node_name, message)` holds."""
+        self._hold_predicates.append(predicate)
+        try:
+            yield
+        finally:
+            self._hold_predicates.remove(predicate)
+            self.release_messages(lambda *item: not self.is_withheld(*item))
+
+    def is_withheld(self, node_name, message):
+        return any(predicate(node_name, message) for predicate in self._hold_predicates)
+
+    def deliver_message(self, node_name, message, deliver):
+        if self.is_withheld(node_name, message):
+            self._history.disturbance_counts[f"withheld {message['type'].lower()}"] += 1
+            self._withheld.append((node_name, message, deliver))
+        else:
+            deliver()
+
+    def release_messages(self, predicate):
+        withheld, self._withheld = self._withheld, []
+        for node_name, message, deliver in withheld:
+            if predicate(node_name, message):
+                deliver()
+            else:
+                self._withheld.append((node_name, message, deliver))
 
     def clear_fault(self, fault):
         del self.probabilities[fault]
@@ -103,7 +135,8 @@ class _Link:
                 message = decode_plain(encoded)
                 if message["type"] == "Submission":
                     self._history.record_submission(self.source, message)
-                    self._links.deliver_submission(self, encoded, message["tag"])
+                    deliver = partial(self._links.deliver_submission, self, encoded, message["tag"])
+                    self._links.deliver_message(self.source, message, deliver)
                 else:
                     self.send_upstream(encoded)
 
@@ -113,10 +146,28 @@ class _Link:
             responses = self._responses + data
             _, is_upgraded, frames = responses.partition(b"HTTP/1.1 101")[2].partition(b"\r\n\r\n")
             self._responses = None if is_upgraded else responses
-        for _, messages in self._downstream.parse_frames(frames):
-            for encoded in messages:
-                self._history.record_received(self.source, decode_plain(encoded))
-        self._write_downstream(data)
+            self._write_downstream(data[: len(data) - len(frames)])
+        for raw_bytes, encoded_messages in self._downstream.parse_frames(frames):
+            self._forward_frame(raw_bytes, encoded_messages)
+
+    def _forward_frame(self, raw_bytes, encoded_messages):
+        messages = list(map(decode_plain, encoded_messages))
+        if any(message["type"].startswith("Assignment") for message in messages):
+            # The leader's messages stay in order across assignments, as they do on any connection.
+            self._links.release_messages(lambda node, message: node == self.source and "contributions" not in message)
+        if not any(self._links.is_withheld(self.source, message) for message in messages):
+            self._send_downstream(messages, raw_bytes)
+            return
+        for message, encoded in zip(messages, encoded_messages, strict=True):
+            deliver = partial(self._send_downstream, [message], _encode_frame(encoded, is_masked=False))
+            self._links.deliver_message(self.source, message, deliver)
+
+    def _send_downstream(self, messages, frame):
+        with contextlib.suppress(RuntimeError):
+            if self._is_open:
+                for message in messages:
+                    self._history.record_received(self.source, message)
+                self._write_downstream(frame)
 
 
 class _FrameParser:
@@ -153,6 +204,6 @@ def _split_batch(payload):
     return list(map(bytes, msgspec.msgpack.decode(payload, type=list[msgspec.Raw]))) if is_array else [payload]
 
 
-def _encode_frame(payload):
-    """Return a client's binary frame whose mask is 0."""
-    return struct.pack("!BBQI", _BINARY_FRAME, 0x80 | 127, len(payload), 0) + payload
+def _encode_frame(payload, is_masked=True):
+    """Return a binary frame. A client's has the mask 0, and a server's has none."""
+    return struct.pack("!BBQ", _BINARY_FRAME, 0x80 * is_masked | 127, len(payload)) + bytes(4 * is_masked) + payload

@@ -1,0 +1,77 @@
+"""The rows that a retrain was asked to train on, read from the Parquet files: their coverage and their optimum."""
+
+from dataclasses import dataclass, replace
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+import pyarrow.parquet as pq
+
+from tests.support.reference import compute_objective, read_dataset, solve_reference
+
+
+@dataclass(frozen=True)
+class DataFile:
+    """Each shard of the workload is one file with one row group."""
+
+    name: str
+    """As models and round summaries list it."""
+    age: int
+    shard: str
+    path: Path
+    decay: float
+
+    @property
+    def weights(self):
+        return self.decay * _read_weights(self.path)
+
+
+@dataclass(frozen=True)
+class Window:
+    files: list[DataFile]
+
+    def count_rows(self, splits):
+        """Return how often the (age, shard, part, part_count) in `splits` hold each row, by the name of its file."""
+        counts = {(file.age, file.shard): np.zeros(len(file.weights), int) for file in self.files}
+        for age, shard, part, part_count in splits:
+            rows = counts[age, shard]
+            rows[len(rows) * part // part_count : len(rows) * (part + 1) // part_count] += 1
+        return {file.name: counts[file.age, file.shard] for file in self.files}
+
+    def compute_coverage(self, row_counts):
+        """Return the least of the shares of rows and of sample weight, in the window and in its newest snapshot."""
+        shares = []
+        for files in (self.files, [file for file in self.files if file.age == 0]):
+            is_covered = np.concatenate([row_counts[file.name] > 0 for file in files])
+            weights = np.concatenate([file.weights for file in files])
+            shares += [is_covered.mean(), weights[is_covered].sum() / weights.sum()]
+        return float(min(shares))
+
+
+def find_window(snapshots, snapshot, requested_settings):
+    settings, files = requested_settings[snapshot], []
+    for age in range(settings.get("window", 1)):
+        name = f"hour-{int(snapshot.removeprefix('hour-')) - age}"
+        decay = 2 ** (-age / settings.get("half_life", np.inf))
+        for shard, path in snapshots.get_paths(name).items():
+            files.append(DataFile(f"{name}/{shard}" if age else shard, age, shard, path, decay))
+    return Window(files)
+
+
+def compute_gap(files, model):
+    """Return the model's relative distance from the optimal objective on `files`, by an independent solver."""
+    sources = tuple((file.path, file.decay) for file in files)
+    dataset, optimum = _solve_optimum(sources, tuple(model["feature_names"]), model["l2"])
+    return compute_objective(dataset, model["l2"], model["coefficients"], model["intercept"]) / optimum - 1
+
+
+@cache
+def _read_weights(path):
+    return pq.read_table(path, columns=["weight"])["weight"].to_numpy().astype(np.float64)
+
+
+@cache
+def _solve_optimum(sources, feature_names, l2):
+    weights = np.concatenate([decay * _read_weights(path) for path, decay in sources])
+    dataset = replace(read_dataset([path for path, _ in sources], feature_names), weights=weights)
+    return dataset, compute_objective(dataset, l2, *solve_reference(dataset, l2))

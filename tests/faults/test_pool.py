@@ -1,0 +1,98 @@
+"""Moves of splits between the workers of a pool. Every trial is also checked against all promises."""
+
+import contextlib
+
+import pytest
+
+from tests.faults.harness import faults, scenarios
+from tests.faults.harness.cluster import POOL, RESTRICTED_READERS
+from tests.faults.harness.snapshots import SHARDS
+from tests.faults.harness.stages import MoveStage, Stage
+from tests.faults.harness.trial import run_passing_trial
+from tests.faults.harness.waiting import wait_until
+
+
+def run_complete_trial(directory, scenario):
+    """Run a trial in which splits move, and every published model has all rows."""
+    result = run_passing_trial(directory, scenario, has_pool=True)
+    counts = result.findings.counts
+    assert counts["moved splits"] > 0
+    assert counts["published models"] > 0 == counts["published models with missing shards"]
+    return result
+
+
+def test_old_and_new_owners_both_answer_in_either_order(tmp_path):
+    async def answer_in_both_orders(trial):
+        for is_old_owner_first in (True, False):
+            rejection_count = trial.history.rejection_counts["stale_allocation"]
+            retrain_id = await scenarios.answer_from_old_and_new_owners(trial, is_old_owner_first)
+            await trial.clients.wait_for_retrain(retrain_id)
+            assert trial.history.rejection_counts["stale_allocation"] > rejection_count
+
+    run_complete_trial(tmp_path, answer_in_both_orders)
+
+
+@pytest.mark.parametrize("stage", MoveStage, ids=lambda stage: stage.name.lower())
+def test_leader_fails_in_the_middle_of_a_move(tmp_path, stage):
+    """The old owner never learns of the move. One leader is killed, and the next is paused and returns."""
+
+    async def fail_leaders_during_moves(trial):
+        cluster = trial.cluster
+        trial.start_retrains()
+        for inject_fault in (faults.kill_node, faults.pause_node):
+            await trial.wait_for_retrains()
+            async with faults.withhold_moves(cluster, POOL[2]), contextlib.AsyncExitStack() as stack:
+                async with faults.withhold_submissions(cluster, POOL[2]):
+                    async with trial.stop_leader_at(stage) as leader:
+                        await stack.enter_async_context(inject_fault(cluster, leader))
+                    await trial.wait_for_versions(2)
+                await trial.wait_for_versions(2)
+            await trial.wait_until_healthy()
+
+    assert run_complete_trial(tmp_path, fail_leaders_during_moves).findings.counts["leader changes"] >= 2
+
+
+def test_paused_worker_returns_with_a_stale_allocation(tmp_path):
+    """Its splits move after round 1. It returns in a later round, and answers it for the splits that it had."""
+
+    async def pause_and_resume_owner(trial):
+        cluster, history = trial.cluster, trial.history
+        async with contextlib.AsyncExitStack() as stack:
+            await stack.enter_async_context(faults.withhold_moves(cluster, POOL[2]))
+            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
+            async with contextlib.AsyncExitStack() as pause:
+                async with trial.stop_leader_at(Stage.ROUND_CLOSED):
+                    await pause.enter_async_context(faults.pause_node(cluster, POOL[2]))
+                    # Round 3 stays open without this worker's answer.
+                    stack.enter_context(cluster.worker_links.hold_messages(is_third_answer_of_last_worker))
+                await trial.wait_for_versions(2)
+            await wait_until(lambda: history.rejection_counts["stale_allocation"], "the stale answer is rejected")
+        await trial.clients.wait_for_retrain(retrain_id)
+
+    def is_third_answer_of_last_worker(node, message):
+        return node == POOL[-1] and message["type"] == "Submission" and message["tag"][1] == 3
+
+    run_complete_trial(tmp_path, pause_and_resume_owner)
+
+
+def test_p3_holds_for_data_that_nobody_can_read(tmp_path):
+    async def lose_readers(trial):
+        async def read_missing_shards(status):
+            model = await trial.clients.fetch_json(trial.cluster.replicas[0], f"/v1/models/{status['version']}")
+            return model["missing_shards"]
+
+        assert await read_missing_shards(await scenarios.retrain_without_reader_of_8_percent(trial)) == [SHARDS[3]]
+        first_reader, second_reader = RESTRICTED_READERS[SHARDS[2]]
+        async with faults.kill_node(trial.cluster, first_reader):
+            async with faults.kill_node(trial.cluster, second_reader):
+                retrain_id = await trial.clients.submit_retrain()
+                await trial.wait_for_status(retrain_id, lambda status: "86.6%, below 90%" in status["reason"])
+                await scenarios.wait_for_new_version(trial)
+                status = await trial.wait_for_status(retrain_id, bool)
+                assert (status["state"], status["rounds"]) == ("delayed", [])
+                assert status["progress"]["awaited_shards"] == [SHARDS[2], SHARDS[-1]]
+            assert await read_missing_shards(await trial.clients.wait_for_retrain(retrain_id)) == [SHARDS[-1]]
+        await trial.wait_until_healthy()
+        assert await read_missing_shards(await trial.clients.run_retrain(window=2, half_life=1.0)) == []
+
+    run_passing_trial(tmp_path, lose_readers, has_pool=True)
