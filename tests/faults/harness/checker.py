@@ -226,10 +226,10 @@ def _check_step(stored, served_model, findings):
     findings.require(stored.record["model"] == served_model, "P5", f"version {version} is not its record's model")
     try:
         errors = compute_errors(stored)
-    except AssertionError as error:
-        findings.require(False, "P5", f"version {version} cannot be recomputed: {error}")
+    except (AssertionError, LookupError, StopIteration) as error:
+        findings.require(False, "P5", f"version {version} cannot be recomputed: {error!r}")
         return
-    for name, error in zip(("step", "model"), errors, strict=True):
+    for name, error in errors.items():
         findings.require(error <= STEP_TOLERANCE, "P5", f"the {name} of version {version} has the error {error:.3g}")
         findings.largest_step_error = max(findings.largest_step_error, error)
 

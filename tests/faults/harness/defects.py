@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from detnewton.retrain import commit
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.coverage import Coverage
+from detnewton.retrain.messages import RejectionReason
 from detnewton.retrain.round import Round
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
@@ -61,7 +62,10 @@ def remove_tag_check():
 
     def add_retagged_submission(self, submission, *arguments):
         rejections = add_submission(self, replace(submission, tag=self.request.tag), *arguments)
-        return [replace(rejection, tag=submission.tag) for rejection in rejections]
+        if submission.tag == self.request.tag:
+            return rejections
+        # Another round's layout may differ, and a worker is dropped after a malformed contribution.
+        return [replace(item, tag=submission.tag, reason=RejectionReason.WRONG_ROUND) for item in rejections]
 
     Collector.add_submission = add_retagged_submission
 
@@ -75,15 +79,15 @@ def commit_at_89_percent():
 
 
 def overstate_coverage():
-    """A shard of unknown size is left out of the denominator once other shards have been loaded."""
+    """The only shard that no worker has loaded is left out of the denominator."""
     initialize = Coverage.__init__
 
-    def initialize_without_unknown_shards(self, table):
+    def initialize_without_unloaded_shard(self, table):
         initialize(self, table)
-        if np.isinf(self._totals).any(axis=0).sum() == 1:
-            self._totals = np.nan_to_num(self._totals, posinf=0.0)
+        if (is_unloaded := table.find_shards(np.isnan(table.columns.training_weights))).sum() == 1:
+            self._totals[:, is_unloaded] = 0.0
 
-    Coverage.__init__ = initialize_without_unknown_shards
+    Coverage.__init__ = initialize_without_unloaded_shard
 
 
 def acknowledge_before_majority():

@@ -76,11 +76,17 @@ class Trial:
         )
 
     async def wait_for_status(self, retrain_id, predicate):
+        status = None
+
         async def read_matching_status():
+            nonlocal status
             status = await self.clients.fetch_json(self.cluster.replicas[0], f"/v1/retrains/{retrain_id}")
             return status if status and predicate(status) else None
 
-        return await wait_until(read_matching_status, f"retrain {retrain_id} has the expected status")
+        try:
+            return await wait_until(read_matching_status, f"retrain {retrain_id} has the expected status")
+        except LivenessError as error:
+            raise LivenessError(f"{error}: {status}") from None
 
     @contextlib.asynccontextmanager
     async def stop_leader_at(self, stage, replicas=None):

@@ -187,7 +187,8 @@ class Leader:
 async def _fail_retrain(term: Term, record: RetrainRecord, error: Exception) -> None:
     reason = str(error) if isinstance(error, DetnewtonError) else f"internal error: {error!r}"
     outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
-    logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
+    if not outcome.is_input_error:
+        logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
     async with term.lock_queue() as queue:
         if term.is_active(record):
             queue.finish(record.id, outcome, time.time())
