@@ -13,8 +13,12 @@ from detnewton.retrain.balancing import Balancer
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
+_SPLIT_BUDGET = 25_000
+"""A larger pool gets fewer splits for each worker, since the leader's work grows with their number."""
 _ROW_GROUP_BYTES = 64 * 2**20
 """Smaller parts are cut only for balance, because each decodes every row group that it overlaps."""
+_LARGE_ROW_GROUP_BYTES = 16 * 2**20
+"""Decoding such a row group twice costs more than the imbalance that dividing it removes."""
 _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.15
 """Of a worker's bytes to its fair share."""
@@ -32,6 +36,8 @@ class Pool:
     """0 if unknown."""
     holders: dict[Split, list[int]]
     """The workers that have each split in their cache."""
+    row_group_byte_count: int = 0
+    """0 if unknown."""
 
 
 def plan_assignment(
@@ -73,6 +79,7 @@ class _Planner:
         self._readers, self._pool = readers, pool
         self._groups = {id(group): group for group in readers.values()}
         members = np.unique(np.concatenate(list(self._groups.values())))
+        self._splits_per_worker = min(_SPLITS_PER_WORKER, max(4, _SPLIT_BUDGET // len(members)))
         self._capacities = np.zeros(len(pool.names))
         self._capacities[members] = compute_capacities(pool, members, sum(file.byte_count for file in readers))
         self._worker_hashes = _hash_texts(pool.names)
@@ -93,17 +100,26 @@ class _Planner:
         for file, readers in self._readers.items():
             if (key := (file.age, id(readers))) not in limits:
                 share = self._shares[readers].mean()
-                limit = max(share / _SPLITS_PER_WORKER, _ROW_GROUP_BYTES)
+                limit = max(share / self._splits_per_worker, _ROW_GROUP_BYTES)
                 if len(readers) > 1:
                     limit = min(limit, _MAX_LOAD_RATIO * self._age_shares[file.age][readers].mean() / fineness)
                 limits[key] = max(limit, _MIN_SPLIT_BYTES), share
             limit, share = limits[key]
             part_count = max(1, math.ceil(file.byte_count / limit)) if file.is_splittable else 1
+            if part_count > 1 and self._pool.row_group_byte_count >= _LARGE_ROW_GROUP_BYTES:
+                part_count = self._align_part_count(file, part_count, self._age_shares[file.age][readers].mean())
             cached_count = self._cached_part_counts.get(file)
             if cached_count and file.byte_count / cached_count <= _MAX_LOAD_RATIO * share:
                 part_count = cached_count
             splits += [Split(file, part, part_count) for part in range(part_count)]
         return splits
+
+    def _align_part_count(self, file: FileEntry, part_count: int, share: float) -> int:
+        """Prefer one row group for each part to parts that overlap two, unless a row group exceeds a worker's share."""
+        group_count = math.ceil(file.byte_count / self._pool.row_group_byte_count)
+        if group_count >= 2 * part_count:
+            return part_count
+        return max(group_count, math.ceil(file.byte_count / (_MAX_LOAD_RATIO * share)))
 
     def assign_splits(self, splits: list[Split]) -> tuple[float, dict[Split, int]]:
         """Return the highest ratio of load to fair share, and the owners."""
