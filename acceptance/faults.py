@@ -83,9 +83,11 @@ class FaultInjector:
             "pause_majority": lambda: self.pause_nodes(majority),
             "kill_majority": lambda: self.kill_nodes(majority),
             "restart_all": lambda: self.kill_nodes(replicas, disk_faults),
-            "restart_one_of_four": lambda: self._restart_during_outage(ordered[1], ordered[:1], "old_disk"),
-            "restart_four": lambda: self._restart_during_outage(ordered[-1], ordered[:-1], None),
-            "restart_four_with_empty_disk": lambda: self._restart_without_proof(ordered[-1], ordered[:-1]),
+            "restart_one_of_four": lambda: self._restart_during_outage(ordered[1], ordered[0]),
+            "restart_four": lambda: self._restart_without_proof(ordered[-1], ordered[:-1], None),
+            "restart_four_with_empty_disk": lambda: self._restart_without_proof(
+                ordered[-1], ordered[:-1], "empty_disk"
+            ),
         }
         with faults[kind]():
             time.sleep(self.rng.choice([0.1, 0.7, 2.5, 4.0]))
@@ -110,18 +112,18 @@ class FaultInjector:
             pass
 
     @contextlib.contextmanager
-    def _restart_during_outage(self, dead: Node, restarted: list[Node], disk_fault: str | None) -> Iterator[None]:
-        """With five replicas, four recover while the fifth is dead. `disk_fault` applies to the first restarted."""
+    def _restart_during_outage(self, dead: Node, restarted: Node) -> Iterator[None]:
+        """With five replicas, one recovers from an old disk while another is dead."""
         with self.kill_nodes([dead]):
-            with self.kill_nodes(restarted, {restarted[0].name: disk_fault} if disk_fault else None):
+            with self.kill_nodes([restarted], {restarted.name: "old_disk"}):
                 yield
             self.client.wait_until_ready([node for node in self.cluster.list_nodes("replica") if node is not dead])
 
     @contextlib.contextmanager
-    def _restart_without_proof(self, dead: Node, restarted: list[Node]) -> Iterator[None]:
-        """Four of five replicas restart, one with an empty disk. They must wait for the fifth."""
+    def _restart_without_proof(self, dead: Node, restarted: list[Node], disk_fault: str | None) -> Iterator[None]:
+        """Four of five replicas restart, the first with `disk_fault`. They must wait for the fifth."""
         with self.kill_nodes([dead]):
-            with self.kill_nodes(restarted, {restarted[0].name: "empty_disk"}):
+            with self.kill_nodes(restarted, {restarted[0].name: disk_fault} if disk_fault else None):
                 yield
             time.sleep(20)
             for replica in restarted:

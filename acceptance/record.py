@@ -100,7 +100,7 @@ class Record:
     scenario: str
     seed: int
     replicas: list[str] = field(default_factory=list)
-    # The number of workers that serve each shard.
+    # The number of workers that serve each shard; 0 in a pool, whose workers all read every file.
     copy_count: int = 1
     snapshots: dict[str, Snapshot] = field(default_factory=dict)
     # For each snapshot, the shards whose files were late or invalid.

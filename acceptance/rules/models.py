@@ -46,7 +46,7 @@ def check_standard_errors(history: History) -> Checks:
 
 
 def check_missing_shards(history: History) -> Checks:
-    """A model omits only shards whose files were unusable, or whose workers or relay failed during its retrain."""
+    """A model omits only shards whose files were unusable or, without a pool, whose workers or relay failed."""
     record = history.record
     for model in history.list_converged_models():
         for shard in model["missing_shards"]:
@@ -57,5 +57,5 @@ def check_missing_shards(history: History) -> Checks:
                 and retrain["submitted_at"] < fault.end + RECOVERY_SECONDS
                 for fault in record.faults
             )
-            holds = has_fault or shard in record.unusable_shards[model["snapshot"]]
+            holds = (has_fault and record.copy_count > 0) or shard in record.unusable_shards[model["snapshot"]]
             yield holds, f"version {model['version']} omits {shard}, which was available"

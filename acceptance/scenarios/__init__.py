@@ -17,6 +17,9 @@ SCENARIOS: dict[str, Callable[[Session], None]] = {
         kinds=[*random_faults.REPLICA_FAULTS, "restart_one_of_four", "restart_four", "restart_four_with_empty_disk"],
     ),
     "faults-3": partial(random_faults.run_faults, options=["--replicas=3", "--relays=1", "--tls"], shard_count=14),
+    "faults-pool": partial(
+        random_faults.run_faults, options=["--replicas=3", "--relays=1", "--workers=5"], shard_count=14
+    ),
     "shards": shards.run_shards,
     "schedule": schedule.run_schedule,
     "gate": gate.run_gate,

@@ -13,6 +13,8 @@ INVALID_REQUESTS = [
     {"snapshot": "hour-0", "holdout_fraction": 0.6},
     {"snapshot": "hour-0", "unknown_field": 1},
     {"snapshot": "../outside"},
+    {"snapshot": "/absolute"},
+    {"snapshot": "empty//component"},
 ]
 READS = ["/v1/models/published", "/v1/models", "/v1/retrains", "/v1/status", "/v1/schedule", "/metrics"]
 WRITES = [

@@ -70,14 +70,22 @@ def revert_models(client: Client, stop_event: threading.Event) -> None:
     while not stop_event.wait(client.rng.uniform(3, 15)):
         listing = client.send("GET", "/v1/models", published="true")
         if entries := listing.expect("override_and_revert", substrings=["is_published"]).answer.get("versions"):
-            body = {"version": client.rng.choice(entries)["version"]}
-            # A publication between the two requests outdates the revision.
-            for _ in range(MAX_REVERT_ATTEMPT_COUNT):
-                revision = client.send("GET", "/readyz").answer.get("revision")
-                exchange = client.send("POST", "/v1/models/revert", body, revision=revision)
-                if exchange.status != 409:
-                    break
-            exchange.expect("override_and_revert")
+            revert_model(client, client.rng.choice(entries)["version"])
+
+
+def revert_model(client: Client, version: int) -> None:
+    """A conflict is expected only if another version was published after the revision had been read."""
+    for _ in range(MAX_REVERT_ATTEMPT_COUNT):
+        old_version = client.send("GET", "/v1/models/published").answer.get("version")
+        revision = client.send("GET", "/readyz").answer.get("revision")
+        exchange = client.send("POST", "/v1/models/revert", {"version": version}, revision=revision)
+        if exchange.status != 409:
+            break
+        is_outdated = client.send("GET", "/v1/models/published").answer.get("version") != old_version
+        client.record.add_observation("conflict", is_outdated=is_outdated).expect(
+            "override_and_revert", is_outdated=True
+        )
+    exchange.expect("override_and_revert")
 
 
 def wait_for_new_versions(client: Client, version_count: int) -> None:

@@ -194,6 +194,22 @@ def test_four_of_five_wait_for_the_only_disk_that_has_the_versions(start_replica
     check_version(replicas, "edcba", 10)
 
 
+def test_four_of_five_with_one_old_disk_keep_the_versions_until_the_fifth_returns_empty(start_replica_set):
+    """Only b has the versions in the end, so it must not have discarded them while it waited."""
+    replicas = start_replica_set(5)
+    old_copy = replicas.copy_disk("c")
+    replicas.kill_replicas("de")
+    write_versions(replicas, "a")
+    replicas.kill_replicas("abc")
+    replicas.replace_disk("c", old_copy)
+    replicas.start_replicas("bcde")
+    for name in "bcde":
+        replicas.wait_for_problem(name, "a has not reported its disk")
+    replicas.replace_disk("a")
+    replicas.start_replicas("a")
+    check_version(replicas, "edcba", 10)
+
+
 def test_five_restart_with_the_versions_left_on_one_disk(start_replica_set):
     replicas = start_replica_set(5)
     old_copies = {name: replicas.copy_disk(name) for name in "bc"}

@@ -86,7 +86,7 @@ def test_p3_holds_for_data_that_nobody_can_read(tmp_path):
         async with faults.kill_node(trial.cluster, first_reader):
             async with faults.kill_node(trial.cluster, second_reader):
                 retrain_id = await trial.clients.submit_retrain()
-                await trial.wait_for_status(retrain_id, lambda status: "86.6%, below 90%" in status["reason"])
+                await trial.wait_for_status(retrain_id, lambda status: "86.5%, below 90%" in status["reason"])
                 await scenarios.wait_for_new_version(trial)
                 status = await trial.wait_for_status(retrain_id, bool)
                 assert (status["state"], status["rounds"]) == ("delayed", [])

@@ -25,9 +25,8 @@ async def wait_for_new_version(trial):
             await trial.wait_for_versions()
 
 
-async def wait_for_second_retrain(trial):
-    """Return when it has opened a round. Until then the leader may commit a renewal, which no successor repeats."""
-    await trial.wait_for_retrains()
+async def wait_for_open_retrain(trial):
+    """Return when an unfinished retrain has a request. Until then the leader may be in the last one's renewal."""
     await wait_until(
         lambda: any(tag[0] not in trial.history.retrains for _, tag in trial.history.requests), "a retrain starts"
     )
@@ -52,7 +51,8 @@ async def lose_leader_disk_after_isolated_commit(trial):
     """The leader reaches etcd but not its peers' archives while it commits. Then its disk is lost."""
     cluster = trial.cluster
     trial.start_retrains()
-    await wait_for_second_retrain(trial)
+    await trial.wait_for_retrains()
+    await wait_for_open_retrain(trial)
     async with contextlib.AsyncExitStack() as stack:
         async with trial.stop_leader_at(Stage.STEP_COMPUTED) as leader:
             isolation = faults.partition_node(cluster, leader, cluster.replicas, services=["http"], is_lossy=True)
@@ -67,7 +67,8 @@ async def resume_old_leader_before_successor_commits(trial):
     """The old leader sends its transaction when its successor has the same round open."""
     cluster = trial.cluster
     trial.start_retrains()
-    await wait_for_second_retrain(trial)
+    await trial.wait_for_retrains()
+    await wait_for_open_retrain(trial)
     # A revert also stores blobs, but it has no round. Only a round's commit passes through both stages.
     async with trial.stop_leader_at(Stage.STEP_COMPUTED) as leader:
         node = cluster.nodes[leader]
