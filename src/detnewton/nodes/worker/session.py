@@ -181,7 +181,6 @@ class Session:
                     allocation_number=allocation.number,
                     busy_seconds=end_time - self._request_time if self._request else 0.0,
                     read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
-                    allocation_number=allocation.number,
                 )
             )
         return is_busy
