@@ -41,6 +41,8 @@ def run_short(session: Session) -> None:
         with injector.pause_nodes(session.cluster.list_nodes("worker")[-1:]):
             publish_hour(write_hour(2))
         publish_hour(write_hour(3), standard_errors=True)
+        request = write_hour(3, name="hour-3b").build_request(curvature="determinantal", max_rounds=3, warm_start=False)
+        operator.run_retrain(request).expect("unconverged_not_published", state="failed")
         corrupt_request = write_hour(4, label_defect="clicks_missing").build_request()
         operator.run_retrain(corrupt_request).expect("gate_rejects", state="rejected")
         operator.send("POST", "/v1/models/revert", {"version": first_version}).expect("override_and_revert")

@@ -19,6 +19,8 @@ _DTYPES: dict[int, np.dtype] = {4: np.dtype("<f4"), 8: np.dtype("<f8")}
 def _encode_array(value: Any) -> msgspec.msgpack.Ext | float:
     if isinstance(value, np.floating):
         return float(value)
+    if isinstance(value, np.integer | np.bool_):
+        return value.item()
     if not isinstance(value, np.ndarray) or value.ndim != 1 or value.dtype not in _DTYPES.values():
         raise TypeError(f"expected a one-dimensional float32 or float64 array, got {value!r}")
     return msgspec.msgpack.Ext(value.itemsize, np.ascontiguousarray(value).data)
