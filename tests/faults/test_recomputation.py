@@ -16,7 +16,8 @@ from tests.faults.harness.decoding import decode_plain
 from tests.faults.harness.recomputation import compute_errors
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import Stage
-from tests.faults.harness.trial import run_trial
+from tests.faults.harness.trial import run_passing_trial, run_trial
+from tests.faults.harness.waiting import wait_until
 from tests.support.commands import run_command
 from tests.support.shards import write_columns
 
@@ -39,8 +40,6 @@ async def retrain_with_every_curvature(trial):
     await trial.clients.run_retrain(standard_errors=True)
     async with faults.pause_node(trial.cluster, SHARDS[-1]):
         await trial.clients.run_retrain()
-    await trial.clients.run_retrain(curvature="determinantal", max_rounds=ROUND_LIMIT)
-    await scenarios.wait_for_new_version(trial)
 
 
 def test_p5_every_kind_of_round_matches_and_an_altered_record_does_not(tmp_path):
@@ -52,6 +51,20 @@ def test_p5_every_kind_of_round_matches_and_an_altered_record_does_not(tmp_path)
     check_other_blas_kernels(tmp_path)
     check_alterations_are_detected(rounds, ALTERATIONS)
     check_altered_file_fails_audit(tmp_path)
+
+
+def test_p5_renewal_and_rounds_of_a_pool_match(tmp_path):
+    async def retrain_until_renewal(trial):
+        def has_renewal():
+            return any(entry["is_renewal"] for entry, *_ in Archive(tmp_path).read_entries().values())
+
+        trial.start_retrains()
+        await wait_until(has_renewal, "a renewal is saved", 0.5)
+
+    run_passing_trial(tmp_path, retrain_until_renewal, has_pool=True)
+    [renewal, *_] = [stored for stored in Archive(tmp_path).read_rounds() if "renewal" in list_features(stored)]
+    assert alter_hessian(renewal.record)
+    assert compute_errors(renewal)["reference"] > STEP_TOLERANCE
 
 
 @pytest.mark.parametrize(
@@ -130,7 +143,7 @@ def check_variety(rounds):
     found = {(name, bool(item.record["inputs"]["absent_splits"])) for item in rounds for name in list_features(item)}
     kinds = ["determinantal with several groups", "determinantal with a reference", "pooled", "gradient", "lbfgs"]
     assert found >= {(kind, has_absent_split) for kind in kinds for has_absent_split in (False, True)}
-    assert {name for name, _ in found} >= {"renewal", "owed terms", "secant pairs", "secant correction"}
+    assert {name for name, _ in found} >= {"owed terms", "secant pairs", "secant correction"}
     moving = [stored for stored in rounds if any(stored.record["step"]["step"])]
     assert set(map(get_curvature, moving)) == set(CURVATURES)
     assert min(stored.record["summary"]["gap_estimate"] or math.inf for stored in moving) < 1e-8
