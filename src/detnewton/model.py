@@ -13,12 +13,15 @@ import msgspec
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
+from detnewton.objective.encoding import Encoding
 
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import ArrayLike
 
 MODEL_FORMAT_VERSION = 1
+ENCODED_FORMAT_VERSION = 2
+"""Of a model with an encoding, so that a reader which would ignore that key refuses the model."""
 
 
 class _FormatHeader(msgspec.Struct):
@@ -54,9 +57,15 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     standardize: bool = False
     window: int = 1
     half_life: float | None = None
+    encoding: Encoding | None = None
+    """How raw columns become `feature_names`. None if each feature is the numeric column of that name."""
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
+        if (self.encoding is not None) != (self.format_version == ENCODED_FORMAT_VERSION):
+            raise ValueError(f"encoding must be set if and only if format_version is {ENCODED_FORMAT_VERSION}")
+        if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
+            raise ValueError("feature_names are not the features of encoding")
         feature_count = len(self.feature_names)
         for field, values in (("coefficients", self.coefficients), ("standard_errors", self.standard_errors)):
             if values is not None and len(values) != feature_count:
@@ -71,9 +80,10 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
         """Parse and validate a model. Unknown keys are ignored; `source` names the content in errors."""
         try:
             format_version = msgspec.json.decode(content, type=_FormatHeader).format_version
-            if format_version != MODEL_FORMAT_VERSION:
+            if format_version not in (MODEL_FORMAT_VERSION, ENCODED_FORMAT_VERSION):
                 raise InputError(
-                    f"{source} has format_version {format_version}; this release reads {MODEL_FORMAT_VERSION}"
+                    f"{source} has format_version {format_version}; "
+                    f"this release reads {MODEL_FORMAT_VERSION} and {ENCODED_FORMAT_VERSION}"
                 )
             return msgspec.json.decode(content, type=cls)
         except (msgspec.DecodeError, UnicodeError) as error:
@@ -96,9 +106,16 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
         write_atomically(Path(path), self.encode_json())
 
     def list_terms(self) -> list[tuple[str, float]]:
-        """Return each input column with its coefficient. The offset column, if any, is last, with coefficient 1."""
+        """Return each feature with its coefficient. The offset column, if any, is last, with coefficient 1."""
         terms = list(zip(self.feature_names, self.coefficients, strict=True))
         return terms if self.offset_column is None else [*terms, (self.offset_column, 1.0)]
+
+    def list_input_columns(self) -> tuple[list[str], list[str]]:
+        """Return the raw columns that scoring reads: the numeric ones, with any offset last, and the categorical."""
+        offset_names = [] if self.offset_column is None else [self.offset_column]
+        if self.encoding is None:
+            return [*self.feature_names, *offset_names], []
+        return [*self.encoding.list_numeric_names(), *offset_names], self.encoding.list_categorical_names()
 
     def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
@@ -107,7 +124,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
         if offsets is None and self.offset_column is not None and not is_table(rows):
             raise InputError(f"the model was trained with offset column {self.offset_column!r}: pass offsets")
         terms = self.list_terms()
-        margins = compute_products(terms if offsets is None else terms[: len(self.feature_names)], rows)
+        margins = compute_products(terms if offsets is None else terms[: len(self.feature_names)], rows, self.encoding)
         margins += self.intercept
         if offsets is not None:
             margins += convert_offsets(offsets, len(margins))
@@ -118,8 +135,9 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
 
         `rows` is an array (row_count, feature_count) or one row, in the order of `feature_names`; or a data frame,
         Arrow table, structured array or mapping, whose columns are matched by name and may include others.
-        `offsets`, a number or an array (row_count,), replaces `offset_column`. A missing column, a null or a
-        non-finite value raises `InputError`.
+        `encoding` applies to such a table, whereas an array holds the features themselves.
+        `offsets`, a number or an array (row_count,), replaces `offset_column`. A missing column, or a null or
+        non-finite value that `encoding` does not allow, raises `InputError`.
         """
         from detnewton.scoring import compute_probabilities
 

@@ -2,13 +2,15 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from detnewton.errors import InputError
+from detnewton.objective.encoder import compute_feature, encode_categories
+from detnewton.objective.encoding import Encoding, InputColumn
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
 _BLOCK_VALUE_COUNT = 2**17
@@ -45,7 +47,8 @@ def _convert_to_numbers(values: Any, description: str) -> np.ndarray:
     try:
         array = np.ma.filled(values.astype(float), np.nan) if np.ma.isMaskedArray(values) else np.asarray(values)
         if array.dtype.kind == "O":
-            array = array.astype(np.float64)
+            # pandas has a null of its own, which NumPy cannot convert.
+            array = (np.where(values.isna(), np.nan, array) if hasattr(values, "isna") else array).astype(np.float64)
     except (TypeError, ValueError) as error:
         raise InputError(f"{description} must hold numbers and no nulls: {error}") from error
     if array.dtype.kind not in "biuf":
@@ -57,30 +60,43 @@ def is_table(rows: Any) -> bool:
     return _get_column_names(rows) is not None
 
 
-def compute_products(terms: Sequence[tuple[str, float]], rows: Any) -> np.ndarray:
-    """Return each row's sum of coefficient times value. A table is matched by name, an array by position."""
+def compute_products(terms: Sequence[tuple[str, float]], rows: Any, encoding: Encoding | None = None) -> np.ndarray:
+    """Return each row's sum of coefficient times value. A table is matched by name, an array by position.
+
+    With `encoding`, the first terms are its features, and a table holds its input columns.
+    """
     column_names = _get_column_names(rows)
     if column_names is None:
         return _multiply_matrix(terms, _convert_to_numbers(rows, "rows"))
-    columns = _read_columns([name for name, _ in terms], rows, column_names)
+    features = encoding.list_features() if encoding else []
+    inputs = [*(encoding.columns if encoding else ()), *(InputColumn(name) for name, _ in terms[len(features) :])]
+    columns = _read_columns(inputs, rows, column_names)
     row_count = len(next(iter(columns.values()), rows))
     for name, column in columns.items():
         if column.shape != (row_count,):
             raise InputError(f"column {name!r} must have shape ({row_count},), got {column.shape}")
-    products = sum_scaled_columns(((columns[name], coefficient) for name, coefficient in terms), row_count)
-    _check_finite(products, columns.items())
+    allows_missing = encoding is not None and encoding.allows_missing
+
+    def compute_terms() -> Iterator[tuple[str, np.ndarray]]:
+        for feature in features:
+            yield feature.column.name, compute_feature(feature, columns[feature.column.name], allows_missing)
+        yield from ((name, columns[name]) for name, _ in terms[len(features) :])
+
+    pairs = zip(compute_terms(), terms, strict=True)
+    products = sum_scaled_columns(((values, coefficient) for (_, values), (_, coefficient) in pairs), row_count)
+    _check_finite(products, compute_terms())
     return products
 
 
-def _read_columns(names: list[str], rows: Any, column_names: list[Any]) -> dict[str, np.ndarray]:
+def _read_columns(inputs: list[InputColumn], rows: Any, column_names: list[Any]) -> dict[str, np.ndarray]:
     """A name `NAME[i]` that is not a column is an element of the vector column `NAME`."""
-    present = set(column_names)
+    names, present = [column.name for column in inputs], set(column_names)
     parsed = {name: parse_element_name(name) for name in names if name not in present}
     elements = {name: element for name, element in parsed.items() if element and element[0] in present}
     _check_columns([elements[name][0] if name in elements else name for name in names], column_names)
     vectors = {name: _convert_to_elements(rows[name], name) for name in {name for name, _ in elements.values()}}
     columns = {}
-    for name in names:
+    for name, column in zip(names, inputs, strict=True):
         if name in elements:
             vector_name, index = elements[name]
             try:
@@ -89,8 +105,21 @@ def _read_columns(names: list[str], rows: Any, column_names: list[Any]) -> dict[
                 raise InputError(f"the model needs {name!r}, but the vectors in {vector_name!r} are shorter") from None
         else:
             values = rows[name]
-        columns[name] = np.atleast_1d(_convert_to_numbers(values, f"column {name!r}"))
+        if column.categories is None:
+            columns[name] = np.atleast_1d(_convert_to_numbers(values, f"column {name!r}"))
+        else:
+            columns[name] = _encode_cells(column, values)
     return columns
+
+
+def _encode_cells(column: InputColumn, values: Any) -> np.ndarray:
+    # NumPy would convert integers with nulls to floats, and would drop a mask.
+    method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
+    cells = getattr(values, method)() if method else values
+    try:
+        return encode_categories(column, cells if isinstance(cells, list | tuple | range) else [cells])
+    except TypeError as error:
+        raise InputError(f"column {column.name!r} must hold categories: {error}") from error
 
 
 def _convert_to_elements(values: Any, name: str) -> Any:

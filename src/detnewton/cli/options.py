@@ -94,8 +94,12 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     for option, text in (
         ("--features", "comma-separated names or glob patterns (default: all other columns)"),
         ("--exclude", "comma-separated names or glob patterns that are not features"),
+        ("--categorical", "comma-separated names or glob patterns of columns to one-hot encode"),
     ):
         group.add_argument(option, type=_split_list, action="extend", metavar="PATTERNS", help=text)
+    group.add_argument(
+        "--missing", choices=["indicator"], help="a null or NaN cell becomes 0, and sets an indicator feature"
+    )
     group.add_argument(
         "--negative-sampling-rate", type=float, metavar="RATE", help="share of non-clicks in the files (default: 1)"
     )

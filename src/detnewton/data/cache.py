@@ -13,6 +13,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSummary
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.encoding import Encoding
 
 FileKey = tuple[str, int, int | None]
 
@@ -20,6 +21,7 @@ FileKey = tuple[str, int, int | None]
 class ColumnKey(NamedTuple):
     settings: DataSettings
     feature_names: tuple[str, ...]
+    encoding: Encoding | None = None
 
 
 class SplitKey(NamedTuple):

@@ -1,5 +1,6 @@
 """Conversion of Arrow columns to validated NumPy arrays. Rows in messages count from 1, without the header."""
 
+import re
 from collections.abc import Iterator
 
 import numpy as np
@@ -7,6 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from detnewton.data.csv_header import GROUPED_INTEGER
+from detnewton.data.csv_rows import MISSING_VALUES
 from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
@@ -16,23 +18,35 @@ _NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBH
 _MIN_RELATIVE_RANGE = 1e-10
 """At this range, rounding to float64 changes a cell by about a millionth of the range."""
 _BOOLEAN_PATTERNS = {"1": "(?i)^(true|t|yes)$", "0": "(?i)^(false|f|no)$"}
+_MISSING_PATTERN = rf"(?i)^[\s\pZ]*({'|'.join(map(re.escape, sorted(MISSING_VALUES)))})[\s\pZ]*$"
 
 
-def read_values(span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
-    """Yield each column as a contiguous float32 or float64 array. Nulls are refused; NaN and infinity are not."""
+def read_values(span: RowSpan, names: list[str], *, allows_missing: bool = False) -> Iterator[np.ndarray]:
     for name, column in zip(names, span.read_columns(names), strict=True):
-        if column.type not in _NUMPY_TYPES:
-            column = _cast_to_float(column, name, span)
-        if column.null_count:
+        yield convert_column(column, name, span, allows_missing=allows_missing)
+
+
+def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_missing: bool) -> np.ndarray:
+    """Return a contiguous float32 or float64 array, which may hold NaN and infinity.
+
+    A null, or text that stands for one, is NaN if `allows_missing` is set, and is refused otherwise.
+    """
+    if allows_missing and pa.types.is_string(column.type) and _parse_numbers(column) is None:
+        column = pc.replace_substring_regex(column, _MISSING_PATTERN, "nan", max_replacements=1)
+    if column.type not in _NUMPY_TYPES:
+        column = _cast_to_float(column, name, span)
+    if column.null_count:
+        if not allows_missing:
             raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
-        dtype = _NUMPY_TYPES[column.type]
-        chunks = [
-            np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
-            for chunk in column.chunks
-            if len(chunk)
-        ]
-        values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
-        yield convert_to_float(values, name)
+        column = column.cast(pa.float32() if column.type == pa.float32() else pa.float64(), safe=False)
+        column = column.fill_null(np.nan)
+    dtype = _NUMPY_TYPES[column.type]
+    chunks = [
+        np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
+        for chunk in column.chunks
+        if len(chunk)
+    ]
+    return convert_to_float(chunks[0] if len(chunks) == 1 else np.concatenate(chunks), name)
 
 
 def convert_to_float(values: np.ndarray, name: str) -> np.ndarray:

@@ -3,6 +3,7 @@
 import glob
 import re
 from collections import Counter
+from collections.abc import Sequence
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
@@ -20,6 +21,7 @@ _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
 _UNNAMED_COLUMN = re.compile(r"Unnamed: \d+(\.\d+)*")
 """The name that pandas gives such an index when it reads the CSV file, and keeps when it writes the frame again."""
 _LISTED_NAME_COUNT = 8
+_TEXT_TYPES = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
 
 
 def get_role_columns(settings: DataSettings) -> list[str]:
@@ -31,7 +33,19 @@ def get_role_columns(settings: DataSettings) -> list[str]:
 
 
 def select_features(table: TableFile, settings: DataSettings) -> list[str]:
-    """Return the feature names in file order, after checking that every column in use can be read as numbers."""
+    """Return the input columns in file order, after checking their types. Without an encoding, each is a feature."""
+    names = list_selected_columns(table, settings)
+    categorical_names = select_categorical(names, settings)
+    check_columns(table, [name for name in names if name not in categorical_names], categorical_names)
+    return names
+
+
+def select_categorical(selected_names: list[str], settings: DataSettings) -> list[str]:
+    matched = _match_patterns(selected_names, settings.categorical, "categorical")
+    return [name for name in selected_names if name in matched]
+
+
+def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]:
     roles = get_role_columns(settings)
     check_columns(table, roles)
     skipped = {*map(table.resolve_name, roles), *(_list_index_columns(table) - set(settings.features))}
@@ -45,16 +59,15 @@ def select_features(table: TableFile, settings: DataSettings) -> list[str]:
         raise InputError(f"no feature is selected among the columns {format_names(table.schema.names)}")
     if len(names) > MAX_FEATURE_COUNT:
         raise InputError(f"{len(names)} features are selected, and the limit is {MAX_FEATURE_COUNT}")
-    check_columns(table, names)
     return names
 
 
-def check_columns(table: TableFile, names: list[str]) -> None:
-    """Raise `InputError` unless each of `names` occurs exactly once and has a numeric or boolean type."""
+def check_columns(table: TableFile, numeric_names: list[str], categorical_names: Sequence[str] = ()) -> None:
+    """Raise `InputError` unless each of the columns occurs exactly once and has a type that suits its use."""
     all_names = table.schema.names
     counts, types = Counter(all_names), dict(zip(all_names, table.schema.types, strict=True))
     requested_names: dict[str, str] = {}
-    for requested_name in names:
+    for index, requested_name in enumerate([*numeric_names, *categorical_names]):
         name = table.resolve_name(requested_name)
         if name in table.vector_types:
             raise InputError(f"column {name!r} holds vectors, expected one number in each row")
@@ -71,7 +84,10 @@ def check_columns(table: TableFile, names: list[str]) -> None:
                 f"column {name!r} must hold vectors of 1 to {MAX_FEATURE_COUNT} elements, but its first vector has "
                 "another length or it has no vector; convert or exclude it"
             )
-        if not table.is_text and not _is_numeric(types[name]):
+        if index >= len(numeric_names):
+            if not is_categorical_type(types[name]):
+                raise InputError(f"column {name!r} has type {types[name]}, expected text, numbers or booleans")
+        elif not table.is_text and not is_numeric_type(types[name]):
             raise InputError(
                 f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"
             )
@@ -127,7 +143,11 @@ def _match_names(names: list[str], pattern: str) -> set[str]:
     return {name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)}
 
 
-def _is_numeric(data_type: pa.DataType) -> bool:
+def is_categorical_type(data_type: pa.DataType) -> bool:
+    return is_numeric_type(data_type) or (data_type.value_type if pa.types.is_dictionary(data_type) else data_type) in _TEXT_TYPES
+
+
+def is_numeric_type(data_type: pa.DataType) -> bool:
     if pa.types.is_dictionary(data_type):
         data_type = data_type.value_type
     # The null type is what some writers give the columns of an empty table.

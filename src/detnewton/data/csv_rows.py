@@ -34,7 +34,7 @@ _ALL_DIALECTS: list[_Dialect] = [
     {"strict": False, "quoting": csv.QUOTE_NONE},
     {"strict": False},
 ]
-_MISSING_VALUES = {"", "na", "n/a", "nan", "null", "none", "\\n"}
+MISSING_VALUES = {"", "na", "n/a", "nan", "null", "none", "\\n"}
 
 
 def read_batches(
@@ -172,7 +172,7 @@ class _Block:
 
         def could_be_row(line: str) -> bool:
             cells = [cell.strip(BLANK_CHARACTERS) for cell in line.split(self._delimiter)]
-            count = sum(cell.lower() in _MISSING_VALUES or bool(NUMBER.fullmatch(cell)) for cell in cells)
+            count = sum(cell.lower() in MISSING_VALUES or bool(NUMBER.fullmatch(cell)) for cell in cells)
             return len(cells) >= self._field_count and count >= number_count
 
         if sum(could_be_row(self._get_line(index + offset)) for offset in range(line_count)) > 1:

@@ -1,66 +1,118 @@
 """A model as an ONNX graph.
 
-The graph uses core operators in float64. The ONNX-ML `LinearClassifier` stores float32 coefficients, whose rounding
-error exceeds the whole margin when a column's mean is large compared with its deviation.
+The graph computes in float64. The ONNX-ML `LinearClassifier` stores float32 coefficients, whose rounding error exceeds
+the whole margin when a column's mean is large compared with its deviation. Only the lookup of categories needs ONNX-ML.
 """
 
 import json
+from typing import Any
 
 import numpy as np
 import onnx
 from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
 
+from detnewton.export.coefficients import CategoryTable, InputCoefficients, group_coefficients
 from detnewton.export.verification import verify_scores
-from detnewton.model import MODEL_FORMAT_VERSION, Model
+from detnewton.model import Model
 
 _OPSET_VERSION = 13
+_ML_DOMAIN = "ai.onnx.ml"
+_ML_OPSET_VERSION = 2
 _IR_VERSION = 7
 
 
+class _GraphBuilder:
+    """Each method returns the name of the value that it adds. No name comes from the model."""
+
+    def __init__(self) -> None:
+        self.nodes: list[onnx.NodeProto] = []
+        self.constants: list[TensorProto] = []
+
+    def add_constant(self, values: Any, dtype: type = np.float64, name: str = "") -> str:
+        self.constants.append(numpy_helper.from_array(np.array(values, dtype), name or f"c{len(self.constants)}"))
+        return self.constants[-1].name
+
+    def add_node(self, operator: str, *inputs: str, output: str = "", **attributes: Any) -> str:
+        output = output or f"{operator.lower()}{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, inputs, [output], **attributes))
+        return output
+
+
+def _add_numeric_terms(builder: _GraphBuilder, coefficients: InputCoefficients) -> str:
+    numeric = builder.add_constant(coefficients.numeric, name="coefficients")
+    if not coefficients.missing:
+        return builder.add_node("MatMul", "features", numeric)
+    # A missing offset makes the margin NaN.
+    missing = builder.add_constant([*coefficients.missing, np.nan][: len(coefficients.numeric)])
+    is_missing = builder.add_node("Not", builder.add_node("Equal", "features", "features"))
+    terms = builder.add_node("Where", is_missing, missing, builder.add_node("Mul", "features", numeric))
+    return builder.add_node("ReduceSum", terms, builder.add_constant([1], np.int64), keepdims=0)
+
+
+def _add_category_term(builder: _GraphBuilder, index: int, table: CategoryTable) -> str:
+    if not table.coefficients:
+        table = CategoryTable({"": table.other_coefficient}, table.other_coefficient)  # LabelEncoder needs a key.
+    indices = builder.add_node(
+        "LabelEncoder",
+        builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1),
+        domain=_ML_DOMAIN,
+        keys_strings=list(table.coefficients),
+        values_int64s=range(len(table.coefficients)),
+        default_int64=len(table.coefficients),
+    )
+    values = builder.add_constant([*table.coefficients.values(), table.other_coefficient])
+    return builder.add_node("Gather", values, indices)
+
+
 def _build_graph(model: Model) -> onnx.ModelProto:
-    terms = model.list_terms()
+    builder, coefficients = _GraphBuilder(), group_coefficients(model)
+    numeric_names, categorical_names = model.list_input_columns()
+    terms = [_add_numeric_terms(builder, coefficients)] if numeric_names else []
+    terms += [_add_category_term(builder, index, table) for index, table in enumerate(coefficients.categorical)]
+    products = terms[0] if len(terms) == 1 else builder.add_node("Sum", *terms)
+    builder.add_node("Add", products, builder.add_constant(model.intercept, name="intercept"), output="margin")
+    # ONNX Runtime's Sigmoid has a small absolute error, but a large relative error in the lower tail.
+    inverse_odds, one = builder.add_node("Exp", builder.add_node("Neg", "margin")), builder.add_constant(1.0)
+    builder.add_node("Div", one, builder.add_node("Add", inverse_odds, one), output="probability")
+    inputs = (("features", TensorProto.DOUBLE, numeric_names), ("categories", TensorProto.STRING, categorical_names))
     graph = helper.make_graph(
-        nodes=[
-            helper.make_node("MatMul", ["features", "coefficients"], ["products"]),
-            helper.make_node("Add", ["products", "intercept"], ["margin"]),
-            # ONNX Runtime's Sigmoid has a small absolute error, but a large relative error in the lower tail.
-            helper.make_node("Neg", ["margin"], ["negated_margin"]),
-            helper.make_node("Exp", ["negated_margin"], ["inverse_odds"]),
-            helper.make_node("Add", ["inverse_odds", "one"], ["inverse_probability"]),
-            helper.make_node("Div", ["one", "inverse_probability"], ["probability"]),
-        ],
+        nodes=builder.nodes,
         name="logistic_regression",
-        inputs=[helper.make_tensor_value_info("features", TensorProto.DOUBLE, ["row_count", len(terms)])],
+        inputs=[
+            helper.make_tensor_value_info(name, element_type, ["row_count", len(columns)])
+            for name, element_type, columns in inputs
+            if columns
+        ],
         outputs=[
             helper.make_tensor_value_info(name, TensorProto.DOUBLE, ["row_count"]) for name in ("probability", "margin")
         ],
-        initializer=[
-            numpy_helper.from_array(np.array([coefficient for _, coefficient in terms], np.float64), "coefficients"),
-            numpy_helper.from_array(np.array(model.intercept, np.float64), "intercept"),
-            numpy_helper.from_array(np.array(1.0), "one"),
-        ],
+        initializer=builder.constants,
     )
-    exported = helper.make_model(
-        graph,
-        producer_name="detnewton",
-        model_version=model.version,
-        ir_version=_IR_VERSION,
-        opset_imports=[helper.make_opsetid("", _OPSET_VERSION)],
-    )
+    opsets = [helper.make_opsetid("", _OPSET_VERSION)]
     properties = {
-        "format_version": str(MODEL_FORMAT_VERSION),
-        "input_columns": json.dumps([name for name, _ in terms]),
+        "format_version": str(model.format_version),
+        "input_columns": json.dumps(numeric_names),
         "snapshot": model.snapshot,
     }
+    if categorical_names:
+        opsets.append(helper.make_opsetid(_ML_DOMAIN, _ML_OPSET_VERSION))
+        properties["categorical_columns"] = json.dumps(categorical_names)
+    exported = helper.make_model(
+        graph, producer_name="detnewton", model_version=model.version, ir_version=_IR_VERSION, opset_imports=opsets
+    )
     helper.set_model_props(exported, properties)
     return exported
 
 
 def encode_onnx(model: Model) -> bytes:
-    """Return a graph from `features` (row_count, term_count), ordered as `model.list_terms()`, to `probability`."""
+    """Return a graph from `features` and `categories`, ordered as `model.list_input_columns()`, to `probability`."""
     content: bytes = _build_graph(model).SerializeToString()
     onnx.checker.check_model(content, full_check=True)
     evaluator = ReferenceEvaluator(content)
-    verify_scores(model, lambda rows: np.asarray(evaluator.run(["probability"], {"features": rows}))[0], "ONNX")
+
+    def predict(numbers: np.ndarray, categories: np.ndarray) -> np.ndarray:
+        return np.array(evaluator.run(["probability"], {"features": numbers, "categories": categories}))[0]  # type: ignore[no-any-return]
+
+    verify_scores(model, predict, "ONNX")
     return content

@@ -5,7 +5,9 @@ from collections.abc import Callable
 import numpy as np
 
 from detnewton.errors import DetnewtonError
+from detnewton.export.coefficients import group_coefficients
 from detnewton.model import Model
+from detnewton.objective.encoder import MISSING_CATEGORY, list_spellings
 
 _PROBE_ROW_COUNT = 256
 _RELATIVE_TOLERANCE = 1e-9
@@ -16,21 +18,45 @@ def build_probe_rows(model: Model) -> np.ndarray:
 
     The values cancel the intercept, however large it is, as the values of an uncentred column do.
     """
-    coefficients = np.array([coefficient for _, coefficient in model.list_terms()])
+    return _draw_numbers([coefficient for _, coefficient in model.list_terms()], model.intercept, _PROBE_ROW_COUNT)
+
+
+def verify_scores(model: Model, predict: Callable[[np.ndarray, np.ndarray], np.ndarray], format_name: str) -> None:
+    """Raise `DetnewtonError` unless `predict` agrees with `model`.
+
+    `predict` receives a matrix of numbers and a matrix of strings, with the columns of `model.list_input_columns()`.
+    """
+    numeric_names, categorical_names = model.list_input_columns()
+    numbers, categories = _build_probe_inputs(model)
+    columns = dict(zip([*numeric_names, *categorical_names], [*numbers.T, *categories.T], strict=True))
+    expected, actual = model.predict_proba(columns), predict(numbers, categories)
+    # The second term is the rounding error of a margin whose terms cancel the intercept.
+    tolerance = _RELATIVE_TOLERANCE + 1e-14 * abs(model.intercept)
+    if actual.shape != expected.shape or not np.allclose(actual, expected, rtol=tolerance, atol=1e-300):
+        raise DetnewtonError(f"the {format_name} export does not score as model version {model.version} does")
+
+
+def _draw_numbers(coefficients: list[float], intercept: float, row_count: int) -> np.ndarray:
     is_effective = np.abs(coefficients) > 1e-200
     term_count = max(1, int(is_effective.sum()))
-    noise = np.random.default_rng(0).normal(size=(_PROBE_ROW_COUNT, len(coefficients)))
-    products = noise / np.sqrt(term_count) - model.intercept / term_count
+    noise = np.random.default_rng(0).normal(size=(row_count, len(coefficients)))
+    products = noise / np.sqrt(term_count) - intercept / term_count
     rows: np.ndarray = products / np.where(is_effective, coefficients, 1)
     return rows
 
 
-def verify_scores(model: Model, predict: Callable[[np.ndarray], np.ndarray], format_name: str) -> None:
-    """Raise `DetnewtonError` unless `predict`, given the columns of `model.list_terms()`, agrees with `model`."""
-    rows = build_probe_rows(model)
-    expected = model.predict_proba({name: values for (name, _), values in zip(model.list_terms(), rows.T, strict=True)})
-    actual = predict(rows)
-    # The second term is the rounding error of a margin whose terms cancel the intercept.
-    tolerance = _RELATIVE_TOLERANCE + 1e-14 * abs(model.intercept)
-    if actual.shape != expected.shape or not np.allclose(actual, expected, rtol=tolerance, atol=0):
-        raise DetnewtonError(f"the {format_name} export does not score as model version {model.version} does")
+def _build_probe_inputs(model: Model) -> tuple[np.ndarray, np.ndarray]:
+    """The rows have every spelling of every category, an unseen category, and missing cells where they are allowed."""
+    if (encoding := model.encoding) is None:
+        return build_probe_rows(model), np.empty((_PROBE_ROW_COUNT, 0), object)
+    spellings = [
+        [*(text for item in column.categories for text in list_spellings(item)), MISSING_CATEGORY, "unseen category"]
+        for column in encoding.columns
+        if column.categories is not None
+    ]
+    row_count = max([_PROBE_ROW_COUNT, *map(len, spellings)])
+    categories = np.array([[texts[row % len(texts)] for texts in spellings] for row in range(row_count)], object)
+    numbers = _draw_numbers(group_coefficients(model).numeric, model.intercept, row_count)
+    for index in range(len(encoding.list_numeric_names()) if encoding.allows_missing else 0):
+        numbers[index % (row_count // 2), index] = np.nan
+    return numbers, categories

@@ -2,7 +2,7 @@
 
 import enum
 import math
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
@@ -42,6 +42,14 @@ class DataSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """Share of non-clicks kept in the files. The loader subtracts its logarithm from every row's offset."""
     holdout_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
     """Share of rows withheld from training for the release gate, chosen by a hash of the row index."""
+    missing: Literal["indicator"] | None = None
+    """With "indicator", a null or NaN cell becomes 0 and sets an indicator feature."""
+    categorical: tuple[str, ...] = ()
+    """Names or glob patterns of the selected columns that are one-hot encoded."""
+
+    @property
+    def needs_encoding(self) -> bool:
+        return self.missing is not None or bool(self.categorical)
 
 
 class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -2,6 +2,9 @@
 
 import msgspec
 
+MAX_ERROR_LENGTH = 2000
+"""Of the cause that a worker reports for a file."""
+
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
     """One data file. Copies on different machines have equal entries."""

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
-from detnewton.model import Model
+from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
@@ -143,6 +143,8 @@ class ClosedRound:
             standardize=settings.standardize,
             window=settings.window,
             half_life=settings.half_life,
+            encoding=checkpoint.encoding,
+            format_version=ENCODED_FORMAT_VERSION if checkpoint.encoding else MODEL_FORMAT_VERSION,
         )
         if update.standard_errors is None:
             return model

@@ -12,6 +12,8 @@ import numpy as np
 
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize, SplitSummary
+from detnewton.objective.encoding import Encoding
+from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
 
 PROGRESS_INTERVAL_SECONDS = 0.2
@@ -74,6 +76,9 @@ class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     feature_names: list[str]
     """In the order of every array on the wire."""
     splits: dict[int, Split]
+    encoding: Encoding | None = None
+    profiled_splits: dict[int, Split] = {}
+    """Set only before the encoding is chosen. `splits` is then empty, and `feature_names` are the input columns."""
 
 
 class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
@@ -95,6 +100,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     worker: str
     loaded: dict[int, SplitSummary] = {}
     failures: dict[int, SplitFailure] = {}
+    profiles: dict[int, SplitProfile] = {}
     round_number: int = 0
     """Of the request that it is working on, or has just answered."""
     completed_share: float = 0.0

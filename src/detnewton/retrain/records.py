@@ -13,6 +13,7 @@ from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value
 from detnewton.formats.gate_baseline import GateBaseline
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
+from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.start import change_splits
@@ -41,6 +42,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The cause for each split whose content was refused."""
     worker_count: int = 0
     gate_baseline: GateBaseline | None
+    encoding: Encoding | None = None
 
     def decode_table(self) -> SplitTable:
         return SplitTable.decode_blob(self.split_table, self.snapshots, self.optimizer.settings)

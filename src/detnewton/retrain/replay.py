@@ -134,6 +134,7 @@ def _verify_coverage(record: RoundRecord, spec: RetrainSpec, table: SplitTable, 
 def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, result: Parent) -> None:
     model = record.model
     _require(model.feature_names == parent.checkpoint.feature_names, "P5: the model's features are not the retrain's")
+    _require(model.encoding == parent.checkpoint.encoding, "P5: the model's encoding is not the retrain's")
     coefficients = np.zeros(len(model.coefficients))
     coefficients[find_file_order(model.feature_names)] = model.coefficients
     verify_step(state, parent.reference, record.inputs, record.step, coefficients, model.intercept, result.reference)

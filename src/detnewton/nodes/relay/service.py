@@ -148,7 +148,7 @@ class Relay:
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
-        is_urgent = isinstance(message, Inventory) or bool(message.failures)
+        is_urgent = isinstance(message, Inventory) or bool(message.failures or message.profiles)
         delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
         self._reports.append(message)
         self._report_deadline = min(self._report_deadline, time.monotonic() + delay_seconds)

@@ -4,6 +4,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import groupby
 
+from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files
@@ -78,11 +79,13 @@ def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataS
         try:
             names, has_rows = read_feature_names(file, settings)
         except DetnewtonError as error:
-            errors.append(error)
+            errors.append((error, file))
             if len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
                 break
         else:
             listing.feature_names = names if has_rows else listing.feature_names or names
             if has_rows:
                 return
-    listing.schema_error = errors[0] if errors and not listing.feature_names else None
+    if errors and not listing.feature_names:
+        cause, file = errors[0]
+        listing.schema_error = explain_error(cause, file, settings) if isinstance(cause, InputError) else cause

@@ -1,0 +1,106 @@
+"""After a file was refused: every selected column that needs `missing`, `categorical` or `exclude`, in one message."""
+
+import glob
+import shlex
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+
+import numpy as np
+
+from detnewton.data import cells
+from detnewton.data.columns import format_names, is_categorical_type, is_numeric_type, list_selected_columns
+from detnewton.data.columns import select_categorical
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.snapshots import DataFile
+from detnewton.data.tables import RowSpan, open_table
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
+
+ADVICE_PREFIX = ". Not every selected column is a number in every row: "
+
+_DESCRIPTIONS = {"missing": "missing cells in", "categorical": "text in", "exclude": "an unsupported type in"}
+"""By the option that a column needs. A later option supersedes an earlier one."""
+
+
+def find_needed_options(
+    file: DataFile, settings: DataSettings, split: Split | None = None, names: Collection[str] | None = None
+) -> list[tuple[str, str]]:
+    """Return (column, option) pairs for the readable rows of `split`, or of the file. `names` limits the columns."""
+    needed = []
+    with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
+        table = open_table(file)
+        types = dict(zip(table.schema.names, table.schema.types, strict=True))
+        selected = list_selected_columns(table, settings) if names is None else [n for n in types if n in names]
+        categorical_names = select_categorical(selected, settings)
+        numeric_names = []
+        for name in selected:
+            if not is_categorical_type(types[name]):
+                needed.append((name, "exclude"))
+            elif name not in categorical_names:
+                if table.is_text or is_numeric_type(types[name]):
+                    numeric_names.append(name)
+                else:
+                    needed.append((name, "categorical"))
+        names_to_read = list(numeric_names)
+        for span in read_split_spans(table, names_to_read, split) if split else table.read_spans(names_to_read):
+            for name, option in list(_inspect_cells(span, numeric_names, table.is_text)):
+                if option == "categorical":
+                    numeric_names.remove(name)
+                if (name, option) not in needed and not (option == "missing" and settings.missing):
+                    needed.append((name, option))
+    return needed
+
+
+def add_advice(
+    message: str, needed: Iterable[tuple[str, str]], settings: DataSettings, max_length: int | None = None
+) -> str:
+    """Replace the advice in `message`. Lists of columns are abbreviated to fit `max_length`, but the options are not."""
+    options: dict[str, str] = {}
+    for name, option in needed:
+        options[name] = max(options.get(name, option), option, key=list(_DESCRIPTIONS).index)
+    groups = {option: [name for name in options if options[name] == option] for option in _DESCRIPTIONS}
+    groups = {option: names for option, names in groups.items() if names}
+    if not groups:
+        return message
+    arguments = " ".join(_format_option(option, names, settings) for option, names in groups.items())
+    for format_list in (repr, format_names):
+        findings = "; ".join(f"{_DESCRIPTIONS[option]} {format_list(names)}" for option, names in groups.items())
+        result = f"{message.partition(ADVICE_PREFIX)[0]}{ADVICE_PREFIX}{findings}. To train on it, add {arguments}"
+        if max_length is None or len(result) <= max_length:
+            break
+    return result
+
+
+def explain_error(
+    error: InputError,
+    file: DataFile,
+    settings: DataSettings,
+    split: Split | None = None,
+    names: Collection[str] | None = None,
+) -> InputError:
+    """Return `error` with the advice for the rows that caused it. The arguments are those of `find_needed_options`."""
+    needed = find_needed_options(file, settings, split, names)
+    return InputError(add_advice(str(error), needed, settings, MAX_ERROR_LENGTH))
+
+
+def _inspect_cells(span: RowSpan, names: list[str], is_text: bool) -> Iterator[tuple[str, str]]:
+    for name, column in zip(names, span.read_columns(names), strict=True):
+        try:
+            values = cells.convert_column(column, name, span, allows_missing=True)
+        except InputError:
+            if is_text:
+                yield name, "categorical"
+        else:
+            if np.isnan(values).any():
+                yield name, "missing"
+
+
+def _format_option(option: str, names: list[str], settings: DataSettings) -> str:
+    if option == "missing":
+        return "--missing indicator"
+    # A retrain's option replaces the cluster's setting, so it repeats that. A comma would divide a name.
+    patterns = [glob.escape(name).replace(",", "?") if "," in name else name for name in names]
+    value = ",".join([*getattr(settings, option), *patterns])
+    return f"--{option}{'=' if value.startswith('-') else ' '}{shlex.quote(value)}"

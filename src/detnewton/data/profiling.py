@@ -1,0 +1,73 @@
+"""One pass over a split that counts its categories and finds its missing cells."""
+
+import math
+from collections import Counter
+from collections.abc import Callable
+
+import numpy as np
+import pyarrow as pa
+
+from detnewton.data import cells
+from detnewton.data.columns import check_columns, get_role_columns, select_categorical
+from detnewton.data.encoded_columns import factorize_column
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.row_ranges import read_split_spans
+from detnewton.data.snapshots import DataFile
+from detnewton.data.tables import open_table
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import Split, SplitSize
+from detnewton.objective.encoder import MISSING_CATEGORY, convert_to_category
+from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
+
+_MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
+"""Kept for each column between spans."""
+
+
+def profile_split(
+    file: DataFile,
+    split: Split,
+    settings: DataSettings,
+    column_names: list[str],
+    report_progress: Callable[[], None] = lambda: None,
+) -> SplitProfile:
+    """Profile those of `column_names` that the file has. `report_progress` follows each column; it may raise to abort.
+
+    Raise `InputError` or `DataUnavailableError`, as loading does.
+    """
+    with translate_read_errors(f"file {file.path}"):
+        table = open_table(file)
+    counts: dict[str, Counter[str]] = {name: Counter() for name in select_categorical(column_names, settings)}
+    stored_names = set(table.schema.names)
+    categorical_names = [name for name in counts if name in stored_names]
+    numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
+    role_names = [name for name in get_role_columns(settings) if name == settings.weight]
+    missing_columns, row_count, weight_sums = set(), 0, []
+    with translate_read_errors(f"file {table.path}"):
+        check_columns(table, [*role_names, *numeric_names], categorical_names)
+        for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
+            row_count += span.row_count
+            weight_sums.append(cells.read_weights(span, *role_names).sum() if role_names else span.row_count)
+            names = [name for name in numeric_names if name not in missing_columns]
+            for name, values in zip(names, cells.read_values(span, names, allows_missing=True), strict=True):
+                if np.isnan(values).any():
+                    missing_columns.add(name)
+                report_progress()
+            for name, column in zip(categorical_names, span.read_columns(categorical_names), strict=True):
+                _add_counts(counts[name], column)
+                if counts[name].pop(MISSING_CATEGORY, 0):
+                    missing_columns.add(name)
+                if len(counts[name]) > _MAX_PENDING_CATEGORY_COUNT:
+                    counts[name] = Counter(truncate_counts(counts[name], _MAX_PENDING_CATEGORY_COUNT))
+                report_progress()
+    return SplitProfile(
+        size=SplitSize(row_count, math.fsum(weight_sums)),
+        category_counts={name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in counts.items()},
+        missing_columns=sorted(missing_columns),
+    )
+
+
+def _add_counts(counts: Counter[str], column: pa.ChunkedArray) -> None:
+    values, indices = factorize_column(column)
+    for value, count in zip(values, np.bincount(indices, minlength=len(values)).tolist(), strict=True):
+        if count and len(category := convert_to_category(value)) <= MAX_CATEGORY_LENGTH:
+            counts[category] += count

@@ -1,0 +1,67 @@
+"""How a model's input columns become its features. `objective.encoder` applies it.
+
+A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=other`. A column name that contains `=` or
+`"` is quoted too, so two features never share a name, and a name does not depend on the other features.
+"""
+
+import enum
+import json
+from typing import NamedTuple
+
+import msgspec
+
+
+class FeatureKind(enum.Enum):
+    NUMBER = enum.auto()
+    CATEGORY = enum.auto()
+    OTHER = enum.auto()
+    """1 for a rare or unseen category."""
+    MISSING = enum.auto()
+
+
+class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
+    name: str
+    categories: tuple[str, ...] | None = None
+    """None for a numeric column."""
+    has_indicator: bool = False
+    """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
+
+    def list_features(self) -> list["Feature"]:
+        prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name
+        if self.categories is None:
+            features = [(prefix, FeatureKind.NUMBER)]
+        else:
+            features = [(f"{prefix}={_quote_text(category)}", FeatureKind.CATEGORY) for category in self.categories]
+            features.append((f"{prefix}=other", FeatureKind.OTHER))
+        features += [(f"{prefix}=missing", FeatureKind.MISSING)] * self.has_indicator
+        return [Feature(name, kind, self, offset) for offset, (name, kind) in enumerate(features)]
+
+
+class Feature(NamedTuple):
+    name: str
+    kind: FeatureKind
+    column: InputColumn
+    offset: int
+    """Its index among the features of `column`."""
+
+
+class Encoding(msgspec.Struct, frozen=True, kw_only=True):
+    columns: tuple[InputColumn, ...]
+    allows_missing: bool = False
+    """A null or NaN in a numeric column is 0. Otherwise it is an error."""
+
+    def list_features(self) -> list[Feature]:
+        return [feature for column in self.columns for feature in column.list_features()]
+
+    def list_feature_names(self) -> list[str]:
+        return [feature.name for feature in self.list_features()]
+
+    def list_numeric_names(self) -> list[str]:
+        return [column.name for column in self.columns if column.categories is None]
+
+    def list_categorical_names(self) -> list[str]:
+        return [column.name for column in self.columns if column.categories is not None]
+
+
+def _quote_text(text: str) -> str:
+    return json.dumps(text, ensure_ascii=False)
