@@ -66,6 +66,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"encoding must be set if and only if format_version is {ENCODED_FORMAT_VERSION}")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
             raise ValueError("feature_names are not the features of encoding")
+        if self.encoding is not None and self.offset_column in self.feature_names:
+            raise ValueError(f"offset_column {self.offset_column!r} is also the name of a feature")
         feature_count = len(self.feature_names)
         for field, values in (("coefficients", self.coefficients), ("standard_errors", self.standard_errors)):
             if values is not None and len(values) != feature_count:

@@ -49,7 +49,7 @@ def test_degenerate_coefficients_pass_verification(tmp_path, export_format, coef
 )
 def test_verification_detects_a_wrong_or_rounded_coefficient(coefficients):
     with pytest.raises(DetnewtonError, match="does not score as model version 12"):
-        verify_scores(MODEL, lambda rows: expit(rows @ coefficients + MODEL.intercept), "test")
+        verify_scores(MODEL, lambda rows, _: expit(rows @ coefficients + MODEL.intercept), "test")
 
 
 def test_missing_library_names_the_extra_and_writes_nothing(tmp_path, monkeypatch):

@@ -18,3 +18,10 @@ def build_model(**fields):
         "pooled_round_count": 0,
     }
     return Model(**defaults | fields)
+
+
+def build_encoded_model(encoding, **fields):
+    """The coefficients are distinct."""
+    names = encoding.list_feature_names()
+    coefficients = [(-1) ** index * (1 + index % 7) / (8 + index) for index in range(len(names))]
+    return build_model(feature_names=names, coefficients=coefficients, encoding=encoding, format_version=2, **fields)

@@ -58,9 +58,12 @@ def train_model(
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
         retrain_id = _start_retrain(cluster, str(location), initial_model)
-        status = _follow_retrain(cluster, retrain_id, on_status)
-        if status.is_input_error:
-            raise InputError(status.reason)
+        try:
+            status = _follow_retrain(cluster, retrain_id, on_status)
+        except InputError as error:
+            from detnewton.data.encoding_advice import extend_advice
+
+            raise extend_advice(error, str(location), settings) from None
         if (version := status.version) is None:
             raise DetnewtonError(status.reason)
         model = _call_with_retries(cluster, lambda: cluster.client.get_model(version))
@@ -110,6 +113,8 @@ def _follow_retrain(
     while (status := _call_with_retries(cluster, follow_until_health_check)).state not in FINISHED_STATES:
         if status.progress and status.progress.shard_errors:
             raise InputError(next(iter(status.progress.shard_errors.values())))
+    if status.is_input_error:
+        raise InputError(status.reason)
     return status
 
 

@@ -144,7 +144,10 @@ def _match_names(names: list[str], pattern: str) -> set[str]:
 
 
 def is_categorical_type(data_type: pa.DataType) -> bool:
-    return is_numeric_type(data_type) or (data_type.value_type if pa.types.is_dictionary(data_type) else data_type) in _TEXT_TYPES
+    return (
+        is_numeric_type(data_type)
+        or (data_type.value_type if pa.types.is_dictionary(data_type) else data_type) in _TEXT_TYPES
+    )
 
 
 def is_numeric_type(data_type: pa.DataType) -> bool:

@@ -12,11 +12,11 @@ import pyarrow as pa
 from detnewton.data import cells
 from detnewton.data.table_file import RowSpan
 from detnewton.objective.encoder import compute_feature, encode_categories
-from detnewton.objective.encoding import Encoding, InputColumn
+from detnewton.objective.encoding import Encoding, Feature, InputColumn
 
 
 def encode_span(span: RowSpan, encoding: Encoding | None) -> RowSpan:
-    """Return a span that reads features by name. `span` must be able to read their input columns."""
+    """Return a span that reads the features from their input columns, and other columns as they are."""
     return span if encoding is None else replace(span, read_columns=_FeatureReader(span, encoding).read_columns)
 
 
@@ -47,7 +47,12 @@ class _FeatureReader:
         self._offsets: dict[str, np.ndarray] = {}
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:
-        selected = (self._features[name] for name in names)
+        stored_columns = self._span.read_columns([name for name in names if name not in self._features])
+        feature_columns = self._read_features([self._features[name] for name in names if name in self._features])
+        for name in names:
+            yield next(feature_columns if name in self._features else stored_columns)
+
+    def _read_features(self, selected: list[Feature]) -> Iterator[pa.ChunkedArray]:
         groups = [(column, list(group)) for column, group in groupby(selected, lambda feature: feature.column)]
         numeric_names = [column.name for column, _ in groups if column.categories is None]
         numbers = cells.read_values(self._span, numeric_names, allows_missing=self._allows_missing)

@@ -1,30 +1,39 @@
 """After a file was refused: every selected column that needs `missing`, `categorical` or `exclude`, in one message."""
 
 import glob
+import os
 import shlex
 from collections.abc import Collection, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import chain
 
 import numpy as np
 
 from detnewton.data import cells
-from detnewton.data.columns import format_names, is_categorical_type, is_numeric_type, list_selected_columns
-from detnewton.data.columns import select_categorical
+from detnewton.data.columns import (
+    format_names,
+    is_categorical_type,
+    is_numeric_type,
+    list_selected_columns,
+    select_categorical,
+)
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
-from detnewton.data.snapshots import DataFile
+from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
 
-ADVICE_PREFIX = ". Not every selected column is a number in every row: "
+_ADVICE_PREFIX = ". Not every selected column is a number in every row: "
 
 _DESCRIPTIONS = {"missing": "missing cells in", "categorical": "text in", "exclude": "an unsupported type in"}
 """By the option that a column needs. A later option supersedes an earlier one."""
 
 
-def find_needed_options(
+def _find_needed_options(
     file: DataFile, settings: DataSettings, split: Split | None = None, names: Collection[str] | None = None
 ) -> list[tuple[str, str]]:
     """Return (column, option) pairs for the readable rows of `split`, or of the file. `names` limits the columns."""
@@ -53,10 +62,10 @@ def find_needed_options(
     return needed
 
 
-def add_advice(
+def _add_advice(
     message: str, needed: Iterable[tuple[str, str]], settings: DataSettings, max_length: int | None = None
 ) -> str:
-    """Replace the advice in `message`. Lists of columns are abbreviated to fit `max_length`, but the options are not."""
+    """Replace the advice in `message`. Lists of columns, but not the options, are abbreviated to `max_length`."""
     options: dict[str, str] = {}
     for name, option in needed:
         options[name] = max(options.get(name, option), option, key=list(_DESCRIPTIONS).index)
@@ -67,7 +76,7 @@ def add_advice(
     arguments = " ".join(_format_option(option, names, settings) for option, names in groups.items())
     for format_list in (repr, format_names):
         findings = "; ".join(f"{_DESCRIPTIONS[option]} {format_list(names)}" for option, names in groups.items())
-        result = f"{message.partition(ADVICE_PREFIX)[0]}{ADVICE_PREFIX}{findings}. To train on it, add {arguments}"
+        result = f"{message.partition(_ADVICE_PREFIX)[0]}{_ADVICE_PREFIX}{findings}. To train on it, add {arguments}"
         if max_length is None or len(result) <= max_length:
             break
     return result
@@ -80,9 +89,18 @@ def explain_error(
     split: Split | None = None,
     names: Collection[str] | None = None,
 ) -> InputError:
-    """Return `error` with the advice for the rows that caused it. The arguments are those of `find_needed_options`."""
-    needed = find_needed_options(file, settings, split, names)
-    return InputError(add_advice(str(error), needed, settings, MAX_ERROR_LENGTH))
+    """Return `error` with the advice for the rows that caused it. The arguments are those of `_find_needed_options`."""
+    needed = _find_needed_options(file, settings, split, names)
+    return InputError(_add_advice(str(error), needed, settings, MAX_ERROR_LENGTH))
+
+
+def extend_advice(error: InputError, location: str, settings: DataSettings) -> InputError:
+    """If `error` has the advice for one file, return it with the advice for all files of `location`."""
+    if _ADVICE_PREFIX not in str(error):
+        return error
+    with ThreadPoolExecutor(os.cpu_count()) as executor:
+        needed = executor.map(partial(_find_needed_options, settings=settings), find_files(location))
+        return InputError(_add_advice(str(error), chain.from_iterable(needed), settings))
 
 
 def _inspect_cells(span: RowSpan, names: list[str], is_text: bool) -> Iterator[tuple[str, str]]:

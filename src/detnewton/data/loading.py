@@ -16,6 +16,7 @@ import xxhash
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, format_names, get_role_columns, select_features
+from detnewton.data.encoded_columns import encode_span
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
@@ -28,6 +29,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, has
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.encoding import Encoding, group_feature_names
 
 _TASK_CELL_COUNT = 2**22
 _ROW_BYTES = 64
@@ -80,8 +82,15 @@ class SplitReader:
     ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
 
-    def __init__(self, file: DataFile, split: Split, settings: DataSettings, feature_names: Sequence[str]) -> None:
-        self.file, self._split, self._settings = file, split, settings
+    def __init__(
+        self,
+        file: DataFile,
+        split: Split,
+        settings: DataSettings,
+        feature_names: Sequence[str],
+        encoding: Encoding | None = None,
+    ) -> None:
+        self.file, self._split, self._settings, self._encoding = file, split, settings, encoding
         self._feature_count = len(feature_names)
         self._negative_labels: set[int] = set()
         with translate_read_errors(f"file {file.path}"):
@@ -90,11 +99,13 @@ class SplitReader:
         with translate_read_errors(self._context):
             types = dict(zip(table.schema.names, table.schema.types, strict=True))
             indexes = {name: index for index, name in enumerate(feature_names)}
-            self._columns = {name: indexes[name] for name in types if name in indexes}
+            features = group_feature_names(feature_names, encoding)
+            self._input_names = [name for name in types if name in features]
+            self._columns = {feature: indexes[feature] for name in self._input_names for feature in features[name]}
             """The index of each feature that the file has, in file order."""
-            self._absent_columns = [index for name, index in indexes.items() if name not in types]
-            self._mismatch = self._find_mismatch(feature_names)
-        wide_column_count = sum(types[name] not in _EXACT_TYPES for name in self._columns)
+            self._absent_columns = [index for name, index in indexes.items() if name not in self._columns]
+            self._mismatch = self._find_mismatch(list(features))
+        wide_column_count = sum(types[name] not in _EXACT_TYPES for name in self._input_names)
         self.row_byte_count = 4 * (self._feature_count + wide_column_count) + _ROW_BYTES
         """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
         self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(types))
@@ -110,7 +121,7 @@ class SplitReader:
     def read_chunks(self, max_byte_count: int) -> Iterator[RowSpan]:
         """Yield the chunks in order. A row group above `max_byte_count` is decoded again for each of its chunks."""
         with translate_read_errors(self._context):
-            names = [*get_role_columns(self._settings), *self._columns]
+            names = [*get_role_columns(self._settings), *self._input_names]
             spans = read_split_spans(self._table, names, self._split)
             if self._split.file.is_splittable:
                 listed_spans = list(spans)
@@ -127,12 +138,12 @@ class SplitReader:
         self, span: RowSpan, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        names = list(self._columns)
+        names, feature_span = list(self._columns), encode_span(span, self._encoding)
         task_count = math.ceil(len(names) * span.row_count / _TASK_CELL_COUNT)
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:
-            for name, values in zip(task_names, cells.read_values(span, task_names), strict=True):
+            for name, values in zip(task_names, cells.read_values(feature_span, task_names), strict=True):
                 try:
                     builder.store_column(self._columns[name], values)
                 except InvalidValueError:
@@ -188,7 +199,10 @@ class SplitReader:
                 "its columns differ from those of the snapshot's other files: "
                 f"missing {format_names(missing)}, extra {format_names(extra)}"
             )
-        check_columns(self._table, [*get_role_columns(self._settings), *self._columns])
+        categorical_names = self._encoding.list_categorical_names() if self._encoding else []
+        numeric_names = [name for name in self._input_names if name not in categorical_names]
+        categorical_names = [name for name in categorical_names if name in self._input_names]
+        check_columns(self._table, [*get_role_columns(self._settings), *numeric_names], categorical_names)
         return mismatch
 
     def _read_role_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:

@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from detnewton.data.cache import CachedSplit, ColumnKey, FileKey, SplitCache, SplitKey
+from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import measure_split
 from detnewton.data.loading import ChunkSummary, SplitReader, summarize_split
@@ -21,6 +22,7 @@ from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.encoding import group_feature_names
 
 logger = logging.getLogger(__name__)
 
@@ -252,7 +254,10 @@ class SplitPipeline:
         except Exception as error:
             logger.debug("cannot load %s", file.path, exc_info=True)
             error.__context__ = error.__cause__ = None  # Tracebacks hold the chunk's arrays.
-            failure = LoadFailure(error.with_traceback(None), measure_split(file, split, cached.key.columns.settings))
+            cause, (settings, feature_names, encoding) = error.with_traceback(None), cached.key.columns
+            if isinstance(cause, InputError):
+                cause = explain_error(cause, file, settings, split, group_feature_names(feature_names, encoding))
+            failure = LoadFailure(cause, measure_split(file, split, settings))
         with self._condition:
             allocated = self._loading.pop(cached)
             if allocated.is_allocated and allocated.split == split and failure is not None:

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
+from detnewton.data.encoded_columns import encode_span
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, open_table
@@ -47,7 +48,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[tuple[str, float]]) -> np.n
 
 
 def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
-    terms = model.list_terms()
+    terms, span = model.list_terms(), encode_span(span, model.encoding)
     tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
     margins = sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
     return pa.Array.from_buffers(pa.float64(), span.row_count, [None, pa.py_buffer(compute_probabilities(margins))])
@@ -82,12 +83,13 @@ def _score_files(
     model: Model, files: list[DataFile], keep_columns: list[str], executor: Executor
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
-    input_columns = [name for name, _ in model.list_terms()]
+    numeric_names, categorical_names = model.list_input_columns()
+    input_columns = numeric_names + categorical_names
     schema = None
     for file in files:
         with translate_read_errors(f"file {file.path}"):
             table = open_table(file, keep_empty_rows=True)
-            check_columns(table, input_columns)
+            check_columns(table, numeric_names, categorical_names)
             file_schema = _build_output_schema(table, keep_columns)
             if schema is None:
                 schema = file_schema

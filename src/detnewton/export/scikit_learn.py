@@ -76,7 +76,7 @@ def _build_pipeline(model: Model) -> Pipeline:
 
 
 def _list_cell_values(table: CategoryTable) -> dict[Any, float]:
-    """Return every value that a data frame may hold for a category, with its excess over an unseen one's coefficient."""
+    """Return each value that a data frame may hold for a category, with its coefficient less an unseen one's."""
     values: dict[Any, float] = {}
     for text, coefficient in ({MISSING_CATEGORY: table.other_coefficient} | table.coefficients).items():
         equivalents: list[Any] = [text, None, True, False]

@@ -71,7 +71,7 @@ def encode_categories(column: InputColumn, cells: Iterable[Any]) -> np.ndarray:
 def compute_feature(feature: Feature, values: np.ndarray, allows_missing: bool) -> np.ndarray:
     """`values` are the result of `encode_categories`, or a numeric column with NaN for each missing cell."""
     if feature.column.categories is not None:
-        return np.equal(values, feature.offset).astype(np.float32)
+        return np.asarray(values == feature.offset, np.float32)
     if feature.kind is FeatureKind.MISSING:
-        return np.isnan(values).astype(np.float32)
+        return np.asarray(np.isnan(values), np.float32)
     return np.where(np.isnan(values), 0, values) if allows_missing else values

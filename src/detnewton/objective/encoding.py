@@ -6,6 +6,7 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 
 import enum
 import json
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -61,6 +62,13 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_categorical_names(self) -> list[str]:
         return [column.name for column in self.columns if column.categories is not None]
+
+
+def group_feature_names(feature_names: Sequence[str], encoding: Encoding | None) -> dict[str, list[str]]:
+    """Return the features of each input column."""
+    if encoding is None:
+        return {name: [name] for name in feature_names}
+    return {column.name: [feature.name for feature in column.list_features()] for column in encoding.columns}
 
 
 def _quote_text(text: str) -> str:

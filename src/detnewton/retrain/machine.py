@@ -1,6 +1,6 @@
 """The retrain state machine: events in, instructions out.
 
-    LISTING -> OPEN -> CLOSED -> (commit confirmed) -> READY -> OPEN -> ... -> (renewal) -> FINISHED
+    LISTING -> (profiles) -> OPEN -> CLOSED -> (commit confirmed) -> READY -> OPEN -> ... -> (renewal) -> FINISHED
 
 `Readers` tracks who can read each split, and `RoundSupervisor` runs each round. `Collector` enforces P1, `Coverage`
 enforces P3, and the optimizer computes the step. This module only sequences them.
@@ -20,6 +20,7 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
 from detnewton.model import Model
+from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound, FrozenTable
 from detnewton.retrain.exclusion import InvalidDataError
@@ -36,6 +37,7 @@ from detnewton.retrain.messages import (
     WorkerProgress,
     reject_contribution,
 )
+from detnewton.retrain.profiling import ProfileCollector
 from detnewton.retrain.readers import Readers
 from detnewton.retrain.records import Checkpoint, Parent
 from detnewton.retrain.round import Round
@@ -89,6 +91,7 @@ class RetrainMachine:
         be read is ignored.
         """
         self._spec = spec
+        self._timing = timing
         self._published_model = published_model
         self._initial_model = initial_model or (published_model if spec.settings.warm_start else None)
         self._previous_checkpoint = previous_checkpoint
@@ -114,6 +117,7 @@ class RetrainMachine:
         self._instructions = self._supervisor.instructions
         self._inventory_wait = InventoryWait(self._readers, timing, resumed.worker_count if resumed else 0, now)
         self._phase = _Phase.LISTING
+        self._profiles: ProfileCollector | None = None
         self._closed: ClosedRound | None = None
         self._built: tuple[Commit, Parent] | None = None
         self._final_commit: Commit | None = None
@@ -198,6 +202,8 @@ class RetrainMachine:
             supervisor, is_waiting = self._supervisor, self._phase in (_Phase.LISTING, _Phase.OPEN)
             coverage = supervisor.get_coverage()
             self._progress = supervisor.reporter.build_progress(supervisor.round, coverage, is_waiting, now)
+            if self._profiles is not None:
+                self._progress = self._profiles.describe_progress(self._progress)
         return self._progress
 
     def _handle_report(self, message: Inventory | WorkerProgress, now: float) -> RejectionReason | None:
@@ -211,6 +217,8 @@ class RetrainMachine:
             if message.epoch != self.assignment.epoch:
                 return RejectionReason.WRONG_EPOCH
             self._supervisor.add_report(worker, message, now)
+            if self._profiles is not None:
+                self._profiles.add_report(worker, message, now)
             return None
         if reason := self._readers.add_inventory(worker, message):
             return reason
@@ -258,6 +266,8 @@ class RetrainMachine:
                 self._finish_retrain(self._final_commit.outcome)
 
     def _finish_listing(self, now: float) -> bool:
+        if self._profiles is not None:
+            return self._finish_profiling(self._profiles, now)
         self._readers.check_pool_errors()
         if not self._inventory_wait.is_over(now):
             return False
@@ -265,11 +275,22 @@ class RetrainMachine:
         if not is_resumed:
             if (feature_names := self._readers.choose_feature_names()) is None:
                 return False
-            self._parent = self._create_parent(feature_names)
+            if self._spec.settings.needs_encoding:
+                self._profiles = ProfileCollector(
+                    self._readers, self._supervisor, self.assignment, self._timing, feature_names, now
+                )
+            else:
+                self._parent = self._create_parent(feature_names)
         self._supervisor.allocator.assign_files(may_divide=not is_resumed)
+        return self._profiles is None
+
+    def _finish_profiling(self, profiles: ProfileCollector, now: float) -> bool:
+        if (encoding := profiles.collect_encoding(now)) is None:
+            return False
+        self._parent, self._profiles = self._create_parent(encoding.list_feature_names(), encoding), None
         return True
 
-    def _create_parent(self, feature_names: list[str]) -> Parent:
+    def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         previous, baseline = _load_parent(self._previous_checkpoint, self._reference_blob), None
@@ -290,6 +311,7 @@ class RetrainMachine:
             optimizer=state,
             split_table=SplitTable(table.shards, [], table.snapshots, table.settings).encode_blob(),
             gate_baseline=baseline,
+            encoding=encoding,
         )
         return Parent.load(encode_value(checkpoint), self._reference_blob)
 

@@ -7,11 +7,14 @@ import math
 from collections import defaultdict
 
 import numpy as np
+from msgspec.structs import replace
 
+from detnewton.formats.reports import Progress, RetrainState
 from detnewton.formats.settings import TimingSettings
 from detnewton.objective.encoding import Encoding
 from detnewton.objective.profile import ProfileSum
 from detnewton.retrain.instructions import Allocate
+from detnewton.retrain.liveness import SILENCE_SECONDS
 from detnewton.retrain.messages import Allocation, Assignment, WorkerProgress
 from detnewton.retrain.readers import Readers
 from detnewton.retrain.split_table import WEIGHT_TOLERANCE
@@ -41,8 +44,10 @@ class ProfileCollector:
         self._profiled_splits: set[int] = set()
         self._requests: dict[Worker, list[int]] = defaultdict(list)
         self._repeat_times: dict[int, float] = {}
+        self._contact_times: dict[Worker, float] = {}
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> None:
+        self._contact_times[worker] = now
         if not report.failures:
             self._supervisor.reporter.record_advance(now)
         for index in report.profiles.keys() & self._requests[worker]:
@@ -52,9 +57,10 @@ class ProfileCollector:
                 self._sum.add_profile(report.profiles[index])
                 self._table.set_size(index, report.profiles[index].size)
 
-    def describe_progress(self) -> str:
-        split_count = int(self._table.columns.is_active.sum())
-        return f"finding the categories and missing cells: {len(self._profiled_splits)} of {split_count} splits"
+    def describe_progress(self, progress: Progress) -> Progress:
+        counts = f"{len(self._profiled_splits)} of {self._table.columns.is_active.sum()} splits"
+        causes = [progress.reason] * (progress.state is RetrainState.DELAYED)
+        return replace(progress, reason="; ".join([f"finding the categories and missing cells: {counts}", *causes]))
 
     def collect_encoding(self, now: float) -> Encoding | None:
         """Request the profiles that are outstanding. Return the encoding once they are complete, or enough (P3)."""
@@ -88,7 +94,9 @@ class ProfileCollector:
         }
         queued_splits = {index for queue in queues.values() for index in queue}
         idle_workers = {worker for worker, queue in queues.items() if not queue}
-        changed_workers = {}
+        # A report may have been lost, so a silent worker is asked again.
+        timeout = max(self._timing.disconnect_grace_seconds, SILENCE_SECONDS)
+        recipients = {w: None for w, queue in queues.items() if queue and now >= self._contact_times[w] + timeout}
         # Workers start with the first split of their request, so the last ones are repeated first.
         repeated = [i for i in reversed(pending_splits) if i in queued_splits and now >= self._repeat_times[i]]
         for index in [index for index in pending_splits if index not in queued_splits] + repeated:
@@ -96,20 +104,19 @@ class ProfileCollector:
                 break
             owner = self._supervisor.allocator.get_owner(index)
             if index not in self._repeat_times and owner is not None and self._can_profile(owner, index):
-                worker = owner
+                candidates = [owner]
             else:
                 readers = (w for w in self._list_readers(index) if w in idle_workers or index not in queued_splits)
-                candidates = [w for w in readers if self._can_profile(w, index)]
-                if not candidates:
-                    continue
-                worker = min(candidates, key=lambda candidate: len(queues[candidate]))
-            queues[worker].append(index)
-            idle_workers.discard(worker)
-            self._requests[worker].append(index)
+                candidates = [reader for reader in readers if self._can_profile(reader, index)]
             self._repeat_times[index] = now + max(self._timing.straggler_grace_seconds, (now - self._start_time) / 2)
-            changed_workers[worker] = None
-        if changed_workers:
-            self._supervisor.instructions.append(Allocate([self._build_allocation(w, pending) for w in changed_workers]))
+            if worker := min(candidates, key=lambda candidate: len(queues[candidate]), default=None):
+                queues[worker].append(index)
+                idle_workers.discard(worker)
+                self._requests[worker].append(index)
+                recipients[worker] = None
+        if recipients:
+            self._contact_times |= dict.fromkeys(recipients, now)
+            self._supervisor.instructions.append(Allocate([self._build_allocation(w, pending) for w in recipients]))
 
     def _list_readers(self, index: int) -> list[Worker]:
         pool = [self._readers.workers[reader] for reader in self._readers.get_pool_readers(index)]

@@ -54,7 +54,7 @@ class Readers:
                 for shard_index in self.worker_shards[worker]:
                     self.shard_workers[shard_index].append(worker)
         for index in list(worker.failures):
-            self._clear_failure(worker, index)
+            self.clear_failure(worker, index)
         return worker
 
     def get_pool_readers(self, index: int) -> np.ndarray:
@@ -276,7 +276,7 @@ class Readers:
         if self.table.records[index].summary is None:
             self.table.set_size(index, failure.size)
 
-    def _clear_failure(self, worker: Worker, index: int) -> None:
+    def clear_failure(self, worker: Worker, index: int) -> None:
         if worker.failures.pop(index, None):
             del self.failures[index][worker]
             if not self.failures[index]:
@@ -288,7 +288,7 @@ class Readers:
             message = f"file {path}: worker {worker.name!r} reported negative or non-finite sizes"
             self._add_failure(worker, index, SplitFailure(message=message, is_input_error=True))
             return
-        self._clear_failure(worker, index)
+        self.clear_failure(worker, index)
         if record.summary is None:
             self.table.set_summary(index, summary, worker.name, worker.identity.site)
         elif record.summary.content_hash != summary.content_hash:

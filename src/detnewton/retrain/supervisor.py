@@ -204,6 +204,7 @@ class RoundSupervisor:
                 number=len(worker.allocations),
                 feature_names=current.state.feature_names,
                 splits={index: self._table.get_split(index) for index in worker.splits},
+                encoding=current.parent.checkpoint.encoding,
             )
             for worker in self.allocator.commit_changes(now)
         ]

@@ -16,6 +16,7 @@ from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.inventory import Listing, Storage
+from detnewton.nodes.worker.profiler import ProfileCache
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
@@ -41,6 +42,7 @@ class SplitHost:
     def __init__(self, storage: Storage, pipeline: SplitPipeline) -> None:
         self.identity = storage.identity
         self.pipeline = pipeline
+        self.profiles: ProfileCache = {}
         self._storage = storage
         self._retrain_id: str | None = None
         self._listing = Listing()
@@ -77,11 +79,12 @@ class SplitHost:
             self._load_shard(listing, assignment.data_settings)
 
     def allocate_splits(self, assignment: Assignment, allocation: Allocation, listing: Listing) -> None:
-        self._allocate(allocation.splits, listing, assignment.data_settings, allocation.feature_names)
+        columns = ColumnKey(assignment.data_settings, tuple(allocation.feature_names), allocation.encoding)
+        self._allocate(allocation.splits, listing, columns)
 
     def list_cached_splits(self, listing: Listing, settings: DataSettings) -> list[Split]:
         entries = {get_file_key(file): entry for entry, file in listing.files.items()}
-        names = tuple(sorted(listing.feature_names))
+        names = () if settings.needs_encoding else tuple(sorted(listing.feature_names))
         splits = (
             Split(entries[key.file], key.part, key.part_count)
             for key in self.pipeline.list_cached_keys()
@@ -130,10 +133,11 @@ class SplitHost:
         for split in self.list_cached_splits(listing, settings):
             cached.setdefault(split.file, []).append(split)
         splits = [split for entry in listing.files for split in cached.get(entry, [Split(entry)])]
-        if listing.feature_names:
-            self._allocate(dict(enumerate(splits, -len(splits))), listing, settings, sorted(listing.feature_names))
+        if listing.feature_names and not settings.needs_encoding:
+            columns = ColumnKey(settings, tuple(sorted(listing.feature_names)))
+            self._allocate(dict(enumerate(splits, -len(splits))), listing, columns)
 
-    def _allocate(self, splits: dict[int, Split], listing: Listing, settings: DataSettings, names: list[str]) -> None:
+    def _allocate(self, splits: dict[int, Split], listing: Listing, columns: ColumnKey) -> None:
         files = {index: (split, listing.files.get(split.file)) for index, split in splits.items()}
         window = set(map(get_file_key, listing.files.values()))
-        self.pipeline.allocate_splits(files, ColumnKey(settings, tuple(names)), window)
+        self.pipeline.allocate_splits(files, columns, window)

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from detnewton.concurrency.tasks import run_in_daemon_thread, wait_for_event
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.cache import FileKey, get_file_key
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import DataUnavailableError
@@ -41,29 +41,30 @@ class SplitProfiler:
         self._allocation: Allocation | None = None
         self._listing: Listing | None = None
         self._started_splits: set[int] = set()
+        self._reported_splits: set[int] = set()
         self._report_time = 0.0
         self._has_changed = asyncio.Event()
 
     def set_allocation(self, allocation: Allocation) -> None:
+        """A split that has been reported is reported again if `allocation` names it, because a report may be lost."""
         if self._allocation is None or allocation.number > self._allocation.number:
             self._allocation = allocation
+            self._started_splits -= self._reported_splits
+            self._reported_splits = set()
             self._has_changed.set()
 
     def set_listing(self, listing: Listing) -> None:
         self._listing = listing
-        window = set(map(get_file_key, listing.files.values())) if self._cache else set()
-        for key in [key for key in self._cache if key[0] not in window]:
-            del self._cache[key]
-        self._has_changed.set()
-
-    def repeat_reports(self) -> None:
-        self._started_splits.clear()
+        if self._assignment.data_settings.needs_encoding:
+            window = set(map(get_file_key, listing.files.values()))
+            for key in [key for key in self._cache if key[0] not in window]:
+                del self._cache[key]
         self._has_changed.set()
 
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as group:
-                for _ in range(self._thread_count):
+                for _ in range(self._thread_count if self._assignment.data_settings.needs_encoding else 1):
                     group.create_task(self._profile_splits())
         finally:
             self._allocation = None
@@ -75,7 +76,7 @@ class SplitProfiler:
             indices = (i for i in allocation.profiled_splits if i not in self._started_splits) if allocation else ()
             if allocation is None or listing is None or (index := next(iter(indices), None)) is None:
                 self._has_changed.clear()
-                await wait_for_event(self._has_changed, None)
+                await self._has_changed.wait()
                 continue
             self._started_splits.add(index)
             try:
@@ -85,10 +86,12 @@ class SplitProfiler:
                 continue
             if isinstance(result, SplitProfile):
                 self._send_report(allocation, {index: result}, {})
-                continue
-            self._send_report(allocation, {}, {index: result})
-            if not result.is_input_error:
+            else:
+                self._send_report(allocation, {}, {index: result})
+            if isinstance(result, SplitFailure) and not result.is_input_error:
                 asyncio.get_running_loop().call_later(backoff.draw_delay(), self._retry_split, index)
+            else:
+                self._reported_splits.add(index)
 
     def _retry_split(self, index: int) -> None:
         self._started_splits.discard(index)

@@ -8,11 +8,13 @@ from collections.abc import Callable
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
 from detnewton.data.listing import EVERY_SITE, compute_listing_digest
 from detnewton.data.pipeline import LoadFailure, ScanAbortedError
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import InputError
 from detnewton.formats.splits import SplitSummary
 from detnewton.nodes.transport.backoff import Backoff
+from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Listing
+from detnewton.nodes.worker.profiler import SplitProfiler
 from detnewton.retrain.messages import (
     PROGRESS_INTERVAL_SECONDS,
     Allocation,
@@ -28,7 +30,6 @@ from detnewton.retrain.messages import (
 
 logger = logging.getLogger(__name__)
 
-_MAX_MESSAGE_LENGTH = 2000
 _LISTING_PAUSE_FACTOR = 4
 """Listing again takes at most about a fifth of the time."""
 
@@ -40,6 +41,7 @@ class Session:
         self._host = host
         self._assignment = assignment
         self._send_message = send_message
+        self._profiler = SplitProfiler(assignment, host.profiles, host.pipeline.thread_count, send_message)
         self._listing: Listing | None = None
         self._inventory: Inventory | None = None
         self._allocation: Allocation | None = None
@@ -58,7 +60,8 @@ class Session:
         self._needs_listing, self._needs_report, self._needs_answer = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
     def handle_allocation(self, allocation: Allocation) -> None:
-        if self._allocation is None or allocation.number > self._allocation.number:
+        self._profiler.set_allocation(allocation)
+        if not allocation.profiled_splits and (self._allocation is None or allocation.number > self._allocation.number):
             self._allocation = allocation
             self._reported = {index: result for index, result in self._reported.items() if index in allocation.splits}
             self._apply_allocation()
@@ -85,7 +88,9 @@ class Session:
 
     async def run(self) -> None:
         try:
-            await run_until_first_exit(self._refresh_listing(), self._report_periodically(), self._answer_requests())
+            await run_until_first_exit(
+                self._refresh_listing(), self._report_periodically(), self._answer_requests(), self._profiler.run()
+            )
         finally:
             self._host.pipeline.stop_scan()
 
@@ -103,6 +108,7 @@ class Session:
             if inventory != self._inventory:
                 self._inventory = inventory
                 self._send_message(inventory)
+            self._profiler.set_listing(listing)
             self._apply_allocation()
             if self._is_listing_final(listing, inventory):
                 await self._needs_listing.wait()
@@ -125,7 +131,7 @@ class Session:
             ),
             thread_count=host.pipeline.thread_count,
             memory_limit=host.pipeline.memory_limit,
-            error=_describe_error(error) if error else "",
+            error=describe_error(error) if error else "",
             is_input_error=isinstance(error, InputError),
         )
 
@@ -189,8 +195,7 @@ class Session:
         self._has_changed_split = False
         for index, result in self._host.pipeline.get_results().items():
             if isinstance(result, LoadFailure):
-                message, is_input_error = _describe_error(result.error), isinstance(result.error, InputError)
-                results[index] = SplitFailure(message=message, is_input_error=is_input_error, size=result.size)
+                results[index] = describe_failure(result.error, result.size)
             elif self._content_hashes.setdefault(index, result.content_hash) != result.content_hash:
                 message = f"file {allocation.splits[index].file.path}: its rows changed since they were first read"
                 results[index] = SplitFailure(message=message, is_input_error=True)
@@ -250,8 +255,3 @@ class Session:
         self._answered_number, self._answer_time = allocation.number, time.monotonic()
         self._report_progress(allocation, is_forced=True)
         self._send_message(answer.build_submission(allocation.number))
-
-
-def _describe_error(error: Exception) -> str:
-    message = str(error) if isinstance(error, DetnewtonError) else f"{type(error).__name__}: {error}"
-    return message[:_MAX_MESSAGE_LENGTH].encode(errors="backslashreplace").decode()  # A path may contain surrogates.

@@ -1,0 +1,142 @@
+"""`Model`, `predict` and the exports score raw rows as a hand-written encoding does."""
+
+import json
+import math
+
+import msgspec
+import numpy as np
+import onnxruntime
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import skops.io
+from scipy.special import expit
+
+from detnewton import Model
+from detnewton.errors import InputError
+from detnewton.export.formats import ExportFormat, export_model
+from detnewton.export.predictions import score_file
+from detnewton.objective.encoding import Encoding, InputColumn
+from tests.support.models import build_encoded_model, build_model
+
+COLUMNS = (
+    InputColumn("margin", has_indicator=True),
+    InputColumn("site", ("007", "other"), has_indicator=True),
+    InputColumn("a=b"),
+    InputColumn("slot", ("1", "7")),
+    InputColumn("is_new", ("false", "true")),
+    InputColumn("id", ()),
+)
+MODEL = build_encoded_model(Encoding(columns=COLUMNS, allows_missing=True), offset_column="exposure")
+TABLE = pa.table(
+    {
+        "id": ["a", "b", None, "d"],
+        "is_new": [True, False, None, True],
+        "slot": [7, 1, None, 9],
+        "a=b": [2, None, 1, 0],
+        "site": ["007", "other", None, "7"],
+        "margin": [0.5, None, math.nan, -1.0],
+        "exposure": [0.1, 0.2, 0.3, 0.4],
+    }
+)
+FEATURES = {
+    "margin": [0.5, 0, 0, -1],
+    "margin=missing": [0, 1, 1, 0],
+    'site="007"': [1, 0, 0, 0],
+    'site="other"': [0, 1, 0, 0],
+    "site=other": [0, 0, 0, 1],
+    "site=missing": [0, 0, 1, 0],
+    '"a=b"': [2, 0, 1, 0],
+    'slot="1"': [0, 1, 0, 0],
+    'slot="7"': [1, 0, 0, 0],
+    "slot=other": [0, 0, 1, 1],
+    'is_new="false"': [0, 1, 0, 0],
+    'is_new="true"': [1, 0, 0, 1],
+    "is_new=other": [0, 0, 1, 0],
+    "id=other": [1, 1, 1, 1],
+}
+EXPECTED = expit(MODEL.coefficients @ np.array(list(FEATURES.values())) + MODEL.intercept + [0.1, 0.2, 0.3, 0.4])
+FRAME = TABLE.to_pandas()
+
+
+def score_with_onnx(model, frame, directory):
+    export_model(model, ExportFormat.ONNX, directory / "model.onnx")
+    session = onnxruntime.InferenceSession(directory / "model.onnx", providers=["CPUExecutionProvider"])
+    metadata = session.get_modelmeta().custom_metadata_map
+    inputs = {
+        "features": frame[json.loads(metadata["input_columns"])].to_numpy(float),
+        "categories": frame[json.loads(metadata.get("categorical_columns", "[]"))].astype("string").to_numpy(object, na_value=""),
+    }
+    return session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})[0]
+
+
+def score_with_skops(model, frame, directory):
+    export_model(model, ExportFormat.SKOPS, directory / "model.skops")
+    return skops.io.load(directory / "model.skops").predict_proba(frame)[:, 1]
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [TABLE, TABLE.to_pydict(), FRAME, FRAME.convert_dtypes(), FRAME.astype({"site": "category"}), FRAME.to_records()],
+    ids=["arrow", "lists", "pandas", "nullable", "categories", "records"],
+)
+def test_model_scores_raw_rows(rows):
+    assert MODEL.feature_names == list(FEATURES)
+    np.testing.assert_allclose(Model.decode_json(MODEL.encode_json()).predict_proba(rows), EXPECTED, rtol=1e-14)
+
+
+def test_model_scores_one_raw_row():
+    np.testing.assert_allclose([MODEL.predict_proba(row)[0] for row in TABLE.to_pylist()], EXPECTED, rtol=1e-14)
+
+
+@pytest.mark.parametrize("name", ["rows.parquet", "rows.csv"])
+def test_predict_scores_raw_rows_and_keeps_raw_cells(tmp_path, name):
+    pq.write_table(TABLE, tmp_path / "rows.parquet")
+    FRAME.to_csv(tmp_path / "rows.csv", index=False)
+    score_file(MODEL, str(tmp_path / name), tmp_path / "scores.parquet", ["margin"])
+    scores = pq.read_table(tmp_path / "scores.parquet")
+    np.testing.assert_allclose(scores["probability"], EXPECTED, rtol=1e-14)
+    assert scores["margin"][1].as_py() in (None, "")
+
+
+@pytest.mark.parametrize("score", [score_with_onnx, score_with_skops])
+def test_export_scores_raw_rows(tmp_path, score):
+    np.testing.assert_allclose(score(MODEL, FRAME, tmp_path), EXPECTED, rtol=1e-12)
+    complete = pd.DataFrame(TABLE.to_pylist()[::3])
+    np.testing.assert_allclose(score(MODEL, complete, tmp_path), EXPECTED[::3], rtol=1e-12)
+
+
+@pytest.mark.parametrize("score", [score_with_onnx, score_with_skops])
+@pytest.mark.parametrize("columns", [COLUMNS[:1], COLUMNS[3:4]], ids=["numeric", "categorical"])
+def test_export_with_one_kind_of_column(tmp_path, score, columns):
+    model = build_encoded_model(Encoding(columns=columns, allows_missing=True))
+    np.testing.assert_allclose(score(model, FRAME, tmp_path), model.predict_proba(FRAME), rtol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("allows_missing", "changes", "expected"),
+    [
+        (False, {}, "column 'margin'.*(null|NaN)"),
+        (True, {"exposure": [0, None, 0, 0]}, "column 'exposure'.*null"),
+        (True, {"margin": [0, math.inf, 0, 0]}, "column 'margin'.*finite"),
+        (True, {"site": [[1], [2], [3], [4]]}, "column 'site'"),
+    ],
+)
+def test_cells_that_the_encoding_does_not_allow_are_refused(tmp_path, allows_missing, changes, expected):
+    model = msgspec.structs.replace(MODEL, encoding=Encoding(columns=COLUMNS, allows_missing=allows_missing))
+    table = pa.table(TABLE.to_pydict() | changes)
+    pq.write_table(table, tmp_path / "rows.parquet")
+    with pytest.raises(InputError, match=expected):
+        model.predict_proba(table)
+    with pytest.raises(InputError, match=expected):
+        score_file(model, str(tmp_path / "rows.parquet"), tmp_path / "scores.csv")
+
+
+def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():
+    assert json.loads(build_model().encode_json())["format_version"] == 1
+    content = json.loads(MODEL.encode_json())
+    assert content["format_version"] == 2
+    for changes in {"format_version": 1}, {"encoding": None}, {"feature_names": content["feature_names"][::-1]}:
+        with pytest.raises(InputError, match="encoding"):
+            Model.decode_json(json.dumps(content | changes))
