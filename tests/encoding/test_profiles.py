@@ -83,7 +83,9 @@ def test_missing_numbers_are_found_in_the_last_row_and_in_each_spelling(tmp_path
 
 def test_profile_is_bounded_and_keeps_exact_counts_of_frequent_categories(tmp_path):
     values = np.random.default_rng(0).zipf(1.05, 400_000)
-    pq.write_table(pa.table({"c": values, "id": np.arange(len(values))}), tmp_path / "rows.parquet", row_group_size=9000)
+    pq.write_table(
+        pa.table({"c": values, "id": np.arange(len(values))}), tmp_path / "rows.parquet", row_group_size=9000
+    )
     counts = profile_file(tmp_path / "rows.parquet", ["c", "id"], categorical=("*",)).category_counts
     assert (len(counts["c"]), counts["id"]) == (MAX_PROFILED_CATEGORY_COUNT, {})
     expected = pd.Series(values).value_counts()[:500]

@@ -66,7 +66,9 @@ def score_with_onnx(model, frame, directory):
     metadata = session.get_modelmeta().custom_metadata_map
     inputs = {
         "features": frame[json.loads(metadata["input_columns"])].to_numpy(float),
-        "categories": frame[json.loads(metadata.get("categorical_columns", "[]"))].astype("string").to_numpy(object, na_value=""),
+        "categories": frame[json.loads(metadata.get("categorical_columns", "[]"))]
+        .astype("string")
+        .to_numpy(object, na_value=""),
     }
     return session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})[0]
 

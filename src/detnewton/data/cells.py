@@ -13,7 +13,7 @@ from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
-_NUMPY_TYPES = {pa.from_numpy_dtype(code): np.dtype(code) for code in "efdbhiqBHIQ"}
+_NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
 _MIN_RELATIVE_RANGE = 1e-10
 """At this range, rounding to float64 changes a cell by about a millionth of the range."""
@@ -33,20 +33,21 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
     """
     if allows_missing and pa.types.is_string(column.type) and _parse_numbers(column) is None:
         column = pc.replace_substring_regex(column, _MISSING_PATTERN, "nan", max_replacements=1)
-    if column.type not in _NUMPY_TYPES:
+    if column.type.id not in _NUMPY_TYPES:
         column = _cast_to_float(column, name, span)
     if column.null_count:
         if not allows_missing:
             raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
         column = column.cast(pa.float32() if column.type == pa.float32() else pa.float64(), safe=False)
         column = column.fill_null(np.nan)
-    dtype = _NUMPY_TYPES[column.type]
+    dtype = _NUMPY_TYPES[column.type.id]
     chunks = [
         np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
         for chunk in column.chunks
         if len(chunk)
     ]
-    return convert_to_float(chunks[0] if len(chunks) == 1 else np.concatenate(chunks), name)
+    values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
+    return values if dtype.char in "fd" else convert_to_float(values, name)
 
 
 def convert_to_float(values: np.ndarray, name: str) -> np.ndarray:

@@ -3,7 +3,7 @@
 import glob
 import re
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from difflib import get_close_matches
 from fnmatch import fnmatchcase
 
@@ -93,6 +93,13 @@ def check_columns(table: TableFile, numeric_names: list[str], categorical_names:
             )
 
 
+def match_columns(table: TableFile, names: Collection[str]) -> dict[str, str]:
+    """Return, in file order, each column that stands for one of `names`, with that name."""
+    # A name that differs only in case stands for an absent one, unless it is among `names` itself.
+    requested = {table.resolve_name(name): name for name in names} | {name: name for name in names}
+    return {name: requested[name] for name in table.schema.names if name in requested}
+
+
 def format_names(names: list[str]) -> str:
     listed = ", ".join(repr(name[:80]) for name in names[:_LISTED_NAME_COUNT])
     return f"[{listed}, and {len(names) - _LISTED_NAME_COUNT} more]" if names[_LISTED_NAME_COUNT:] else f"[{listed}]"
@@ -144,10 +151,8 @@ def _match_names(names: list[str], pattern: str) -> set[str]:
 
 
 def is_categorical_type(data_type: pa.DataType) -> bool:
-    return (
-        is_numeric_type(data_type)
-        or (data_type.value_type if pa.types.is_dictionary(data_type) else data_type) in _TEXT_TYPES
-    )
+    value_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
+    return value_type in _TEXT_TYPES or is_numeric_type(value_type)
 
 
 def is_numeric_type(data_type: pa.DataType) -> bool:

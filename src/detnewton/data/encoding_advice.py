@@ -17,6 +17,7 @@ from detnewton.data.columns import (
     is_categorical_type,
     is_numeric_type,
     list_selected_columns,
+    match_columns,
     select_categorical,
 )
 from detnewton.data.errors import translate_read_errors
@@ -41,7 +42,7 @@ def _find_needed_options(
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
         table = open_table(file)
         types = dict(zip(table.schema.names, table.schema.types, strict=True))
-        selected = list_selected_columns(table, settings) if names is None else [n for n in types if n in names]
+        selected = list_selected_columns(table, settings) if names is None else list(match_columns(table, names))
         categorical_names = select_categorical(selected, settings)
         numeric_names = []
         for name in selected:

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 from detnewton.data import cells
-from detnewton.data.columns import check_columns, get_role_columns, select_categorical
+from detnewton.data.columns import check_columns, match_columns, select_categorical
 from detnewton.data.encoded_columns import factorize_column
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
@@ -37,10 +37,10 @@ def profile_split(
     with translate_read_errors(f"file {file.path}"):
         table = open_table(file)
     counts: dict[str, Counter[str]] = {name: Counter() for name in select_categorical(column_names, settings)}
-    stored_names = set(table.schema.names)
+    stored_names = set(match_columns(table, column_names).values())
     categorical_names = [name for name in counts if name in stored_names]
     numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
-    role_names = [name for name in get_role_columns(settings) if name == settings.weight]
+    role_names = [] if settings.weight is None else [settings.weight]
     missing_columns, row_count, weight_sums = set(), 0, []
     with translate_read_errors(f"file {table.path}"):
         check_columns(table, [*role_names, *numeric_names], categorical_names)
