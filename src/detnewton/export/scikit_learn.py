@@ -6,10 +6,10 @@ from typing import Any
 
 import numpy as np
 from sklearn.compose import ColumnTransformer
-from sklearn.impute import MissingIndicator, SimpleImputer
+from sklearn.impute import KNNImputer, MissingIndicator
 from sklearn.linear_model import LogisticRegression
-from sklearn.pipeline import Pipeline, make_pipeline
-from sklearn.preprocessing import OneHotEncoder
+from sklearn.pipeline import Pipeline, make_pipeline, make_union
+from sklearn.preprocessing import FunctionTransformer, OneHotEncoder
 
 from detnewton.export.coefficients import CategoryTable, group_coefficients
 from detnewton.export.verification import verify_scores
@@ -52,25 +52,24 @@ def _build_pipeline(model: Model) -> Pipeline:
     grouped, (numeric_names, categorical_names) = group_coefficients(model), model.list_input_columns()
     optional_names, required_names = numeric_names[: len(grouped.missing)], numeric_names[len(grouped.missing) :]
     tables = [_list_cell_values(table) for table in grouped.categorical]
-    # Fitting would sort the categories, which have mixed types. The imputer makes every column an object array.
+    # Fitting would sort the categories, which have mixed types, so they are set afterwards.
     encoder = OneHotEncoder(categories=[list(map(str, range(len(table)))) for table in tables], handle_unknown="ignore")
+    categories = make_pipeline(FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), encoder))
     transformer = ColumnTransformer(
         [
             ("indicators", MissingIndicator(features="all"), optional_names),
-            ("optional", SimpleImputer(strategy="constant", fill_value=0), optional_names),
+            # The only neighbour is a row of zeros. skops does not trust the attributes of `SimpleImputer`.
+            ("optional", KNNImputer(n_neighbors=1), optional_names),
             ("required", "passthrough", required_names),
-            (
-                "categories",
-                make_pipeline(SimpleImputer(strategy="constant", fill_value=MISSING_CATEGORY), encoder),
-                categorical_names,
-            ),
+            ("categories", categories, categorical_names),
         ]
     )
     transformer.fit(_build_frame(model, np.zeros((1, len(numeric_names))), np.full((1, len(tables)), "0", object)))
     if tables:
-        fitted_encoder = transformer.named_transformers_["categories"][-1]
+        fitted_encoder = transformer.named_transformers_["categories"][-1].named_transformers["onehotencoder"]
         fitted_encoder.categories_ = [np.array(list(table), object) for table in tables]
-    coefficients = [*grouped.missing, *grouped.numeric, *(value for table in tables for value in table.values())]
+    coefficients = [*grouped.missing, *grouped.numeric, *(table[MISSING_CATEGORY] for table in tables)]
+    coefficients += [value for table in tables for value in table.values()]
     intercept = model.intercept + sum(table.other_coefficient for table in grouped.categorical)
     return make_pipeline(transformer, _build_classifier(model, coefficients, intercept))
 

@@ -14,8 +14,8 @@ MISSING_CATEGORY = ""
 """CSV cannot distinguish an empty string from a null, so no format does."""
 
 _INTEGER = re.compile(r"0|-?[1-9][0-9]*")
-_BOOLEAN_SPELLINGS = {"true": ["true", "True", "TRUE"], "false": ["false", "False", "FALSE"]}
-_BOOLEAN_CATEGORIES = {text: category for category, texts in _BOOLEAN_SPELLINGS.items() for text in texts}
+_SPELLINGS = {"true": ["true", "True", "TRUE"], "false": ["false", "False", "FALSE"], "0": ["0", "0.0", "-0.0"]}
+_CATEGORIES_BY_SPELLING = {text: category for category, texts in _SPELLINGS.items() for text in texts}
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 
 
@@ -29,7 +29,7 @@ def convert_to_category(value: Any) -> str:
         case str():
             # pandas writes the integers of a column that has nulls as 7.0.
             is_integer = value.endswith(".0") and _INTEGER.fullmatch(value[:-2])
-            return value[:-2] if is_integer else _BOOLEAN_CATEGORIES.get(value, value)
+            return value[:-2] if is_integer else _CATEGORIES_BY_SPELLING.get(value, value)
         case bytes():
             return convert_to_category(value.decode(errors="backslashreplace"))
         case int():
@@ -48,7 +48,7 @@ def convert_to_category(value: Any) -> str:
 
 def list_spellings(category: str) -> list[str]:
     """Return every string that `convert_to_category` converts to `category`."""
-    return [category, f"{category}.0"] if _INTEGER.fullmatch(category) else _BOOLEAN_SPELLINGS.get(category, [category])
+    return _SPELLINGS.get(category, [category, f"{category}.0"] if _INTEGER.fullmatch(category) else [category])
 
 
 def get_category_offsets(column: InputColumn) -> tuple[dict[str, int], int]:
