@@ -119,6 +119,17 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
             return [*self.feature_names, *offset_names], []
         return [*self.encoding.list_numeric_names(), *offset_names], self.encoding.list_categorical_names()
 
+    def change_encoding(self, encoding: Encoding) -> Model:
+        """Return the nearest model with the features of `encoding`, for a warm start or a comparison."""
+        return msgspec.structs.replace(
+            self,
+            feature_names=encoding.list_feature_names(),
+            coefficients=encoding.match_coefficients(dict(zip(self.feature_names, self.coefficients, strict=True))),
+            standard_errors=None,
+            encoding=encoding,
+            format_version=ENCODED_FORMAT_VERSION,
+        )
+
     def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
         from detnewton.scoring import compute_products, convert_offsets, is_table

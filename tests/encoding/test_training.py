@@ -65,7 +65,9 @@ def run_cluster(directory, *options):
 
 
 def publish_snapshot(cluster, snapshot, **options):
-    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot, **OPTIONS | options), 60)
+    status = cluster.client.wait_for_retrain(
+        cluster.client.submit_retrain(snapshot, **OPTIONS | options), timeout_seconds=60
+    )
     assert status.state == "published", status.reason
     return cluster.client.get_model(), status
 
@@ -105,12 +107,15 @@ def test_one_error_lists_every_column_and_its_options_work(tmp_path, suffix):
 
 def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
     hours = [[build_frame(0, 20_000, ["news", "old", "sport"])], [build_frame(1, 20_000, ["a", "news", "sport"])]]
+    hours[0][0].loc[:999, ["site", "label"]] = [(f"rare-{index}", index % 4 > 0) for index in range(1000)]
     for index, frames in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{index}", frames)
     with run_cluster(tmp_path, "--workers", 2) as cluster:
         first, _ = publish_snapshot(cluster, "hour-0")
         second, status = publish_snapshot(cluster, "hour-1")
         window, _ = publish_snapshot(cluster, "hour-1", window=2)
+    audit = run_command("audit", "--state-directory", tmp_path / "state")
+    assert audit.returncode == 0, audit.stderr
     assert set(first.feature_names) ^ set(second.feature_names) == {'site="old"', 'site="a"'}
     assert set(window.feature_names) == {*first.feature_names, *second.feature_names}
     assert compute_encoded_gap(second, hours[1], tmp_path) <= 1e-8
@@ -129,7 +134,7 @@ def test_peers_profile_the_splits_of_a_failed_worker(tmp_path, fault):
         name = cluster.read_description()["workers"][0]["name"]
         retrain_id = cluster.client.submit_retrain("hour", **OPTIONS)
         getattr(cluster, fault)(name)
-        assert cluster.client.wait_for_retrain(retrain_id, 60).state == "published"
+        assert cluster.client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
         model = cluster.client.get_model()
     assert (model.coverage, len(model.encoding.columns[1].categories)) == (1, 6)
     assert compute_encoded_gap(model, frames, tmp_path) <= 1e-8

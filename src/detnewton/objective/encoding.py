@@ -6,7 +6,7 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 
 import enum
 import json
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -56,6 +56,15 @@ class Encoding(msgspec.Struct, frozen=True, kw_only=True):
 
     def list_feature_names(self) -> list[str]:
         return [feature.name for feature in self.list_features()]
+
+    def match_coefficients(self, coefficients: Mapping[str, float]) -> list[float]:
+        """Return each feature's coefficient in another model, by name. It scores a category that it lacks as unseen."""
+        matched = []
+        for column in self.columns:
+            features = column.list_features()
+            default = sum(coefficients.get(item.name, 0.0) for item in features if item.kind is FeatureKind.OTHER)
+            matched += [coefficients.get(feature.name, float(default)) for feature in features]
+        return matched
 
     def list_numeric_names(self) -> list[str]:
         return [column.name for column in self.columns if column.categories is None]

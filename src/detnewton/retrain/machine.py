@@ -287,6 +287,8 @@ class RetrainMachine:
     def _finish_profiling(self, profiles: ProfileCollector, now: float) -> bool:
         if (encoding := profiles.collect_encoding(now)) is None:
             return False
+        self._initial_model = self._initial_model and self._initial_model.change_encoding(encoding)
+        self._published_model = self._published_model and self._published_model.change_encoding(encoding)
         self._parent, self._profiles = self._create_parent(encoding.list_feature_names(), encoding), None
         return True
 
