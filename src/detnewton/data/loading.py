@@ -19,6 +19,7 @@ from detnewton.data import cells
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import RowSpan, TableFile, open_table
@@ -32,7 +33,9 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.encoding import Encoding, group_feature_names
 
-_TASK_CELL_COUNT = 2**21
+_TASK_CELL_COUNT = 2**23
+_BUFFERED_TASK_CELL_COUNT = 2**22
+"""Without read-ahead, a task reads and decodes all its cells at once."""
 _BATCH_CELL_COUNT = 2**19
 _ROW_BYTES = 64
 """A row's label, weight, offset and cached margins."""
@@ -94,7 +97,7 @@ class SplitReader:
     ) -> None:
         self.file, self._split, self._settings, self._encoding = file, split, settings, encoding
         self._feature_count = len(feature_names)
-        self._negative_labels: set[int] = set()
+        self._roles = RoleReader(settings)
         with translate_read_errors(f"file {file.path}"):
             self._table = table = open_table(file)
         self._context = f"file {table.path}"
@@ -135,8 +138,8 @@ class SplitReader:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         names, feature_span = list(self._columns), encode_span(span, self._encoding)
         cell_count = len(names) * span.row_count
-        thread_count += not self.file.has_read_ahead  # One thread waits for storage while the others decode.
-        task_count = max(math.ceil(cell_count / _TASK_CELL_COUNT), min(thread_count, cell_count // _BATCH_CELL_COUNT))
+        task_cell_count = _TASK_CELL_COUNT if self.file.has_read_ahead else _BUFFERED_TASK_CELL_COUNT
+        task_count = max(math.ceil(cell_count / task_cell_count), min(thread_count, cell_count // _BATCH_CELL_COUNT))
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:
@@ -152,7 +155,7 @@ class SplitReader:
             report_progress(len(task_names) / len(names))
 
         with translate_read_errors(self._context):
-            labels, weights, offsets = self._read_role_columns(span)
+            labels, weights, offsets = self._roles.read_columns(span)
             fraction = self._settings.holdout_fraction
             is_held_out = sample_rows(span.first_row, span.row_count, fraction, self._holdout_seed)
             builder = RowBlockBuilder(
@@ -184,18 +187,6 @@ class SplitReader:
             )
             if entry.size != file.size or is_modified:
                 raise DataUnavailableError("it changed while it was being read")
-
-    def _read_role_columns(self, span: RowSpan) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        settings = self._settings
-        labels = cells.read_labels(span, settings.label)
-        self._negative_labels.update(value for value in (0, -1) if (labels == value).any())
-        if len(self._negative_labels) > 1:
-            raise InputError(f"column {settings.label!r} has both 0 and -1: labels must be 0/1, -1/+1 or boolean")
-        weights = np.ones(span.row_count) if settings.weight is None else cells.read_weights(span, settings.weight)
-        offsets = np.full(span.row_count, -math.log(settings.negative_sampling_rate))
-        if settings.offset is not None:
-            offsets += cells.read_finite_values(span, settings.offset)
-        return labels > 0, weights, offsets
 
 
 @dataclass(frozen=True)
