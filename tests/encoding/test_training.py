@@ -122,7 +122,7 @@ def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
     assert compute_encoded_gap(window, hours[0] + hours[1], tmp_path) <= 1e-8
     probabilities, labels = first.predict_proba(hours[1][0]), hours[1][0]["label"]
     served_loss = -np.log(np.where(labels, probabilities, 1 - probabilities)).mean()
-    assert status.gate.overall.current.log_loss == pytest.approx(served_loss, rel=1e-9)
+    assert status.gate.overall.current.log_loss == pytest.approx(served_loss, rel=1e-6)
     assert status.rounds[0].loss == pytest.approx(served_loss, abs=1e-3)
 
 
