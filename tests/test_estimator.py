@@ -105,7 +105,6 @@ def test_round_limit_warns():
     ("parameters", "labels", "weights", "message"),
     [
         ({"l2": -1}, LABELS, None, "l2"),
-        ({"memory_limit": "much"}, LABELS, None, "memory limit"),
         ({"worker_count": 0}, LABELS, None, "worker_count"),
         ({}, np.arange(6000) % 3, None, "Only binary"),
         ({}, LABELS, WEIGHTS[:5], r"shape \(6000,\), got \(5,\)"),

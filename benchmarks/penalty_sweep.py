@@ -1,0 +1,74 @@
+"""A sweep over eight penalties against one retrain, on a running cluster, and its effect on the default model.
+
+Run from the repository root: taskset -c 0-3 python -m benchmarks.penalty_sweep
+Each repetition has two new hours. Times are those of the whole commands, or from submission to publication.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.training_runs import generate_shards, time_command
+from tests.support.cluster import RunningCluster
+from tests.support.commands import COMMAND
+from tests.support.waiting import wait_until
+
+
+def compare_times(cluster, snapshot):
+    client, connection = cluster.client, ["--state-directory", cluster.state_directory]
+    retrain_seconds = time_command("retrain", snapshot, "--wait", *connection)
+    published = client.get_model()
+    loaded_seconds = time_command("retrain", snapshot, "--wait", "--no-publish", "--cold-start", *connection)
+    start_time = time.perf_counter()
+    command = [*COMMAND, "sweep", "--snapshot", snapshot, "--json", *connection]
+    report = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+    seconds = time.perf_counter() - start_time
+    assert client.get_model() == client.get_model("latest") == published
+    assert all(candidate["converged"] for candidate in report["candidates"])
+    print(
+        f"sweep {seconds:.2f} s = {seconds / retrain_seconds:.1f} x the new hour's retrain ({retrain_seconds:.2f} s) "
+        f"= {seconds / loaded_seconds:.1f} x a cold retrain of the loaded hour ({loaded_seconds:.2f} s)"
+    )
+    for candidate in report["candidates"]:
+        status = client.get_retrain(candidate["retrain_id"])
+        rounds = " ".join(f"{item.kind[0]}:{item.timings['gather']:.2f}" for item in status.rounds)
+        print(f"  l2 {candidate['l2']:g}: {status.age_seconds:.2f} s, rounds {rounds}")
+    return client.get_retrain(published.retrain_id)
+
+
+def measure_interference(cluster, swept_snapshot, snapshot, undisturbed):
+    client = cluster.client
+    options = ["--snapshot", swept_snapshot, "--standardize", "--state-directory", cluster.state_directory]
+    with subprocess.Popen([*COMMAND, "sweep", *options], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as sweep:
+        wait_until(lambda: (status := client.get_status().retrain) and status.round_count)
+        status = client.wait_for_retrain(client.submit_retrain(snapshot))
+    assert (sweep.returncode, client.get_model().retrain_id) == (0, status.id)
+    for name, item in ("alone", undisturbed), ("during a sweep", status):
+        rounds = " ".join(f"{overview.timings['gather']:.2f}" for overview in item.rounds)
+        print(f"  the default model's retrain {name}: {item.age_seconds:.2f} s, rounds {rounds}")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--features", type=int, default=100)
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        root = Path(temporary_directory, "data")
+        hours = [f"hour-{hour}" for hour in range(1 + 2 * arguments.repeats)]
+        for hour, name in enumerate(hours):
+            generate_shards(root / name, 16, arguments.rows, arguments.features, f"--hour={hour}", "--sizes=zipf")
+        options = f"--workers={arguments.workers}", "--holdout-fraction=0.1"
+        running_cluster = RunningCluster(root, root.with_name("state"), *options, replica_count=3)
+        try:
+            running_cluster.wait_until_ready()
+            running_cluster.client.wait_for_retrain(running_cluster.client.submit_retrain(hours[0]))
+            for first, second in zip(hours[1::2], hours[2::2], strict=True):
+                measure_interference(running_cluster, first, second, compare_times(running_cluster, first))
+        finally:
+            running_cluster.stop()
