@@ -9,9 +9,10 @@ from functools import partial
 from pathlib import Path
 
 from acceptance.client import Client, run_command
-from acceptance.cluster import Cluster, is_running
+from acceptance.cluster import Cluster
 from acceptance.data import Snapshot, build_table, write_table
 from acceptance.faults import FaultInjector
+from acceptance.processes import is_running
 from acceptance.readers import follow_channel, poll_replica
 from acceptance.record import FINAL_CLIENT, Record
 
@@ -82,7 +83,8 @@ class Session:
     def _describe_cluster(self) -> None:
         workers = self.cluster.list_nodes("worker")
         self.record.replicas = [node.name for node in self.cluster.list_nodes("replica")]
-        self.record.copy_count = len(workers) // len({node.target for node in workers})
+        has_pool = any(entry["shard"] is None for entry in self.cluster.description["workers"])
+        self.record.copy_count = 0 if has_pool else len(workers) // len({node.target for node in workers})
         self.operator = self.create_client("operator")
         self.injector = FaultInjector(self.create_client("injector"))
         mode = stat.S_IMODE((self.state_directory / "cluster.json").stat().st_mode)
