@@ -16,7 +16,8 @@ import pyarrow as pa
 import xxhash
 
 from detnewton.data import cells
-from detnewton.data.columns import check_columns, format_names, get_role_columns, select_features
+from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
+from detnewton.data.encoded_columns import encode_span
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
@@ -30,6 +31,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, has
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
+from detnewton.objective.encoding import Encoding, group_feature_names
 
 _TASK_CELL_COUNT = 2**23
 _BUFFERED_TASK_CELL_COUNT = 2**22
@@ -85,15 +87,22 @@ class SplitReader:
     ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
 
-    def __init__(self, file: DataFile, split: Split, settings: DataSettings, feature_names: Sequence[str]) -> None:
-        self.file, self._split, self._settings = file, split, settings
+    def __init__(
+        self,
+        file: DataFile,
+        split: Split,
+        settings: DataSettings,
+        feature_names: Sequence[str],
+        encoding: Encoding | None = None,
+    ) -> None:
+        self.file, self._split, self._settings, self._encoding = file, split, settings, encoding
         self._feature_count = len(feature_names)
         self._roles = RoleReader(settings)
         with translate_read_errors(f"file {file.path}"):
             self._table = table = open_table(file)
         self._context = f"file {table.path}"
         with translate_read_errors(self._context):
-            self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names))
+            self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names), encoding)
         self._columns, self._mismatch = self._plan.indexes, self._plan.mismatch
         self.row_byte_count = 4 * (self._feature_count + self._plan.wide_column_count) + _ROW_BYTES
         """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
@@ -110,7 +119,7 @@ class SplitReader:
     def read_chunks(self, max_byte_count: int) -> Iterator[RowSpan]:
         """Yield the chunks in order. A row group above `max_byte_count` is decoded again for each of its chunks."""
         with translate_read_errors(self._context):
-            names = [*get_role_columns(self._settings), *self._columns]
+            names = [*get_role_columns(self._settings), *self._plan.input_names]
             spans = read_split_spans(self._table, names, self._split)
             if self._split.file.is_splittable:
                 listed_spans = list(spans)
@@ -127,14 +136,14 @@ class SplitReader:
         self, span: RowSpan, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        names = list(self._columns)
+        names, feature_span = list(self._columns), encode_span(span, self._encoding)
         cell_count = len(names) * span.row_count
         task_cell_count = _TASK_CELL_COUNT if self.file.has_read_ahead else _BUFFERED_TASK_CELL_COUNT
         task_count = max(math.ceil(cell_count / task_cell_count), min(thread_count, cell_count // _BATCH_CELL_COUNT))
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:
-            columns, step = cells.read_values(span, task_names), math.ceil(_BATCH_CELL_COUNT / span.row_count)
+            columns, step = cells.read_values(feature_span, task_names), math.ceil(_BATCH_CELL_COUNT / span.row_count)
             for start in range(0, len(task_names), step):
                 batch = dict(zip(task_names[start : start + step], columns, strict=False))
                 try:
@@ -182,8 +191,9 @@ class SplitReader:
 
 @dataclass(frozen=True)
 class _ColumnPlan:
+    input_names: list[str]
     indexes: dict[str, int]
-    """The index of each feature that the file has, by its name in the file, in file order."""
+    """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
     wide_column_count: int
     mismatch: str | None
@@ -205,26 +215,33 @@ class _Schema:
 
 
 @lru_cache(maxsize=8)
-def _plan_columns(schema: _Schema, settings: DataSettings, feature_names: tuple[str, ...]) -> _ColumnPlan:
+def _plan_columns(
+    schema: _Schema, settings: DataSettings, feature_names: tuple[str, ...], encoding: Encoding | None
+) -> _ColumnPlan:
     """Raise `InputError` if a needed column is invalid. The result is shared by a snapshot's files."""
     table = schema.table
     types = dict(zip(table.schema.names, table.schema.types, strict=True))
     requested = {name: index for index, name in enumerate(feature_names)}
-    # A name that differs only in case stands for an absent feature, unless it is a feature itself.
-    requested = {table.resolve_name(name): index for name, index in requested.items()} | requested
-    indexes = {name: requested[name] for name in types if name in requested}
-    check_columns(table, [*get_role_columns(settings), *indexes])
+    features = group_feature_names(feature_names, encoding)
+    inputs = match_columns(table, features)
+    indexes = {feature: requested[feature] for name in inputs.values() for feature in features[name]}
+    categorical_names = set(encoding.list_categorical_names() if encoding else ())
+    check_columns(
+        table,
+        [*get_role_columns(settings), *(name for name in inputs if inputs[name] not in categorical_names)],
+        [name for name in inputs if inputs[name] in categorical_names],
+    )
     absent_indexes = sorted(set(range(len(feature_names))) - set(indexes.values()))
     try:
-        extra_names = [name for name in select_features(table, settings) if name not in indexes]
+        extra_names = [name for name in select_features(table, settings) if name not in inputs]
         mismatch = None
         if absent_indexes or extra_names:
             mismatch = (
                 "its columns differ from those of the snapshot's other files: "
-                f"missing {format_names([feature_names[index] for index in absent_indexes])}, "
+                f"missing {format_names([name for name in features if features[name][0] not in indexes])}, "
                 f"extra {format_names(extra_names)}"
             )
     except InputError as error:
         mismatch = str(error)
-    wide_column_count = sum(types[name] not in _EXACT_TYPES for name in indexes)
-    return _ColumnPlan(indexes, absent_indexes, wide_column_count, mismatch)
+    wide_column_count = sum(types[name] not in _EXACT_TYPES for name in inputs)
+    return _ColumnPlan(list(inputs), indexes, absent_indexes, wide_column_count, mismatch)

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import groupby
 
+from detnewton.data.encoding_advice import explain_error
 from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.listing import (
     DataLocation,
@@ -115,7 +116,7 @@ def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataS
         try:
             names, has_rows = read_feature_names(file, settings)
         except DetnewtonError as error:
-            errors.append(error)
+            errors.append((error, file))
         else:
             listing.feature_names = listing.feature_names or names
             schemas += [(names, file.size)] * has_rows
@@ -127,4 +128,6 @@ def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataS
         return len(sizes), sum(sizes)
 
     listing.feature_names = max((names for names, _ in schemas), key=count_votes, default=listing.feature_names)
-    listing.schema_error = errors[0] if errors and not listing.feature_names else None
+    if errors and not listing.feature_names:
+        cause, file = errors[0]
+        listing.schema_error = explain_error(cause, file, settings) if isinstance(cause, InputError) else cause
