@@ -1,7 +1,9 @@
 """What a worker keeps across assignments: its splits, its listing and its last answer."""
 
 import itertools
+import logging
 import threading
+import traceback
 from dataclasses import dataclass
 
 import msgspec
@@ -16,10 +18,13 @@ from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.inventory import Listing, Storage
+from detnewton.nodes.worker.profiler import ProfileCache
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Allocation, Assignment, RoundRequest, RoundTag, Submission
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -41,6 +46,7 @@ class SplitHost:
     def __init__(self, storage: Storage, pipeline: SplitPipeline) -> None:
         self.identity = storage.identity
         self.pipeline = pipeline
+        self.profiles: ProfileCache = {}
         self._storage = storage
         self._retrain_id: str | None = None
         self._listing = Listing()
@@ -50,12 +56,12 @@ class SplitHost:
         self._hessian_source = 0
         """Stands for the round and the allocated splits at the start of the last scan."""
 
-    async def list_files(self, assignment: Assignment) -> Listing:
+    async def list_files(self, assignment: Assignment, expected_digest: str | None) -> Listing:
         """A storage outage does not withdraw the files that were listed for the same retrain: they may be in memory."""
         if assignment.retrain_id != self._retrain_id:
             self._retrain_id, self._listing = assignment.retrain_id, Listing()
             self._step, self._answer = self._create_step(), None
-        arguments = assignment.snapshots, assignment.data_settings, assignment.needs_fingerprints
+        arguments = assignment.snapshots, assignment.data_settings, expected_digest, assignment.needs_fingerprints
         listing = await run_in_daemon_thread(self._storage.list_window, *arguments)
         listed_ages = {entry.age for entry in self._listing.files}
         errors = listing.listing_errors
@@ -67,8 +73,9 @@ class SplitHost:
         """Start loading the worker's own shard. Return False if some of its files may still be missing."""
         if self.identity.shard is None:
             return True
-        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings, False)
+        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings)
         self._load_shard(listing, preload.data_settings)
+        logger.info("preloading", extra={"snapshot": preload.snapshots[0], "file_count": len(listing.files)})
         return not any(isinstance(error, DataUnavailableError) for error in listing.listing_errors.values())
 
     def start_loading(self, assignment: Assignment, listing: Listing) -> None:
@@ -77,11 +84,12 @@ class SplitHost:
             self._load_shard(listing, assignment.data_settings)
 
     def allocate_splits(self, assignment: Assignment, allocation: Allocation, listing: Listing) -> None:
-        self._allocate(allocation.splits, listing, assignment.data_settings, allocation.feature_names)
+        columns = ColumnKey(assignment.data_settings, tuple(allocation.feature_names), allocation.encoding)
+        self._allocate(allocation.splits, listing, columns)
 
     def list_cached_splits(self, listing: Listing, settings: DataSettings) -> list[Split]:
         entries = {get_file_key(file): entry for entry, file in listing.files.items()}
-        names = tuple(sorted(listing.feature_names))
+        names = () if settings.needs_encoding else tuple(sorted(listing.feature_names))
         splits = (
             Split(entries[key.file], key.part, key.part_count)
             for key in self.pipeline.list_cached_keys()
@@ -118,8 +126,12 @@ class SplitHost:
 
         task = decode_value(request.task, RoundTask)
         chunks = itertools.starmap(weigh_rows, self.pipeline.read_scan(scan))
-        with self._step_lock:
-            result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
+        try:
+            with self._step_lock:
+                result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
+        except Exception as error:
+            traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
+            raise
         return Answer(request.tag, scan.version, *result)
 
     def _create_step(self) -> WorkerStep:
@@ -130,10 +142,11 @@ class SplitHost:
         for split in self.list_cached_splits(listing, settings):
             cached.setdefault(split.file, []).append(split)
         splits = [split for entry in listing.files for split in cached.get(entry, [Split(entry)])]
-        if listing.feature_names:
-            self._allocate(dict(enumerate(splits, -len(splits))), listing, settings, sorted(listing.feature_names))
+        if listing.feature_names and not settings.needs_encoding:
+            columns = ColumnKey(settings, tuple(sorted(listing.feature_names)))
+            self._allocate(dict(enumerate(splits, -len(splits))), listing, columns)
 
-    def _allocate(self, splits: dict[int, Split], listing: Listing, settings: DataSettings, names: list[str]) -> None:
+    def _allocate(self, splits: dict[int, Split], listing: Listing, columns: ColumnKey) -> None:
         files = {index: (split, listing.files.get(split.file)) for index, split in splits.items()}
         window = set(map(get_file_key, listing.files.values()))
-        self.pipeline.allocate_splits(files, ColumnKey(settings, tuple(names)), window)
+        self.pipeline.allocate_splits(files, columns, window)

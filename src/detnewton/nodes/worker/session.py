@@ -5,14 +5,16 @@ import logging
 import time
 from collections.abc import Callable
 
-from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
-from detnewton.data.listing import EVERY_SITE, compute_listing_digest
+from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.data.listing import EVERY_SITE
 from detnewton.data.pipeline import LoadFailure, ScanAbortedError
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import InputError
 from detnewton.formats.splits import SplitSummary
 from detnewton.nodes.transport.backoff import Backoff
+from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Listing
+from detnewton.nodes.worker.profiler import SplitProfiler
 from detnewton.retrain.messages import (
     PROGRESS_INTERVAL_SECONDS,
     Allocation,
@@ -28,7 +30,6 @@ from detnewton.retrain.messages import (
 
 logger = logging.getLogger(__name__)
 
-_MAX_MESSAGE_LENGTH = 2000
 _LISTING_PAUSE_FACTOR = 4
 """Listing again takes at most about a fifth of the time."""
 
@@ -40,6 +41,7 @@ class Session:
         self._host = host
         self._assignment = assignment
         self._send_message = send_message
+        self._profiler = SplitProfiler(assignment, host.profiles, host.pipeline.thread_count, send_message)
         self._listing: Listing | None = None
         self._inventory: Inventory | None = None
         self._allocation: Allocation | None = None
@@ -55,11 +57,14 @@ class Session:
         self._reported: dict[int, SplitSummary | SplitFailure] = {}
         self._content_hashes: dict[int, str] = {}
         self._has_changed_split = False
+        self._fingerprints: dict[str, str] = {}
+        self._hashed_shards: set[str] = set()
         self._first_read_byte_count = host.pipeline.read_byte_count
         self._needs_listing, self._needs_report, self._needs_answer = asyncio.Event(), asyncio.Event(), asyncio.Event()
 
     def handle_allocation(self, allocation: Allocation) -> None:
-        if self._allocation is None or allocation.number > self._allocation.number:
+        self._profiler.set_allocation(allocation)
+        if not allocation.profiled_splits and (self._allocation is None or allocation.number > self._allocation.number):
             self._allocation = allocation
             self._reported = {index: result for index, result in self._reported.items() if index in allocation.splits}
             self._apply_allocation()
@@ -86,7 +91,9 @@ class Session:
 
     async def run(self) -> None:
         try:
-            await run_until_first_exit(self._refresh_listing(), self._report_periodically(), self._answer_requests())
+            await run_until_first_exit(
+                self._refresh_listing(), self._report_periodically(), self._answer_requests(), self._profiler.run()
+            )
         finally:
             self._host.pipeline.stop_scan()
 
@@ -95,28 +102,32 @@ class Session:
         while True:
             self._needs_listing.clear()
             start_time = time.monotonic()
-            self._listing = listing = await self._host.list_files(self._assignment)
+            self._listing = listing = await self._host.list_files(self._assignment, self._get_expected_digest())
             pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
             if self._allocation is None:
                 self._host.start_loading(self._assignment, listing)
-            inventory = self._build_inventory(listing)
-            if inventory != self._inventory:
-                self._inventory = inventory
-                self._send_message(inventory)
+            inventory = self._update_inventory(listing)
+            self._profiler.set_listing(listing)
             self._apply_allocation()
             if self._is_listing_final(listing, inventory):
                 await self._needs_listing.wait()
             await asyncio.sleep(max(self._listing_backoff.draw_delay(), pause_seconds))
 
+    def _update_inventory(self, listing: Listing) -> Inventory:
+        inventory = self._build_inventory(listing)
+        if inventory != self._inventory:
+            self._inventory = inventory
+            self._send_message(inventory)
+        return inventory
+
     def _build_inventory(self, listing: Listing) -> Inventory:
         assignment, host, error = self._assignment, self._host, listing.find_error()
-        is_expected = compute_listing_digest(listing.files) == self._get_expected_digest()
         return Inventory(
             retrain_id=assignment.retrain_id,
             worker=host.identity.name,
-            files=None if is_expected else list(listing.files),
+            files=None if listing.is_expected else list(listing.files),
             marked_ages=listing.marked_ages,
-            fingerprints=listing.fingerprints,
+            fingerprints=self._fingerprints | listing.fingerprints,
             feature_names=listing.feature_names,
             cached_splits=(
                 self._inventory.cached_splits
@@ -126,7 +137,7 @@ class Session:
             row_group_byte_count=listing.row_group_byte_count,
             thread_count=host.pipeline.thread_count,
             memory_limit=host.pipeline.memory_limit,
-            error=_describe_error(error) if error else "",
+            error=describe_error(error) if error else "",
             is_input_error=isinstance(error, InputError),
         )
 
@@ -180,7 +191,6 @@ class Session:
                     ),
                     busy_seconds=end_time - self._request_time if self._request else 0.0,
                     read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
-                    allocation_number=allocation.number,
                 )
             )
         return is_busy
@@ -191,8 +201,7 @@ class Session:
         self._has_changed_split = False
         for index, result in self._host.pipeline.get_results().items():
             if isinstance(result, LoadFailure):
-                message, is_input_error = _describe_error(result.error), isinstance(result.error, InputError)
-                results[index] = SplitFailure(message=message, is_input_error=is_input_error, size=result.size)
+                results[index] = describe_failure(result.error, result.size)
             elif self._content_hashes.setdefault(index, result.content_hash) != result.content_hash:
                 message = f"file {allocation.splits[index].file.path}: its rows changed since they were first read"
                 results[index] = SplitFailure(message=message, is_input_error=True)
@@ -241,10 +250,18 @@ class Session:
             answer = await self._host.evaluate_request(self._assignment, request, self._reference_blob)
         finally:
             reminder.cancel()
-        allocation = self._allocation
-        assert allocation is not None
+        allocation, listing = self._allocation, self._listing
+        assert allocation is not None and listing is not None
         if self._request is None or self._request.tag != request.tag or answer.version != self._host.pipeline.version:
             raise ScanAbortedError
+        shards = {split.file.shard for split in allocation.splits.values() if split.file.age == 0}
+        if self._assignment.needs_fingerprints and (
+            shards := shards - self._hashed_shards - listing.fingerprints.keys()
+        ):
+            self._fingerprints |= await run_in_daemon_thread(listing.compute_fingerprints, shards)
+            self._hashed_shards |= shards
+            self._update_inventory(self._listing or listing)
+            raise ScanAbortedError  # The host keeps the answer, which is checked again against the newest state.
         self._collect_results(allocation)
         if self._has_changed_split:
             self._needs_report.set()
@@ -252,8 +269,3 @@ class Session:
         self._answered_number, self._answer_time = allocation.number, time.monotonic()
         self._report_progress(allocation, is_forced=True)
         self._send_message(answer.build_submission(allocation.number))
-
-
-def _describe_error(error: Exception) -> str:
-    message = str(error) if isinstance(error, DetnewtonError) else f"{type(error).__name__}: {error}"
-    return message[:_MAX_MESSAGE_LENGTH].encode(errors="backslashreplace").decode()  # A path may contain surrogates.
