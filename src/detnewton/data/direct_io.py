@@ -9,13 +9,18 @@ import os
 import random
 from dataclasses import dataclass
 
+import numpy as np
 import pyarrow as pa
 
 from detnewton.data.snapshots import DataFile
+from detnewton.numerics.tile_memory import TileMemory
 
 _ALIGNMENT_BYTES = 4096
 _MIN_FILE_BYTES = 8 * 2**20
 _PROBE_COUNT = 3
+_BUFFER_BYTES = 8 * 2**20
+_BUFFERS = TileMemory()
+"""Buffers of one size pass from read to read. An allocator would keep separate ones for each of Arrow's threads."""
 
 
 @dataclass(frozen=True)
@@ -34,9 +39,9 @@ class _DirectInput(io.FileIO):
         position = self.tell()
         skipped_count = position % _ALIGNMENT_BYTES
         aligned_count = -(-(skipped_count + byte_count) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
-        memory = pa.allocate_buffer(aligned_count + _ALIGNMENT_BYTES)
-        buffer = memoryview(memory)[-memory.address % _ALIGNMENT_BYTES :][:aligned_count]
-        read_count = os.preadv(self.fileno(), [buffer], position - skipped_count)
+        cell_count = max(aligned_count, _BUFFER_BYTES) // 4
+        buffer = _BUFFERS.allocate_tiles((1, 1, cell_count)).ravel().view(np.uint8)[:aligned_count]
+        read_count = os.preadv(self.fileno(), [buffer.data], position - skipped_count)
         byte_count = max(min(byte_count, read_count - skipped_count), 0)
         self.seek(position + byte_count)
         return pa.py_buffer(buffer[skipped_count : skipped_count + byte_count])

@@ -32,8 +32,6 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 
 _TASK_CELL_COUNT = 2**23
-_BUFFERED_TASK_CELL_COUNT = 2**22
-"""Without read-ahead, a task reads and decodes all its cells at once."""
 _BATCH_CELL_COUNT = 2**19
 _ROW_BYTES = 64
 """A row's label, weight, offset and cached margins."""
@@ -129,8 +127,7 @@ class SplitReader:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         names = list(self._columns)
         cell_count = len(names) * span.row_count
-        task_cell_count = _TASK_CELL_COUNT if self.file.has_read_ahead else _BUFFERED_TASK_CELL_COUNT
-        task_count = max(math.ceil(cell_count / task_cell_count), min(thread_count, cell_count // _BATCH_CELL_COUNT))
+        task_count = max(math.ceil(cell_count / _TASK_CELL_COUNT), min(thread_count, cell_count // _BATCH_CELL_COUNT))
         tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
 
         def store_columns(task_names: list[str]) -> None:

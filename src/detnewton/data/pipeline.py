@@ -32,6 +32,7 @@ logger = logging.getLogger(__name__)
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
 _REMOTE_LOAD_COUNT = 16
+_REMOTE_BUFFER_BYTES = 32 * 2**20
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -311,6 +312,8 @@ class SplitPipeline:
 
     def _load_chunk(self, reader: SplitReader, cached: CachedSplit, index: int, span: RowSpan) -> None:
         byte_count = span.row_count * reader.row_byte_count
+        if not reader.file.is_local:  # Many such loads run at once, each with a response and its decoded columns.
+            byte_count += max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, self.memory_limit // 2 - byte_count), 0)
         with self._condition:
             make_room = partial(self._make_room, cached, byte_count)
             while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS):

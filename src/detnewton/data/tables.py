@@ -30,7 +30,8 @@ _SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 _LOCAL_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
-_REMOTE_READ_CELL_COUNT = 2**23
+_DIRECT_READ_CELL_COUNT = 2**20
+_REMOTE_READ_CELL_COUNT = 2**22
 _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
 _DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
@@ -129,12 +130,14 @@ def _open_parquet(file: DataFile) -> TableFile:
     with file.open_input() as source:
         footer = _open_parquet_reader(source)
     metadata = footer.metadata
+    local_cell_count = _LOCAL_READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
+    read_cell_count = local_cell_count if file.is_local else _REMOTE_READ_CELL_COUNT
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
         leaf_indexes.setdefault(column_path[0], []).append(index)
 
     def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
-        step = max(1, (_LOCAL_READ_CELL_COUNT if file.has_read_ahead else _REMOTE_READ_CELL_COUNT) // row_count)
+        step = max(1, read_cell_count // row_count)
         with file.open_input() as source:
             reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
             for start in range(0, len(names), step):
