@@ -1,11 +1,9 @@
-"""A naive recomputation of a round's step (P5), in 60-digit decimal arithmetic. It uses none of the product's code.
+"""P5: a round's step and model, recomputed in 60-digit decimal arithmetic.
 
-Every number is derived from the parent checkpoint and the contributions. Only discrete decisions are read from the
-record: the accepted point, the tempering exponent, the damping, convergence, and a return to the start.
+This module and `replayed_points` were written from docs/replay.md alone, and use its symbols in their docstrings.
 """
 
 import decimal
-import itertools
 from decimal import Decimal
 
 import numpy as np
@@ -17,208 +15,224 @@ from tests.faults.harness.decimal_algebra import (
     solve_system,
     unpack_matrix,
 )
-from tests.faults.harness.recorded_points import RecordedPoints
+from tests.faults.harness.replayed_points import Pair, Point, ReplayedPoints, get_gradient_sum
+
+_DIGIT_COUNT = 60
+_SMALLEST_SCALE = Decimal("1e-300")
+_FLOAT64_TOLERANCE = Decimal("1e-14")
+"""Relative: what a few float64 operations may lose."""
 
 
 def compute_errors(stored):
-    """Return the relative errors of the recorded step and of the recorded model, for a `StoredRound`."""
-    with decimal.localcontext(prec=60):
-        record, basis = stored.record, stored.parent["basis"]
-        step = Recomputation(stored).compute_step()
-        point = convert_vector(record["origin"]) - step
-        coefficients = point[:-1] / convert_vector(basis["scales"])
-        expected_model = np.append(coefficients, point[-1] - coefficients @ convert_vector(basis["centers"]))
-        terms = sorted(zip(record["model"]["feature_names"], record["model"]["coefficients"], strict=True))
-        model = convert_vector([*(value for _, value in terms), record["model"]["intercept"]])
-        return compute_relative_error(convert_vector(record["step"]), step), compute_relative_error(
-            model, expected_model
-        )
+    """Return the relative errors of the step, of the model, and of the reference and the checkpoint that follow."""
+    with decimal.localcontext(prec=_DIGIT_COUNT):
+        replay = _Replay(stored)
+        return {
+            "step": replay.compute_step_error(),
+            "model": replay.compute_model_error(),
+            "reference": replay.compute_reference_error(),
+            "checkpoint": replay.compute_checkpoint_error(),
+        }
 
 
-class Recomputation:
+class _Replay:
     def __init__(self, stored):
         self._stored = stored
-        self._parent = stored.parent
-        self._points = RecordedPoints(stored.parent, stored.record["inputs"])
-        self._kind = self._points.task["kind"]
-        self._curvature = stored.parent["settings"]["curvature"]
-        self._origin = convert_vector(stored.record["origin"])
-        self._click_variance = Decimal(stored.parent["click_rate"]) * (1 - Decimal(stored.parent["click_rate"]))
-        self._matrix = self._build_matrix()
+        self._points = points = ReplayedPoints(stored)
+        self._decision, self._task, self._shares = points.decision, points.task, points.shares
+        self._origin, loss_gradient = points.find_origin()
+        self._dimension = len(self._origin)
+        self._l2, self._l1 = (convert_vector(points.frame["penalty"][name]) for name in ("l2", "l1"))
+        self._gradient = loss_gradient + self._l2 * self._origin
+        self._recorded_step = convert_vector(stored.record["step"]["step"])
+        self._reference = stored.parent_reference if self._decision["uses_reference"] else None
+        self._has_stored_transform = bool(self._reference) and self._reference["transform"] is not None
+        self._transform = self._build_transform()
+        self._penalty = (self._transform * self._l2) @ self._transform.T
+        self._matrices = {group: self._build_matrix(group) for group in self._shares}
 
-    def compute_step(self):
-        points, result, origin = self._points, self._stored.result, self._origin
-        is_base = bool(points.history) and _is_equal(points.history[-1].coordinates, origin)
-        index = next((index for index, point in enumerate(points.candidates) if _is_equal(point, origin)), None)
-        if index is not None and not is_base:
-            points.accept_candidate(index, self._matrix if self._kind == "determinantal" else None)
-        if result["gap_bound"] is not None or result["plan"]["reason"].startswith("standard errors"):
-            anchors = [point.coordinates for point in points.history if not point.missing_shards]
-            assert any(_is_equal(anchor, origin) for anchor in anchors), "the optimum lacks some shard's gradient"
-            return 0 * origin
-        assert _is_equal(points.history[-1].coordinates, origin), "the origin is not the newest accepted point"
-        if not result["history"]:
-            return origin - convert_vector(self._parent["cold_start"])
-        if result["plan"]["is_awaited"] and result["plan"]["candidates"] == [self._parent["warm_start"]]:
-            return origin - convert_vector(self._parent["warm_start"])
-        if index is None and not (self._kind == "pooled" and self._is_awaited()):
-            return self._compute_backtracking_step()
-        if self._kind == "determinantal" and self._matrix is None and self._is_held():
-            return 0 * origin
-        return self._scale_step(self._compute_direction(index or 0))
+    def compute_step_error(self):
+        expected = self._compute_step() if self._decision["length"] else 0 * self._origin
+        return compute_relative_error(self._convert_move(self._recorded_step), self._convert_move(expected))
 
-    def _is_awaited(self):
-        """A round that was planned to wait does not, once every slow shard is excluded."""
-        parent, excluded_shards = self._parent, self._stored.record["inputs"]["excluded_shards"]
-        has_slow_shard = bool(parent["stragglers"]["miss_counts"].keys() - set(excluded_shards))
-        return parent["plan"]["is_awaited"] and (has_slow_shard or excluded_shards == parent["excluded_shards"])
+    def compute_model_error(self):
+        """Section 4. Each entry is compared by itself, because the intercept may dwarf the coefficients."""
+        model = self._stored.record["model"]
+        ordered = [value for _, value in sorted(zip(model["feature_names"], model["coefficients"], strict=True))]
+        actual = convert_vector([*ordered, model["intercept"]])
+        origin = 0 * self._origin if self._decision["restarts_cold"] else self._origin
+        move = -Decimal(self._decision["length"]) * self._recorded_step
+        move[-1] += Decimal(self._decision["intercept_shift"])
+        expected = origin + move
+        expected[-1] -= (actual - origin)[:-1] @ self._points.origins
+        scales = np.maximum(abs(expected), np.maximum(abs(origin), abs(move)))
+        return float(max(abs(actual - expected) / np.maximum(scales, _SMALLEST_SCALE)))
 
-    def _build_matrix(self):
-        """Return the penalized, damped mean Hessian: this round's if it pools, else the parent's reference, or None."""
-        if self._kind == "pooled":
-            hessian_sum = sum(
-                convert_vector(batch["hessian"]) for batch in self._stored.record["inputs"]["submissions"]
+    def compute_reference_error(self):
+        if (reference := self._get_new_reference()) is None:
+            return 0.0
+        return max(
+            compute_relative_error(
+                unpack_matrix(convert_vector(reference[group]), self._dimension).ravel(), matrix.ravel()
             )
-            packed, reference = hessian_sum / self._points.weight_sum, self._stored.result_reference
-        elif reference := self._stored.parent_reference:
-            packed = convert_vector(reference["hessian_sum"]) / Decimal(reference["weight_sum"])
+            for group, matrix in self._matrices.items()
+        )
+
+    def compute_checkpoint_error(self):
+        """The next round reads its points and pairs from the checkpoint, so each must be one that was replayed."""
+        state, errors = self._stored.result["optimizer"], [0.0]
+        known_points = [*map(Point.decode, filter(None, [self._points.state["accepted"]])), *self._points.chain]
+        points = {point.round_number: point for point in known_points}
+        for point in map(Point.decode, filter(None, [state["accepted"], *state["points"]])):
+            expected = points[point.round_number]
+            assert point.sums.keys() == expected.sums.keys(), f"point {point.round_number} has other groups"
+            errors.append(compute_relative_error(point.coefficients, expected.coefficients))
+            errors += [
+                compute_relative_error(_drop_maximum(point.sums[g]), _drop_maximum(expected.sums[g]))
+                for g in point.sums
+            ]
+            if point.change is not None:
+                errors.append(compute_relative_error(point.change, expected.change))
+        for pair, expected in zip(map(Pair.decode, state["pairs"][::-1]), self._points.pairs[::-1], strict=False):
+            errors.append(compute_relative_error(pair.step, expected.step))
+            errors += [
+                compute_relative_error(change, expected.changes[group]) for group, change in pair.changes.items()
+            ]
+        return max(errors)
+
+    def _build_transform(self):
+        """Return F."""
+        if self._has_stored_transform:
+            return np.triu(unpack_matrix(convert_vector(self._reference["transform"]), self._dimension))
+        basis = {name: convert_vector(values) for name, values in self._points.frame["basis"].items()}
+        transform = np.diag(np.append(1 / basis["scales"], Decimal(1)))
+        transform[:-1, -1] = (basis["origins"] - basis["centers"]) / basis["scales"]
+        return transform
+
+    def _convert_move(self, move):
+        return solve_system(self._transform.T, move)
+
+    def _get_new_reference(self):
+        is_new = self._decision["adopts_hessians"] and not self._decision["changes_basis"]
+        return self._stored.result_reference["hessians"] if is_new else None
+
+    def _build_matrix(self, group):
+        """Return R[group]."""
+        if self._reference:
+            packed = convert_vector(self._reference["hessians"][group])
         else:
-            return None
-        matrix, damping = unpack_matrix(packed, len(self._origin)), Decimal(reference["damping"] if reference else 0)
-        for index, penalty in enumerate(self._points.penalty):
-            matrix[index, index] = max(matrix[index, index] + penalty, Decimal("1e-30")) * (1 + damping)
-        return matrix
+            identity = np.eye(self._dimension)[np.triu_indices(self._dimension)]
+            packed = convert_vector(self._points.frame["mean_curvature"] * identity)
+        sums = self._stored.record["inputs"]["hessian_sums"]
+        senders = [
+            response
+            for response in self._points.responses
+            if response.group == group
+            and (self._task["kind"] in ("pooled", "renewal") or response.worker in self._task["hessian_senders"])
+        ]
+        if self._decision["adopts_hessians"] and senders:
+            total = sum(convert_vector(sums[site]) for site in {response.site for response in senders})
+            packed = total / sum(response.weight for response in senders)
+        return unpack_matrix(
+            packed if self._has_stored_transform else self._round_to_float32(packed, group), self._dimension
+        )
 
-    def _compute_backtracking_step(self):
-        """Go to the minimum of the parabola through the base, its slope, and the least bad candidate."""
-        points = self._points
-        loss_change, index = min((points.estimate_loss_change(i), i) for i in range(len(points.candidates)))
-        assert loss_change > 0, "a candidate that lowers the loss was rejected"
-        step = self._origin - points.candidates[index]
-        slope = points.history[-1].gradient @ step
-        return step * (slope / (2 * (loss_change + slope)) if slope > 0 else 0)
+    def _round_to_float32(self, values, group):
+        """A value within float64's error of a tie may round either way. The new reference shows which way it did."""
+        lower, upper = ((values * (1 + sign * _FLOAT64_TOLERANCE)).astype(np.float32) for sign in (-1, 1))
+        reference = self._get_new_reference()
+        return convert_vector(
+            np.where(upper == reference[group], upper, lower).tolist() if reference else lower.tolist()
+        )
 
-    def _is_held(self):
-        """Without a reference, the model stays if the workers' Hessians disagree, or to verify a likely optimum."""
-        points, point = self._points, self._points.history[-1]
-        log_determinants = np.array([reply.log_determinant for reply in points.replies])
-        if (
-            self._curvature == "auto"
-            and points.shares @ (log_determinants - points.shares @ log_determinants) ** 2 > 100
-        ):
-            return True
-        is_small = point.gradient @ point.gradient < Decimal("1e-6") * self._click_variance * point.loss
-        return points.task["base_gradient"] is None and is_small
+    def _convert_pairs(self):
+        """Return (s, y by group, ȳ) for each pair in use."""
+        pairs = []
+        for pair in self._points.pairs[len(self._points.pairs) - self._decision["pair_count"] :]:
+            step, changes = self._convert_move(pair.step), {g: self._transform @ y for g, y in pair.changes.items()}
+            total_change = sum(self._shares[group] * change for group, change in changes.items()) + self._penalty @ step
+            pairs.append((step, changes, total_change))
+        assert len(pairs) == self._decision["pair_count"], "the chain has too few pairs"
+        return pairs
 
-    def _compute_direction(self, index):
-        history = self._points.history
-        gradient, pairs = history[-1].gradient, _list_secant_pairs(history)
-        if self._curvature == "lbfgs":
-            scale = 1 / (self._click_variance * len(gradient))
-            if pairs:
-                scale = pairs[-1][0] @ pairs[-1][1] / (pairs[-1][1] @ pairs[-1][1])
-            return _apply_two_loop_recursion(gradient, pairs, lambda target: scale * target)
-        if self._kind == "pooled":
-            return _correct_in_span(self._solve_system(gradient), gradient, pairs[-1:] if index else [])
-        if self._curvature == "reference-bfgs":
-            is_unchanged = self._parent["excluded_shards"] == self._stored.record["inputs"]["excluded_shards"]
-            pair_count = len(self._parent["gap_estimates"]) * is_unchanged
-            return _apply_two_loop_recursion(gradient, pairs[max(0, len(pairs) - pair_count) :], self._solve_system)
-        weights = self._compute_weights()
-        step = self._average_steps(index, weights)
-        if self._matrix is not None:
-            target = weights @ np.array([reply.targets[index] for reply in self._points.replies])
-            step = self._blend_with_reference(step, target, gradient, pairs)
-        limit = Decimal("0.005") * history[-1].loss
-        local_pairs = list(itertools.takewhile(lambda pair: pair[0] @ pair[1] < limit, pairs[::-1][:3]))[::-1]
-        return _correct_in_span(step, gradient, local_pairs)
+    def _combine_matrices(self, matrices):
+        """Return damp(Λ + Σ share[g] matrices[g])."""
+        total = self._penalty + sum(share * matrices[group] for group, share in self._shares.items())
+        damping = Decimal(self._decision["damping"])
+        while not is_positive_definite(damped := total + damping * np.diag(total.diagonal())):
+            assert 0 < damping < 1e30, "no damping makes the matrix positive definite"
+            damping *= 10
+        return damped
 
-    def _solve_system(self, target):
-        return solve_system(self._matrix, target)
+    def _compute_step(self):
+        """Sections 2 and 3."""
+        pairs, updated = self._convert_pairs(), dict(self._matrices)
+        residual = self._transform @ self._gradient
+        if self._decision["initial_scale"] is not None:
+            return self._transform.T @ _apply_lbfgs(pairs, Decimal(self._decision["initial_scale"]), residual)
+        for step, changes, _ in pairs:
+            for group, change in changes.items():
+                product = updated[group] @ step
+                if step @ change > 0 and step @ product > 0:
+                    updated[group] = updated[group] + _square_vector(change, step) - _square_vector(product, step)
+        matrix = self._combine_matrices(updated)
+        if any(self._l1):
+            return self._solve_lasso(matrix)
+        direction = solve_system(matrix, residual)
+        for group, exponent in self._decision["exponents"].items():
+            average, target = self._average_steps(group, Decimal(exponent))
+            direction += average - solve_system(
+                self._combine_matrices(self._matrices | {group: updated[group]}), target
+            )
+        if self._decision["corrects_secant"]:
+            step, _, total_change = pairs[-1]
+            direction += step * ((step @ residual - total_change @ direction) / (step @ total_change))
+        return self._transform.T @ direction
 
-    def _compute_weights(self):
-        """Decimal's exponent range holds the determinants themselves, so no logarithms are needed."""
-        exponent = Decimal(self._stored.record["summary"]["weights"]["exponent"])
-        weights = np.array([item.weight_sum * (exponent * item.log_determinant).exp() for item in self._points.replies])
-        return weights / weights.sum()
+    def _average_steps(self, group, exponent):
+        """Return `average` and `target`."""
+        index, responses = self._decision["candidate"], [r for r in self._points.responses if r.group == group]
+        largest = max(response.steps[-1] for response in responses)
+        weights = [response.weight * (exponent * (response.steps[-1] - largest)).exp() for response in responses]
+        average = difference = 0
+        for weight, response in zip(weights, responses, strict=True):
+            share = weight / sum(weights)
+            average += share * response.steps[:-1].reshape(-1, self._dimension)[index]
+            difference += share * self._points.compute_base_difference(response, index) / response.weight
+        target = convert_vector(self._task["targets"][group][index])
+        return average, self._transform @ (target + Decimal(self._task["frame"]["group_shares"][group]) * difference)
 
-    def _average_steps(self, index, weights):
-        points = self._points
-        steps = [reply.steps[index] for reply in points.replies]
-        if self._curvature == "corrected-mean" and points.task["base_points"]:
-            row_counts = {info["shard"]: info["training_row_count"] for info in self._stored.record["inputs"]["shards"]}
-            displacement = points.compute_base_displacement(index)
-            for position, reply in enumerate(points.replies):
-                factor = max(Decimal("0.1"), 1 - Decimal(len(displacement)) / row_counts[reply.shard])
-                steps[position] = displacement + factor * (steps[position] - displacement)
-        late_sum = sum(reply.weight_sum * reply.late_steps[0] for reply in points.replies if len(reply.late_steps))
-        return weights @ np.array(steps) + late_sum / points.declared_weight
-
-    def _blend_with_reference(self, average, target, gradient, pairs):
-        reference_step, target_step = self._solve_system(gradient), self._solve_system(target)
-        correction = average - target_step
-        explained, observed = max(0, gradient @ target_step), target @ target_step
-        if pairs:
-            displacement, change = pairs[-1]
-            error = self._solve_system(change) - displacement
-            explained = error @ self._matrix @ error / (displacement @ change) * (gradient @ reference_step)
-            observed = correction @ self._matrix @ correction
-        return reference_step + (explained / observed if observed > explained else 1) * correction
-
-    def _scale_step(self, step):
-        """Return the first step of the next round's ladder."""
-        point = self._points.history[-1]
-        decrement = point.gradient @ step
-        if point.missing_shards and abs(decrement) < Decimal("1e-13") * point.loss:
-            return 0 * step
-        if decrement > 2 * point.loss:
-            step, decrement = step * 2 * point.loss / decrement, 2 * point.loss
-        if decrement <= point.loss / 100:
-            return step
-        if not _is_equal(point.coordinates, convert_vector(self._parent["cold_start"])):
-            return Decimal("1.05") * step
-        size, step = Decimal("0.8"), Decimal("0.8") * step
-        asymmetry = 1 - 2 * Decimal(self._parent["click_rate"])
-        step[-1] += size**2 * min(2, decrement / (2 * self._click_variance)) * asymmetry
-        return step
-
-
-def _is_equal(left, right):
-    return list(left) == list(right)
+    def _solve_lasso(self, matrix):
+        """Change one sign or zero at a time until the optimality conditions hold. The recorded signs are the start."""
+        inverse = np.array([self._convert_move(column) for column in np.eye(self._dimension, dtype=int) * Decimal(1)])
+        hessian, origin, l1 = inverse @ matrix @ inverse.T, self._origin, self._l1
+        signs = np.sign(origin - self._recorded_step)
+        for _ in range(10 * self._dimension):
+            is_free, step = (signs != 0) | (l1 == 0), origin.copy()
+            target = self._gradient + l1 * signs - hessian @ np.where(is_free, Decimal(0), origin)
+            step[is_free] = solve_system(hessian[is_free][:, is_free], target[is_free])
+            slopes = hessian @ step - self._gradient
+            is_violated = np.where(is_free, l1 * signs * (origin - step) < 0, abs(slopes) > l1)
+            if not is_violated.any():
+                return step
+            index = np.flatnonzero(is_violated)[0]
+            signs[index] = 0 if is_free[index] else np.sign(slopes[index])
+        raise AssertionError("the signs of the l1 step did not settle")
 
 
-def _list_secant_pairs(history):
-    """Return (displacement, gradient change) for the newest run of usable consecutive points, oldest first."""
-    pairs = []
-    for newer, older in itertools.pairwise(reversed(history)):
-        displacement, change = newer.coordinates - older.coordinates, newer.gradient - older.gradient
-        is_mixed = older.missing_shards and not newer.missing_shards
-        if is_mixed or displacement @ change <= Decimal("1e-24") * newer.loss:
-            break
-        pairs.insert(0, (displacement, change))
-    return pairs
+def _drop_maximum(term):
+    return np.append(term[:2], get_gradient_sum(term))
 
 
-def _correct_in_span(step, gradient, pairs):
-    """Minimize the quadratic model along the displacements. The oldest is dropped while the fit is unreliable."""
+def _square_vector(vector, step):
+    return np.outer(vector, vector) / (step @ vector)
+
+
+def _apply_lbfgs(pairs, initial_scale, vector):
+    """The two-loop recursion, written recursively."""
     if not pairs:
-        return step
-    displacements, changes = map(np.array, zip(*pairs, strict=True))
-    gram = displacements @ changes.T
-    norms = np.array([value.sqrt() for value in np.diag(gram)])
-    asymmetry = np.abs((gram - gram.T) / np.outer(norms, norms)).max()
-    if not is_positive_definite((gram + gram.T) / 2 - (Decimal("1e-3") + 10 * asymmetry) * np.diag(np.diag(gram))):
-        return _correct_in_span(step, gradient, pairs[1:])
-    return step + solve_system(gram, displacements @ gradient - changes @ step) @ displacements
-
-
-def _apply_two_loop_recursion(gradient, pairs, solve):
-    """Nocedal and Wright, Numerical Optimization, algorithm 7.4."""
-    coefficients = []
-    for displacement, change in reversed(pairs):
-        coefficients.insert(0, displacement @ gradient / (displacement @ change))
-        gradient = gradient - coefficients[0] * change
-    step = solve(gradient)
-    for (displacement, change), coefficient in zip(pairs, coefficients, strict=True):
-        step = step + (coefficient - change @ step / (displacement @ change)) * displacement
-    return step
+        return initial_scale * vector
+    step, _, change = pairs[-1]
+    projection = step @ vector / (step @ change)
+    result = _apply_lbfgs(pairs[:-1], initial_scale, vector - projection * change)
+    return result + step * (projection - change @ result / (step @ change))
