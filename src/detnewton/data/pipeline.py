@@ -17,6 +17,7 @@ import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, FileKey, SplitCache, SplitKey
 from detnewton.data.direct_io import bypass_page_cache
+from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import measure_split
 from detnewton.data.loading import ChunkSummary, SplitReader, summarize_split
@@ -26,12 +27,14 @@ from detnewton.data.tables import RowSpan
 from detnewton.errors import InputError
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.objective.encoding import group_feature_names
 
 logger = logging.getLogger(__name__)
 
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
 _REMOTE_LOAD_COUNT = 16
+_REMOTE_BUFFER_BYTES = 32 * 2**20
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -272,7 +275,10 @@ class SplitPipeline:
         except Exception as error:
             logger.debug("cannot load %s", file.path, exc_info=True)
             error.__context__ = error.__cause__ = None  # Tracebacks hold the chunk's arrays.
-            failure = LoadFailure(error.with_traceback(None), measure_split(file, split, cached.key.columns.settings))
+            cause, (settings, feature_names, encoding) = error.with_traceback(None), cached.key.columns
+            if isinstance(cause, InputError):
+                cause = explain_error(cause, file, settings, split, group_feature_names(feature_names, encoding))
+            failure = LoadFailure(cause, measure_split(file, split, settings))
         with self._condition:
             allocated = self._loading.pop(cached)
             if allocated.is_allocated and allocated.split == split and failure is not None:
@@ -311,6 +317,8 @@ class SplitPipeline:
 
     def _load_chunk(self, reader: SplitReader, cached: CachedSplit, index: int, span: RowSpan) -> None:
         byte_count = span.row_count * reader.row_byte_count
+        if not reader.file.is_local:  # Many such loads run at once, each with a response and its decoded columns.
+            byte_count += max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, self.memory_limit // 2 - byte_count), 0)
         with self._condition:
             make_room = partial(self._make_room, cached, byte_count)
             while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS):
