@@ -89,13 +89,8 @@ def test_estimator_passes_the_checks_of_scikit_learn():
 
 def test_standardized_elastic_net_matches_scikit_learn_on_scaled_columns():
     features = FRAME.astype(float) * [1, 10, 100, 0.1, 1]
-<<<<<<< HEAD
-    estimator = LogisticRegression(0.01, l1=0.04, standardize=True).fit(features, LABELS)
-    expected = linear_model.LogisticRegression(C=1 / (0.05 * len(FRAME)), l1_ratio=0.8, solver="saga", tol=1e-10)
-=======
     estimator = LogisticRegression(0.02, l1=0.06, standardize=True).fit(features, LABELS)
     expected = linear_model.LogisticRegression(C=1 / (0.08 * len(FRAME)), l1_ratio=0.75, solver="saga", tol=1e-10)
->>>>>>> next
     expected.set_params(random_state=0).fit(features / features.std() - (features / features.std()).mean(), LABELS)
     np.testing.assert_allclose(estimator.coef_ * features.std().to_numpy(), expected.coef_, atol=3e-4)
     assert 0 < np.count_nonzero(estimator.coef_) == np.count_nonzero(expected.coef_) < 5
