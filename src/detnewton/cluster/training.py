@@ -81,7 +81,7 @@ def open_trainer(
     settings: TrainingSettings,
     *,
     worker_count: int | None = None,
-    memory_limit: int | str | None = None,
+    memory_limit: int | None = None,
     replica_count: int = 1,
     state_directory: Path | None = None,
 ) -> Iterator[LocalTrainer]:
