@@ -11,14 +11,16 @@ from detnewton.data.synthetic_files import write_snapshot
 from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
 from tests.support.browser import open_page
 from tests.support.cluster import RunningCluster
+from tests.support.waiting import wait_until
 
 HOUR_COUNT = 8
+WORKER_COUNT = 8
 SPEC = SyntheticSpec(
     shard_count=24, rows_per_shard=40_000, feature_count=40, site_count=4, layout=Layout.REGIONAL, sizes=ShardSizes.ZIPF
 )
-# The fifth hour has lost most of its clicks, so the release gate rejects it.
+# The last hour has lost most of its clicks, so the release gate rejects it.
 SNAPSHOTS = {
-    f"clicks-{hour:02d}h": replace(SPEC, hour=hour, click_rate=0.002 if hour == 4 else SPEC.click_rate)
+    f"clicks-{hour:02d}h": replace(SPEC, hour=hour, click_rate=0.002 if hour == HOUR_COUNT - 1 else SPEC.click_rate)
     for hour in range(HOUR_COUNT)
 }
 
@@ -26,12 +28,17 @@ SNAPSHOTS = {
 def capture_dashboard(directory: Path, output_path: Path) -> None:
     for snapshot, spec in SNAPSHOTS.items():
         write_snapshot(spec, directory / "data" / snapshot)
-    options = ["--sites", SPEC.site_count, "--holdout-fraction", 0.05, "--set", "timing.deadline_seconds=10"]
+    options = ["--workers", WORKER_COUNT, "--sites", SPEC.site_count, "--holdout-fraction", 0.05]
     cluster = RunningCluster(directory / "data", directory / "state", *options, replica_count=5)
     try:
         cluster.wait_until_ready()
-        for snapshot in SNAPSHOTS:
+        *earlier_snapshots, last_snapshot = SNAPSHOTS
+        for snapshot in earlier_snapshots:
             cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
+        retrain_id = cluster.client.submit_retrain(last_snapshot)
+        wait_until(lambda: cluster.client.get_retrain(retrain_id).round_count > 0)
+        cluster.kill_node("worker-1")
+        cluster.client.wait_for_retrain(retrain_id)
         with open_page(viewport={"width": 1440, "height": 900}) as page:
             page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
             page.wait_for_selector("#rounds table")

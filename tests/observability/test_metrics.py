@@ -38,7 +38,7 @@ def test_running_cluster_exports_every_metric_that_the_alerts_and_docs_name(tmp_
         return send_request(f"{cluster.urls[0]}/metrics", cluster.reader_token)[2].decode()
 
     start_time = time.time()
-    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0"))
+    status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0", curvature="determinantal"))
     cluster.kill_node("shard-0")
     cluster.client.submit_retrain("hour-1")
     wait_until(lambda: parse_samples(fetch_text()).get(("detnewton_retrain_delayed",)))

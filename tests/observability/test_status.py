@@ -32,6 +32,7 @@ def test_workers_stay_expected_across_leaders_until_replaced_or_forgotten(tmp_pa
         cluster.restart_node(leader)
         wait_until(lambda: all(replica.is_ready for replica in client.get_status().replicas))
 
+    client.wait_for_retrain(client.submit_retrain("hour-1"))
     for name in ("worker-0", "worker-1", "worker-3"):
         cluster.kill_node(name)
     time.sleep(3 * SAVE_INTERVAL_SECONDS)

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
+from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
 from detnewton.model import Model
 from detnewton.retrain.messages import RejectionReason
 
@@ -42,11 +42,13 @@ class ReplicaState:
     expected_worker_counts: dict[str, int] = field(default_factory=dict)
     latest_version: int | None = None
     latest_round: RoundSummary | None = None
+    weights: WeightDiagnostics | None = None
+    """Of the latest retrain's last determinantal round. A retrain usually ends with a round of another kind."""
     published_model: Model | None = None
     published_time: float | None = None
     """Unix time at which `published_model` was published."""
     last_outcome: RetrainState | None = None
-    """The state of the most recently finished publishing retrain. Like the three fields above, it is of `default`."""
+    """The state of the most recently finished publishing retrain. Like the four fields above, it is of `default`."""
     models: list[ModelMetrics] = field(default_factory=list)
     progress: Progress | None = None
     """The active retrain's; None on a follower and on an idle leader."""
@@ -83,7 +85,7 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
         yield "round_loss", "The objective in the latest round.", summary.loss
         yield "round_gap_estimate", "Estimated relative gap in the latest round.", summary.gap_estimate
         yield "round_coverage_ratio", "Share of the snapshot counted in the latest round.", summary.coverage
-    if weights := state.latest_round and state.latest_round.weights:
+    if weights := state.weights:
         yield "weight_exponent", "Determinant exponent: 1 is untempered, 0 the plain mean.", weights.exponent
         yield "weight_effective_share_ratio", "Effective share of the data.", weights.effective_share
         yield "weight_largest_ratio", "The largest normalized weight.", weights.largest_weight

@@ -18,6 +18,7 @@ from detnewton.nodes.coordinator.records import WORKERS_KEY, decode_stored, enco
 from detnewton.nodes.coordinator.term import TermEndedError
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.hub import Hub
+from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.storage.consensus.store import Condition, Put, RevisionEquals, Store, StoreError, StoreReader
 
 SAVE_INTERVAL_SECONDS = 1.0
@@ -29,14 +30,16 @@ async def read_expected_workers(store: StoreReader, *, allow_stale: bool = False
     return decode_stored(entry.value, list[WorkerStatus]) if entry else []
 
 
-def merge_workers(expected: Iterable[WorkerStatus], hub: Hub, now: float) -> list[WorkerStatus]:
-    """Return `expected` and the workers of `hub`, sorted by name, each CONNECTED or DISCONNECTED.
+def merge_workers(
+    expected: Iterable[WorkerStatus], present: Iterable[ConnectedWorker], now: float
+) -> list[WorkerStatus]:
+    """Return `expected` and `present`, sorted by name, each CONNECTED or DISCONNECTED.
 
     A pool's worker may restart under a new name, so each new name replaces a disconnected worker of its site's pool.
     """
     connected = {
         identity.name: WorkerStatus(worker=identity.name, shard=identity.shard, site=identity.site)
-        for identity in (worker.identity for worker in hub.get_workers())
+        for identity in (worker.identity for worker in present)
     }
     known = {worker.worker: worker for worker in expected}
     new_counts = Counter(item.site for name, item in connected.items() if name not in known and item.shard is None)
@@ -66,7 +69,7 @@ class ExpectedWorkers:
         self._hub = hub
         self._store = store
         self._fence = fence
-        self._workers = stored
+        self._workers = {worker.worker: worker for worker in stored}
         self._saved_workers: list[WorkerStatus] | None = stored
         """None while the outcome of a write is unknown."""
         self._save_lock = asyncio.Lock()
@@ -76,6 +79,11 @@ class ExpectedWorkers:
     def record_retrain_end(self, progress: Progress | None) -> None:
         """A stopped process stays connected until its heartbeats time out. Until then, a retrain is the evidence."""
         self._unresponsive_workers, self._retrain_end_time = _find_unresponsive_workers(progress), time.monotonic()
+
+    def record_disconnect(self, worker: ConnectedWorker) -> None:
+        """A worker is expected even if it came and went between two updates."""
+        if worker.identity.name not in self._workers:
+            self._update_workers(worker)
 
     def record_response(self, worker: str) -> None:
         self._unresponsive_workers.discard(worker)
@@ -101,7 +109,7 @@ class ExpectedWorkers:
                 raise ApiError(ErrorCode.CONFLICT, f"worker {worker.worker!r} is connected; stop it first")
             is_selected = (request.workers is None or worker.worker in names) and request.site in (None, worker.site)
             (forgotten if is_selected and is_disconnected else remaining).append(worker)
-        self._workers = remaining
+        self._workers = {worker.worker: worker for worker in remaining}
         await self._save_workers()
         return forgotten
 
@@ -112,9 +120,10 @@ class ExpectedWorkers:
             with suppress(StoreError, TermEndedError):
                 await self._save_workers()
 
-    def _update_workers(self) -> list[WorkerStatus]:
-        self._workers = merge_workers(self._workers, self._hub, time.time())
-        return self._workers
+    def _update_workers(self, *departed: ConnectedWorker) -> list[WorkerStatus]:
+        workers = merge_workers(self._workers.values(), [*self._hub.get_workers(), *departed], time.time())
+        self._workers = {worker.worker: worker for worker in workers}
+        return workers
 
     async def _save_workers(self) -> None:
         async with self._save_lock:

@@ -82,6 +82,8 @@ class Leader:
             self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.identity, now))
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
+        if self.term and self.expected_workers:
+            self.expected_workers.record_disconnect(worker)
         if self._runner:
             self._runner.apply_event(lambda machine, now: machine.disconnect_worker(worker.identity.name, now))
 

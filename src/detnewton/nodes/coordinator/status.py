@@ -119,6 +119,8 @@ class StoredView:
     publications: dict[str, VersionOverview] = field(default_factory=dict)
     unpublished: dict[str, RetrainRecord] = field(default_factory=dict)
     """By model: its last publishing retrain, if that was rejected or has failed."""
+    latest_record: RetrainRecord | None = None
+    """The retrain of the newest round of `default`."""
     workers: list[WorkerStatus] = field(default_factory=list)
     """The expected workers, which are read even without a majority."""
 
@@ -144,7 +146,7 @@ async def read_cluster_view(replica: Replica) -> ClusterView:
     )
     workers = live.workers if live else None
     if workers is None:
-        workers = merge_workers(stored.workers, replica.leader.hub, time.time())
+        workers = merge_workers(stored.workers, replica.leader.hub.get_workers(), time.time())
     return ClusterView(health, dict(zip(names, peers, strict=True)), live, stored, workers)
 
 
@@ -166,6 +168,8 @@ async def _read_stored_view(replica: Replica) -> StoredView:
         last_ids = [model.last_retrain_id for model in models if model.last_outcome in _UNPUBLISHED_STATES]
         records = await read_records(store, last_ids)
         view.unpublished = {record.model: record for record in records if record.state in _UNPUBLISHED_STATES}
+        if latest := view.latest[DEFAULT_MODEL]:
+            view.latest_record = next(iter(await read_records(store, [latest.retrain_id])), None)
         current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:1]
         view.current = next(iter(await read_records(store, current_ids)), None)
         if view.current and view.current.is_finished:

@@ -60,6 +60,7 @@ async def get_metrics(call: Call) -> web.Response:
         )
         for name, entry in stored.published.items()
     ]
+    rounds = stored.latest_record.rounds if stored.latest_record else []
     state = ReplicaState(
         is_leader=view.health.is_leader,
         is_ready=view.health.is_ready,
@@ -69,6 +70,7 @@ async def get_metrics(call: Call) -> web.Response:
         expected_worker_counts=Counter(worker.site for worker in view.workers),
         latest_version=view.health.latest_version,
         latest_round=latest.decode_summary() if latest else None,
+        weights=next((item.weights for item in reversed(rounds) if item.weights), None),
         published_model=published.decode_model() if published else None,
         published_time=published.committed_at if published else None,
         last_outcome=control.get_model(DEFAULT_MODEL).last_outcome,
