@@ -7,8 +7,8 @@ from sklearn.metrics import log_loss, roc_auc_score
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RetrainState
-from tests.retrain.datasets import assert_optimal, generate_hour
-from tests.retrain.simulation import Rows, Simulation, build_dataset
+from tests.retrain.datasets import assert_optimal, generate_hour, generate_rows
+from tests.retrain.simulation import Rows, Simulation, build_dataset, split_rows
 
 
 @pytest.fixture
@@ -145,6 +145,18 @@ def test_a_change_of_the_sampling_rate_rejects_only_a_corrupt_hour():
         assert outcome.state is RetrainState.PUBLISHED, outcome.reason
     assert "clicks are missing" in run_sampled_hour(simulation, 5, 0.1, drop_clicks).reason
     assert "normalized entropy rose" in run_sampled_hour(simulation, 5, 0.1, misalign_labels).reason
+
+
+def test_the_end_of_heavy_sampling_is_not_taken_for_lost_information():
+    simulation = Simulation(should_verify=False)
+    for hour, rate in enumerate([0.002, 1.0]):
+        features, labels = generate_rows(1_500_000, 2, seed=hour, intercept=-7, strength=0.8)
+        is_kept = (labels > 0) | (np.random.default_rng(9).random(len(labels)) < rate)
+        shards = split_rows(features[is_kept], labels[is_kept], 4)
+        for rows in shards.values():
+            rows.offsets = np.full(len(rows.labels), -math.log(rate))
+        outcome = simulation.run_retrain(shards, negative_sampling_rate=rate).outcome
+        assert outcome.state is RetrainState.PUBLISHED, outcome.reason
 
 
 def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation):

@@ -117,7 +117,7 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     is_input_error: bool = False
     gate: GateReport | None = None
     shard_errors: dict[str, str] = {}
-    """The cause for each of the model's `missing_shards`, or for each shard that made the retrain fail."""
+    """The cause for each of the model's `missing_shards`, or each shard that failed the retrain; at most 100."""
 
 
 class WorkerState(enum.StrEnum):

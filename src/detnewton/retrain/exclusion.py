@@ -12,6 +12,8 @@ from detnewton.retrain.measuring import MeasurementQueue
 from detnewton.retrain.readers import Readers
 
 _LISTED_ERROR_COUNT = 5
+_MAX_EXPLAINED_COUNT = 100
+"""The causes are stored with the retrain in the replicated store, whose values must stay small."""
 
 
 class InvalidDataError(InputError):
@@ -102,9 +104,9 @@ class ExclusionPolicy:
         return 2 * self._disconnect_grace
 
     def explain_splits(self, mask: np.ndarray) -> dict[str, str]:
-        """Return a cause for each name that `SplitTable.group_by_name` gives to `mask`."""
+        """Return a cause for each name that `SplitTable.group_by_name` gives to `mask`, up to a limit."""
         causes = {}
-        for name, indices in self._table.group_by_name(mask).items():
+        for name, indices in list(self._table.group_by_name(mask).items())[:_MAX_EXPLAINED_COUNT]:
             errors = (self.invalid_splits.get(index) or self._readers.find_error(index) for index in indices)
             default = "no connected worker could read it"
             if not self._overdue_splits.isdisjoint(indices):

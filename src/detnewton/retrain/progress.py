@@ -122,7 +122,9 @@ class ProgressReporter:
         return {
             table.shard_names[table.records[index].shard_index]: error
             for index in sorted(indices, reverse=True)
-            if mask[index] and (error := readers.find_error(index))
+            if mask[index]
+            and not (table.records[index].summary and readers.has_reader(index))
+            and (error := readers.find_error(index))
         }
 
 
