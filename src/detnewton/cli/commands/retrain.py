@@ -96,4 +96,7 @@ def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None
     # With --wait, the reason of a failure is the error message.
     shows_reason = status.reason and (not arguments.wait or status.state == RetrainState.CANDIDATE)
     reason = f" ({status.reason})" if shows_reason else ""
-    print_result(status, f"retrain {status.id}: {result}{reason}", as_json=arguments.json)
+    lines = [f"retrain {status.id}: {result}{reason}"]
+    if status.state != RetrainState.FAILED:
+        lines += [f"  missing {shard}: {cause}" for shard, cause in status.shard_errors.items()]
+    print_result(status, "\n".join(lines), as_json=arguments.json)
