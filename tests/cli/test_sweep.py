@@ -29,7 +29,7 @@ def split_dataset(paths, fraction, **columns):
 
 def check_metrics(reported, rows, coefficients, intercept, tolerance):
     expected = compute_expected_metrics(rows.labels, expit(rows.features @ coefficients + intercept), rows.weights)
-    assert reported["auc"] == pytest.approx(expected["auc"], abs=0.01)
+    assert reported["auc"] == pytest.approx(expected["auc"], abs=0.002)
     assert reported == pytest.approx(expected | {"auc": reported["auc"]}, rel=tolerance)
 
 
@@ -39,10 +39,7 @@ def read_report(*arguments):
     return json.loads(result.stdout)
 
 
-@pytest.mark.parametrize(
-    "worker_count",
-    [1, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="scores are weighted by training weight"))],
-)
+@pytest.mark.parametrize("worker_count", [1, 3])
 def test_train_reports_the_metrics_of_the_held_out_rows(tmp_path, worker_count):
     paths = []
     for index, row_count in enumerate([3000, 200, 1]):
@@ -57,7 +54,6 @@ def test_train_reports_the_metrics_of_the_held_out_rows(tmp_path, worker_count):
     check_metrics(report["held_out"], held_out, model.coefficients, model.intercept, 1e-5)
 
 
-@pytest.mark.xfail(strict=True, reason="a worker without held-out rows scores its training rows")
 def test_training_rows_are_never_reported_as_held_out(tmp_path):
     path = write_columns(tmp_path / "rows.parquet", build_columns(200))
     result = run_command("train", path, "--holdout-fraction", 1e-9, "--output", tmp_path / "model.json")
@@ -67,7 +63,6 @@ def test_training_rows_are_never_reported_as_held_out(tmp_path):
     assert "raise --holdout-fraction" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="the bins are too wide for the margins of a strong penalty")
 def test_local_sweep_names_and_writes_the_best_model(tmp_path):
     paths = write_shards(tmp_path / "data", shard_count=3, row_count=300, feature_count=60)
     options = ["--l2", "1e-6,10", "--l2", "0.03", "--holdout-fraction", 0.4, "--output", tmp_path / "best.json"]

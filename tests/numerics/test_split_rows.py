@@ -11,7 +11,6 @@ from scipy.special import expit
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.linear_solver import pack_symmetric, unpack_symmetric
-from detnewton.numerics.metrics import STATISTIC_COUNT
 from detnewton.numerics.row_block import InvalidValueError
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import build_split_rows
@@ -61,6 +60,7 @@ def evaluate_split(rows, points, centers=None, scales=None, *, is_precise=True, 
         hessian_point=points[0],
         is_hessian_new=True,
         score_center=0.0,
+        held_out_unit=rows.held_out_weight_sum or None,
     )
     contribution, packed = WorkerStep("worker", "site", thread_count).evaluate(
         task, encode_value(reference), 0, row_count, [WeightedRows(0, rows, 1.0)]
@@ -69,7 +69,7 @@ def evaluate_split(rows, points, centers=None, scales=None, *, is_precise=True, 
     weight_sum = terms[0, Term.WEIGHT] or 1.0
     gradients = terms[:, Term.GRADIENT :] / weight_sum / np.append(basis.scales, 1)
     hessian = unpack_symmetric(packed, dimension) / weight_sum
-    return terms[:, Term.LOSS] / weight_sum, gradients, hessian, contribution.scores.reshape(-1, STATISTIC_COUNT)
+    return terms[:, Term.LOSS] / weight_sum, gradients, hessian, contribution.scores.reshape(len(points), -1)
 
 
 @pytest.mark.parametrize(

@@ -1,20 +1,46 @@
 """Additive validation statistics, from which log-loss, calibration and AUC follow after summing over shards."""
 
 import math
+from dataclasses import dataclass
 
 import numpy as np
 
-_BIN_COUNT = 64
-_BIN_WIDTH = 0.15
-STATISTIC_COUNT = 3 + 2 * _BIN_COUNT
-"""Per model: row count, loss sum, predicted click sum, then margin histograms of non-clicks and of clicks."""
+
+@dataclass(frozen=True)
+class MarginBins:
+    """Bins that are symmetric about a center: uniform within `scale` of it, and widening in proportion beyond."""
+
+    count: int
+    scale: float
+    half_range: float
+
+    @property
+    def statistic_count(self) -> int:
+        """Per model: row count, loss sum, predicted click sum, then margin histograms of non-clicks and of clicks."""
+        return 3 + 2 * self.count
+
+    def find_indices(self, distances: np.ndarray) -> np.ndarray:
+        positions = np.arcsinh(distances / self.scale) / self._compute_step() + self.count / 2
+        return np.asarray(np.clip(positions, 0, self.count - 1), np.intp)
+
+    def compute_midpoints(self) -> np.ndarray:
+        return self.scale * np.sinh(self._compute_step() * (np.arange(self.count) - (self.count - 1) / 2))
+
+    def _compute_step(self) -> float:
+        return 2 * math.asinh(self.half_range / self.scale) / self.count
 
 
-def compute_statistics(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, bin_center: float) -> np.ndarray:
-    """Return one model's statistics. Histogram bins are symmetric about the margin `bin_center`."""
-    bins = np.clip((margins - bin_center) / _BIN_WIDTH + _BIN_COUNT / 2, 0, _BIN_COUNT - 1).astype(np.intp)
-    histograms = np.bincount(bins + _BIN_COUNT * (labels > 0), weights, 2 * _BIN_COUNT)
-    return np.concatenate([compute_sums(margins, labels, weights), histograms])
+def get_bins(is_held_out: bool) -> MarginBins:
+    """Held-out rows compare penalties, and a strong one leaves all margins close to the center."""
+    return MarginBins(512, 1e-3, 16.0) if is_held_out else MarginBins(64, 1e3, 4.8)
+
+
+def compute_statistics(
+    margins: np.ndarray, labels: np.ndarray, weights: np.ndarray, bins: MarginBins, bin_center: float
+) -> np.ndarray:
+    """Return one model's statistics."""
+    indices = bins.find_indices(margins - bin_center) + bins.count * (labels > 0)
+    return np.concatenate([compute_sums(margins, labels, weights), np.bincount(indices, weights, 2 * bins.count)])
 
 
 def compute_sums(margins: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> list[float]:
@@ -40,11 +66,11 @@ def compute_auc(statistics: np.ndarray) -> float:
     return float(clicks @ (np.cumsum(non_clicks) - non_clicks / 2) / (clicks.sum() * non_clicks.sum()))
 
 
-def compute_unsampled_loss(statistics: np.ndarray, bin_center: float, negative_sampling_rate: float) -> float:
+def compute_unsampled_loss(
+    statistics: np.ndarray, bins: MarginBins, bin_center: float, negative_sampling_rate: float
+) -> float:
     """Return the mean log-loss on the rows before their non-clicks were sampled, from the margin histograms."""
-    non_clicks, clicks = statistics[3:].reshape(2, _BIN_COUNT) / [[negative_sampling_rate], [1.0]]
-    margins = (
-        bin_center + math.log(negative_sampling_rate) + _BIN_WIDTH * (np.arange(_BIN_COUNT) - (_BIN_COUNT - 1) / 2)
-    )
+    non_clicks, clicks = statistics[3:].reshape(2, -1) / [[negative_sampling_rate], [1.0]]
+    margins = bin_center + math.log(negative_sampling_rate) + bins.compute_midpoints()
     loss = non_clicks @ np.logaddexp(0, margins) + clicks @ np.logaddexp(0, -margins)
     return float(loss / (non_clicks.sum() + clicks.sum()))

@@ -36,4 +36,5 @@ def build_task(state: OptimizerState) -> RoundTask:
         corrects_bias=get_method(settings).corrects_bias,
         current_point=state.current_point if is_scored else None,
         score_center=math.log(click_rate / (1 - click_rate)) if is_scored else None,
+        held_out_unit=state.moments.weight_sum if settings.holdout_fraction > 0 else None,
     )

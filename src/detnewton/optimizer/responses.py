@@ -6,7 +6,6 @@ from collections import defaultdict
 import msgspec
 import numpy as np
 
-from detnewton.numerics.metrics import STATISTIC_COUNT
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.summation import sum_rows
 from detnewton.objective.basis import choose_origins
@@ -108,6 +107,7 @@ class Responses:
         if self.task.score_center is None:
             return {}
         selected = [index, -1] if self.task.current_point is not None else [index]
-        scores = np.array([item.scores.reshape(-1, STATISTIC_COUNT)[selected] for item in self._contributions], float)
-        scores[:, :, 1:] *= self.weights[:, None, None]
+        width = self.task.score_bins.statistic_count
+        scores = np.array([item.scores.reshape(-1, width)[selected] for item in self._contributions], float)
+        scores[:, :, 1:] *= self.task.held_out_unit or self.weights[:, None, None]
         return {site: scores[self.sites == site].sum(axis=0).ravel() for site in sorted(set(self.sites))}

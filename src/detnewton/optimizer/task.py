@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 
 from detnewton.formats.reports import RoundKind
-from detnewton.numerics.metrics import STATISTIC_COUNT
+from detnewton.numerics.metrics import MarginBins, get_bins
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
@@ -106,6 +106,12 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     current_point: np.ndarray | None = None
     score_center: float | None = None
     """None if no scores are needed."""
+    held_out_unit: float | None = None
+    """If set, the held-out rows are scored, with weights in this unit to keep their sums in float32's range."""
+
+    @property
+    def score_bins(self) -> MarginBins:
+        return get_bins(self.held_out_unit is not None)
 
     @property
     def dimension(self) -> int:
@@ -157,7 +163,7 @@ class ContributionLayout:
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
             (len(Curvature) * task.is_hessian_new, 8),
             ((len(task.candidates) * task.dimension + 1) * (task.kind is RoundKind.DETERMINANTAL), 8),
-            (scored_count * STATISTIC_COUNT * (task.score_center is not None), 4),
+            (scored_count * task.score_bins.statistic_count * (task.score_center is not None), 4),
         ]
 
     def is_well_formed(self, contribution: Contribution, splits: Collection[int], weight_sum: float) -> bool:

@@ -195,5 +195,5 @@ def _evaluate_slice(
         scored = [
             evaluations[id(point)].margins for point in (*task.candidates, task.current_point) if point is not None
         ]
-        validation = select_validation_rows(part.block, scored, decay, row_count)
+        validation = select_validation_rows(task, part.block, scored, decay, row_count)
     return _SliceResult(terms, part.block.shifts, hessian, validation, decay)

@@ -15,10 +15,10 @@ from detnewton.formats.metrics import compute_metrics
 from detnewton.formats.reports import Comparison, GateReport
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.metrics import (
-    STATISTIC_COUNT,
     compute_class_weights,
     compute_entropy,
     compute_unsampled_loss,
+    get_bins,
 )
 from detnewton.numerics.summation import sum_rows
 from detnewton.optimizer.result import Convergence
@@ -53,11 +53,13 @@ def evaluate_gate(
         normalized_entropy=None,
         effective_click_count=sample.effective_click_count,
     )
-    scores = {site: values for site, values in result.scores.items() if values[3:STATISTIC_COUNT].any()}
+    width = get_bins(settings.holdout_fraction > 0).statistic_count
+    scores = {site: values for site, values in result.scores.items() if values[3:width].any()}
     if not scores:
         return None, baseline
-    statistics = sum_rows(np.array(list(scores.values())))
-    overall, sites = _compare_models(statistics), {site: _compare_models(values) for site, values in scores.items()}
+    statistics = sum_rows(np.array(list(scores.values()))).reshape(-1, width)
+    overall = _compare_models(statistics)
+    sites = {site: _compare_models(values.reshape(-1, width)) for site, values in scores.items()}
     optimism = result.parameter_count / sample.effective_size
     previous_count = previous.effective_click_count if previous else None
     volume_ratio = min(1.0, sample.effective_click_count / previous_count) if previous_count else 1.0
@@ -111,7 +113,7 @@ def _summarize_samples(table: SplitTable, included_splits: list[int]) -> tuple[_
 
 
 def _compare_models(statistics: np.ndarray) -> Comparison:
-    candidate, *current = statistics.reshape(-1, STATISTIC_COUNT)
+    candidate, *current = statistics
     non_click_weight, click_weight = compute_class_weights(candidate)
     return Comparison(
         row_count=round(candidate[0]),
@@ -163,7 +165,7 @@ def _estimate_entropy(
     optimism_share = 0.0 if settings.holdout_fraction else optimism / compute_entropy(comparison.click_rate)
     if rate < 1:
         bin_center = math.log(sample.click_rate / (1 - sample.click_rate))
-        loss = compute_unsampled_loss(statistics[:STATISTIC_COUNT], bin_center, rate)
+        loss = compute_unsampled_loss(statistics[0], get_bins(settings.holdout_fraction > 0), bin_center, rate)
         entropy = loss / compute_entropy(remove_sampling(comparison.click_rate, rate))
     return entropy + optimism_share
 
