@@ -125,3 +125,14 @@ def test_bad_usage_exits_2_with_the_cause(tmp_path, arguments, message):
     result = run_command("sweep", *arguments.split(), cwd=tmp_path)
     assert result.returncode == 2
     assert message in result.stderr
+
+
+def test_sweep_and_evaluate_take_raw_categories_and_missing_values(tmp_path):
+    columns = build_columns(3000)
+    columns["x0"] = np.array(["low", "middle", "high"])[np.digitize(columns["x0"], [-0.5, 0.5])]
+    columns["x1"][::7] = np.nan
+    path, model_path = write_columns(tmp_path / "rows.parquet", columns), tmp_path / "best.json"
+    options = ["--categorical", "x0", "--missing", "indicator", "--l2", "1,1e-4", "--output", model_path]
+    assert read_report("sweep", path, *options)["best"]["l2"] == 1e-4
+    expected = compute_expected_metrics(columns["label"], Model.load(model_path).predict_proba(columns))
+    assert read_report("evaluate", model_path, path) == pytest.approx(expected, rel=1e-9)
