@@ -96,3 +96,33 @@ def test_p3_holds_for_data_that_nobody_can_read(tmp_path):
         assert await read_missing_shards(await trial.clients.run_retrain(window=2, half_life=1.0)) == []
 
     run_passing_trial(tmp_path, lose_readers, has_pool=True)
+
+
+def test_answers_to_a_cancelled_attempt_do_not_count_in_the_next(tmp_path):
+    """Both attempts have one retrain id, round number and epoch, but the second divides the files differently."""
+
+    async def deliver_answers_of_first_attempt(trial):
+        cluster, history, replica = trial.cluster, trial.history, trial.cluster.replicas[0]
+
+        def count_answers():
+            return sum(len(messages) for (node, _), messages in history.submissions.items() if node in POOL)
+
+        async with contextlib.AsyncExitStack() as stack:
+            with cluster.worker_links.hold_messages(lambda _, message: message["type"] == "Submission"):
+                retrain_id = await trial.clients.submit_retrain()
+                await wait_until(lambda: count_answers() >= len(POOL), "every worker answers the first attempt")
+                assert await trial.clients.fetch_json(replica, f"/v1/retrains/{retrain_id}/cancel", {})
+                await stack.enter_async_context(faults.kill_nodes(cluster, POOL[-2:]))
+                answer_count, revision = (
+                    count_answers(),
+                    (await trial.clients.fetch_json(replica, "/readyz"))["revision"],
+                )
+                assert await trial.clients.fetch_json(
+                    replica, f"/v1/retrains?revision={revision}", {"snapshot": "hour-0"}
+                )
+                await wait_until(lambda: count_answers() >= answer_count + len(POOL) - 2, "the others answer again")
+            await trial.wait_for_versions()
+            assert (await trial.clients.wait_for_retrain(retrain_id))["attempt"] == 2
+
+    result = run_passing_trial(tmp_path, deliver_answers_of_first_attempt, has_pool=True)
+    assert result.history.rejection_counts["wrong_request"] > 0 == result.history.rejection_counts["malformed"]
