@@ -96,7 +96,12 @@ def open_trainer(
         overrides["worker"] = {"memory_limit": memory_limit}
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)
     with open_local_cluster(topology, state_directory) as cluster:
-        yield LocalTrainer(cluster, _start_nodes(cluster, str(location)))
+        try:
+            yield LocalTrainer(cluster, _start_nodes(cluster, str(location)))
+        except InputError as error:
+            from detnewton.data.encoding_advice import extend_advice
+
+            raise extend_advice(error, str(location), settings) from None
 
 
 def _choose_worker_count(byte_count: int) -> int:
