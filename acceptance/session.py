@@ -83,7 +83,7 @@ class Session:
     def _describe_cluster(self) -> None:
         workers = self.cluster.list_nodes("worker")
         self.record.replicas = [node.name for node in self.cluster.list_nodes("replica")]
-        has_pool = any(entry["shard"] is None for entry in self.cluster.description["workers"])
+        has_pool = any(entry.get("shard") is None for entry in self.cluster.description["workers"])
         self.record.copy_count = 0 if has_pool else len(workers) // len({node.target for node in workers})
         self.operator = self.create_client("operator")
         self.injector = FaultInjector(self.create_client("injector"))

@@ -77,6 +77,7 @@ class RetrainMachine:
         epoch: int,
         now: float,
         age_seconds: float = 0.0,
+        attempt: int = 1,
         published_model: Model | None = None,
         initial_model: Model | None = None,
         checkpoint: bytes | None = None,
@@ -91,6 +92,7 @@ class RetrainMachine:
         be read is ignored.
         """
         self._spec = spec
+        self._attempt = attempt
         self._timing = timing
         self._published_model = published_model
         self._initial_model = initial_model or (published_model if spec.settings.warm_start else None)
@@ -313,6 +315,7 @@ class RetrainMachine:
             optimizer=state,
             split_table=SplitTable(table.shards, [], table.snapshots, table.settings).encode_blob(),
             gate_baseline=baseline,
+            attempt=self._attempt,
             encoding=encoding,
         )
         return Parent.load(encode_value(checkpoint), self._reference_blob)

@@ -42,6 +42,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The cause for each split whose content was refused."""
     worker_count: int = 0
     gate_baseline: GateBaseline | None
+    attempt: int = 1
+    """Through the request digest, it separates the tags of attempts, which number their allocations independently."""
     encoding: Encoding | None = None
 
     def decode_table(self) -> SplitTable:

@@ -169,13 +169,11 @@ def _check_admission(stored, history, findings):
     findings.counts["reopened rounds"] += summary["reopen_count"] > 0
     for _, indices, contribution in responses:
         findings.counts["contributions"] += 1
-        worker, allocation_number = contribution[:2]
-        is_sent = _find_submissions(history, tag, contribution)
-        findings.require(is_sent, "P1", f"{label} counts a contribution that {worker} did not send with the tag {tag}")
+        worker, sent = contribution[0], _find_submissions(history, tag, contribution)
+        findings.require(sent, "P1", f"{label} counts a contribution that {worker} did not send with the tag {tag}")
         is_answer = history.requests[worker, tag] == {request["task"]}
         findings.require(is_answer, "P1", f"{worker} did not receive exactly the request of {label}")
-        received = history.allocations[worker, tag[0], tag[2], allocation_number]
-        is_allocated = received and all(splits == {index: table[index] for index in indices} for splits in received)
+        is_allocated = all(item["splits"] == {index: table[index] for index in indices} for item in sent)
         findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
 
 

@@ -39,11 +39,11 @@ class History:
     requested_settings: dict[str, dict] = field(default_factory=dict)
     """The body of each submitted retrain, by snapshot."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
-    """By (sending node, tag), as sent: before any message fault."""
+    """By (sending node, tag), as sent: before any message fault. A worker's has its allocation as `splits`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
-    allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
-    """The splits received, by (receiving worker, retrain id, epoch, allocation number)."""
+    allocations: dict[tuple, dict] = field(default_factory=dict)
+    """The splits last received, by (receiving worker, retrain id, epoch, allocation number)."""
     rejection_counts: Counter = field(default_factory=Counter)
     disturbance_counts: Counter = field(default_factory=Counter)
     """How many submissions each message fault affected."""
@@ -57,15 +57,15 @@ class History:
             self.bodies[operation.version].add(body)
 
     def record_submission(self, node_name, message):
-        self.submissions[node_name, tuple(message["tag"])].append(message)
+        retrain_id, _, epoch, _ = tag = tuple(message["tag"])
+        splits = self.allocations.get((node_name, retrain_id, epoch, message["contributions"][0][1]), {})
+        self.submissions[node_name, tag].append(message | {"splits": splits})
 
     def find_overlapping_answers(self):
         """Return (tag, worker, worker) for each pair of answers to one request whose allocations share a split."""
         answers = defaultdict(dict)
         for (node_name, tag), messages in self.submissions.items():
-            for worker, number, *_ in (item for message in messages for item in message["contributions"]):
-                for splits in self.allocations.get((node_name, tag[0], tag[2], number), ()):
-                    answers[tag].setdefault(worker, set()).update(splits)
+            answers[tag][node_name] = {index for message in messages for index in message["splits"]}
         return [
             (tag, first, second)
             for tag, splits in answers.items()
@@ -78,6 +78,6 @@ class History:
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
         elif message["type"] == "Allocation" and message["worker"] == node_name:
             key = (node_name, message["retrain_id"], message["epoch"], message["number"])
-            self.allocations[key].append(message["splits"])
+            self.allocations[key] = message["splits"]
         elif message["type"] == "Rejection":
             self.rejection_counts[message["reason"]] += 1

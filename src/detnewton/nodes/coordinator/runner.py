@@ -242,6 +242,7 @@ class RetrainRunner:
             epoch=self._term.epoch,
             now=time.monotonic(),
             age_seconds=max(0.0, time.time() - self.record.submitted_at),
+            attempt=self.record.attempt,
             published_model=resume.published_model,
             initial_model=retrain.initial_model,
             checkpoint=resume.checkpoint,
