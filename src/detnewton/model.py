@@ -27,6 +27,13 @@ ENCODED_FORMAT_VERSION = 2
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
+    def __post_init__(self) -> None:
+        if self.format_version not in (MODEL_FORMAT_VERSION, ENCODED_FORMAT_VERSION):
+            raise ValueError(
+                f"it has format_version {self.format_version}; "
+                f"this release reads {MODEL_FORMAT_VERSION} and {ENCODED_FORMAT_VERSION}"
+            )
+
 
 class Model(msgspec.Struct, frozen=True, kw_only=True):
     """The click probability is `expit(coefficients @ x + intercept + offset)`."""
@@ -62,6 +69,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
+        _FormatHeader(self.format_version)
         if (self.encoding is not None) != (self.format_version == ENCODED_FORMAT_VERSION):
             raise ValueError(f"encoding must be set if and only if format_version is {ENCODED_FORMAT_VERSION}")
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
@@ -81,12 +89,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     def decode_json(cls, content: bytes | str, source: str = "the JSON text") -> Model:
         """Parse and validate a model. Unknown keys are ignored; `source` names the content in errors."""
         try:
-            format_version = msgspec.json.decode(content, type=_FormatHeader).format_version
-            if format_version not in (MODEL_FORMAT_VERSION, ENCODED_FORMAT_VERSION):
-                raise InputError(
-                    f"{source} has format_version {format_version}; "
-                    f"this release reads {MODEL_FORMAT_VERSION} and {ENCODED_FORMAT_VERSION}"
-                )
+            msgspec.json.decode(content, type=_FormatHeader)  # Another version's keys may have other types.
             return msgspec.json.decode(content, type=cls)
         except (msgspec.DecodeError, UnicodeError) as error:
             raise InputError(f"{source} is not a valid model: {error}") from error

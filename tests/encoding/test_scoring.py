@@ -135,6 +135,11 @@ def test_cells_that_the_encoding_does_not_allow_are_refused(tmp_path, allows_mis
         score_file(model, str(tmp_path / "rows.parquet"), tmp_path / "scores.csv")
 
 
+def test_unknown_format_version_is_refused_in_a_response_too():
+    with pytest.raises(msgspec.ValidationError, match="format_version 3"):
+        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 3}, Model)
+
+
 def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():
     assert json.loads(build_model().encode_json())["format_version"] == 1
     content = json.loads(MODEL.encode_json())
