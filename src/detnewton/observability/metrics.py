@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
 from prometheus_client.core import GaugeMetricFamily
 
-from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary
+from detnewton.formats.reports import Outcome, Progress, RetrainState, RoundKind, RoundSummary, WeightDiagnostics
 from detnewton.model import Model
 from detnewton.retrain.messages import RejectionReason
 
@@ -39,13 +39,16 @@ class ReplicaState:
     live_replica_count: int | None = None
     worker_counts: dict[str, int] = field(default_factory=dict)
     """Workers connected to this replica, by site."""
+    expected_worker_counts: dict[str, int] = field(default_factory=dict)
     latest_version: int | None = None
     latest_round: RoundSummary | None = None
+    weights: WeightDiagnostics | None = None
+    """Of the latest retrain's last determinantal round. A retrain usually ends with a round of another kind."""
     published_model: Model | None = None
     published_time: float | None = None
     """Unix time at which `published_model` was published."""
     last_outcome: RetrainState | None = None
-    """The state of the most recently finished publishing retrain. Like the three fields above, it is of `default`."""
+    """The state of the most recently finished publishing retrain. Like the four fields above, it is of `default`."""
     models: list[ModelMetrics] = field(default_factory=list)
     progress: Progress | None = None
     """The active retrain's; None on a follower and on an idle leader."""
@@ -74,7 +77,7 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
         yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
     if progress := state.progress:
         yield "retrain_delayed", "1 if the active retrain is delayed.", progress.state == RetrainState.DELAYED
-        yield "retrain_round", "The open round's number; 0 while the workers load.", progress.round_number
+        yield "retrain_round", "The open round's number; 0 while the workers list files.", progress.round_number
         yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage
         yield "retrain_awaited_shards", "Shards that the open round awaits.", len(progress.awaited_shards)
         yield "retrain_shard_errors", "Shards that reported an error.", len(progress.shard_errors)
@@ -82,7 +85,7 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
         yield "round_loss", "The objective in the latest round.", summary.loss
         yield "round_gap_estimate", "Estimated relative gap in the latest round.", summary.gap_estimate
         yield "round_coverage_ratio", "Share of the snapshot counted in the latest round.", summary.coverage
-    if weights := state.latest_round and state.latest_round.weights:
+    if weights := state.weights:
         yield "weight_exponent", "Determinant exponent: 1 is untempered, 0 the plain mean.", weights.exponent
         yield "weight_effective_share_ratio", "Effective share of the data.", weights.effective_share
         yield "weight_largest_ratio", "The largest normalized weight.", weights.largest_weight
@@ -98,9 +101,11 @@ class _StateCollector:
             if value is not None:
                 yield GaugeMetricFamily(f"detnewton_{name}", description, float(value))
         workers = GaugeMetricFamily("detnewton_connected_workers", "Connected workers.", labels=["site"])
-        for site, worker_count in sorted(self.state.worker_counts.items()):
-            workers.add_metric([site], worker_count)
-        yield workers
+        expected = GaugeMetricFamily("detnewton_expected_workers", "Connected or missing workers.", labels=["site"])
+        for site in sorted(self.state.worker_counts | self.state.expected_worker_counts):
+            workers.add_metric([site], self.state.worker_counts.get(site, 0))
+            expected.add_metric([site], self.state.expected_worker_counts.get(site, 0))
+        yield from (workers, expected)
         outcome = GaugeMetricFamily("detnewton_last_retrain_state", "1 for the last retrain's end.", labels=["state"])
         for final_state in _FINAL_STATES:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)
