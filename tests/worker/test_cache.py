@@ -70,11 +70,11 @@ async def test_file_is_read_again_only_if_it_or_the_settings_change(start_worker
 
 
 async def test_snapshot_that_left_the_window_gives_up_its_memory_below_the_limit(start_worker, tmp_path, reads):
-    paths = [write_plain_file(tmp_path / f"hour-{hour}" / "part.parquet", hour) for hour in range(2)]
+    paths = [write_shards(tmp_path / f"hour-{hour}", shard_count=6, row_count=20_000) for hour in range(2)]
     leader = start_worker()
     for hour in (0, 1, 0):
-        await run_retrain(leader, [f"hour-{hour}"], [paths[hour]])
-    assert reads.counts["hour-0/part"] == 2
+        await run_retrain(leader, [f"hour-{hour}"], paths[hour])
+    assert not leader.inventory.cached_splits and reads.counts.total() == 18
 
 
 @pytest.mark.parametrize(("file_count", "row_count"), [(40, 3000), (1, 120_000)])

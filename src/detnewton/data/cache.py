@@ -59,7 +59,7 @@ class SplitCache:
 
     def __init__(self, memory_limit: int) -> None:
         self.memory_limit = memory_limit
-        self.memory = TileMemory()
+        self.memory = TileMemory(self._recycle_chunk)
         self.condition = threading.Condition(self.memory.lock)
         """One lock for both, because the garbage collector may call `release_bytes` under the memory's."""
         self.used_byte_count = 0
@@ -95,16 +95,9 @@ class SplitCache:
         self._idle = [cached for key, cached in reversed(others.items()) if key.file in window]
 
     def make_room(self, byte_count: int) -> bool:
-        """Evict unallocated splits, and return whether `byte_count` more bytes are within the limit.
-
-        A split outside the window gives up its pages even below the limit, because new pages are slow to fault in.
-        """
-        while self._expired and (not self.has_room(byte_count) or self.memory.count_spare_bytes() < byte_count):
-            self._evict_last(self._expired)
-        while self._idle and (
-            not self.has_room(byte_count) or (self.memory.count_spare_bytes() < byte_count and is_memory_scarce())
-        ):
-            self._evict_last(self._idle)
+        """Evict unallocated splits, and return whether `byte_count` more bytes are within the limit."""
+        while not self.has_room(byte_count) and (splits := self._expired or self._idle):
+            self._evict_last(splits)
         return self.has_room(byte_count)
 
     def has_room(self, byte_count: int) -> bool:
@@ -123,6 +116,14 @@ class SplitCache:
         cached.chunks[index] = rows
         self.used_byte_count += rows.byte_count
         weakref.finalize(rows.slices[0].block.tiles.base, self.release_bytes, rows.byte_count).atexit = False
+
+    def _recycle_chunk(self) -> bool:
+        """A split outside the window gives up its pages even below the limit, because new ones are slow to fault in."""
+        splits = self._expired or (self._idle if self._idle and is_memory_scarce() else [])
+        if not splits:
+            return False
+        self._evict_last(splits)
+        return True
 
     def _evict_last(self, splits: list[CachedSplit]) -> None:
         if splits[-1].chunks:

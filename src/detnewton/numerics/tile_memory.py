@@ -10,6 +10,7 @@ import mmap
 import threading
 import weakref
 from collections import deque
+from collections.abc import Callable
 
 import numpy as np
 
@@ -23,7 +24,9 @@ class TileMemory:
     It takes new pages only if it has no spare ones. Any thread may call it.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, free_tiles: Callable[[], bool] = lambda: False) -> None:
+        """`free_tiles` is called under `lock` while the spare pages are too few, until it returns False."""
+        self._free_tiles = free_tiles
         self.lock = threading.RLock()
         self._returned: deque[mmap.mmap] = deque()
         """Appended to by finalizers, which must not take the lock."""
@@ -38,6 +41,8 @@ class TileMemory:
         byte_count = math.ceil(4 * cell_count / unit) * unit
         with self.lock:
             self._collect_mappings()
+            while self._spare_byte_count < byte_count and self._free_tiles():
+                self._collect_mappings()
             if self._spare:
                 mapping = self._spare.popleft()
                 self._spare_byte_count -= len(mapping)
@@ -50,11 +55,6 @@ class TileMemory:
         cells = np.frombuffer(mapping, np.float32, cell_count)
         weakref.finalize(cells.base, self._returned.append, mapping)
         return cells.reshape(shape)
-
-    def count_spare_bytes(self) -> int:
-        with self.lock:
-            self._collect_mappings()
-            return self._spare_byte_count
 
     def limit_spare_bytes(self, max_byte_count: int) -> None:
         with self.lock:
