@@ -24,6 +24,7 @@ tests:
       - {series: 'detnewton_weight_exponent{job="detnewton", instance="a"}', values: 0x68 1x111}
       - {series: 'detnewton_rejections_total{job="detnewton", instance="a", reason="wrong_round"}', values: 0+5x180}
       - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="east"}', values: 200x60 198x119}
+      - {series: 'detnewton_expected_workers{job="detnewton", instance="a", site="east"}', values: 200x180}
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[3h])', eval_time: 3h, exp_samples: []}
 
@@ -150,7 +151,9 @@ tests:
   - name: a site disappears, the leader flaps and a disk fills
     interval: 1m
     input_series:
-      - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="east"}', values: 200x9 stale}
+      - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="east"}', values: 200x9 0x10}
+      - {series: 'detnewton_expected_workers{job="detnewton", instance="a", site="east"}', values: 200x20}
+      - {series: 'detnewton_expected_workers{job="detnewton", instance="a", site="west"}', values: 200x20}
       - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="west"}', values: 200x20}
       - {series: 'detnewton_elections_won_total{job="detnewton", instance="a"}', values: 0+1x20}
       - {series: 'detnewton_disk_free_bytes{job="detnewton", instance="a"}', values: 10x20}
