@@ -120,7 +120,7 @@ def test_p5_altered_step_with_consistent_checksums_fails(tmp_path, commits, monk
         monkeypatch.setattr(audit_replay, "_MAX_SERIAL_SECONDS", 0)
     commit = commits[2]
     record = decode_value(commit.blobs[commit.record_digest], RoundRecord)
-    data = encode_value(replace(record, step=record.step * (1 + 1e-7)))
+    data = encode_value(replace(record, step=replace(record.step, step=record.step.step * (1 + 1e-7))))
     altered = replace(commit, blobs=commit.blobs | {compute_digest(data): data}, record_digest=compute_digest(data))
     write_replica(tmp_path, [*commits[:2], altered])
     with pytest.raises(AuditError, match="version 3: P5"):
