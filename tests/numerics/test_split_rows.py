@@ -189,7 +189,7 @@ def test_outlier_does_not_round_away_the_other_values():
 
 def test_column_that_is_constant_on_training_rows_is_exactly_inert():
     rows, is_held_out = generate_rows(3000, 3), np.arange(3000) % 3 > 0
-    rows["features"] = rows["features"].astype(np.float64)
+    rows["features"] = np.abs(rows["features"].astype(np.float64)) + 0.1
     rows["features"][~is_held_out, 1] = 0.1
     split = build_split_rows(**rows, is_held_out=is_held_out)
     moments = split.moments

@@ -77,8 +77,9 @@ class Driver:
         splits = [Split(site, [rows]) for site, rows in zip(self._sites, self._splits, strict=True)]
         self._workers = InMemoryWorkers(splits, self._thread_count)
         names = [f"x{index:04}" for index in range(shards[0].features.shape[1])]
+        has_offsets = any(shard.offsets is not None and shard.offsets.any() for shard in shards)
         state = create_state(
-            TrainingSettings(**settings),
+            TrainingSettings(offset="offset" if has_offsets else None, **settings),
             names,
             initial_model=initial_model or self.published,
             published_model=self.published,

@@ -35,7 +35,7 @@ def _solve_face(matrix: np.ndarray, slopes: np.ndarray, is_free: np.ndarray, ent
     """Return the Newton direction of the free coefficients, holding those that would leave 0 on the wrong side."""
     while True:
         direction = np.zeros_like(slopes)
-        direction[is_free] = -CholeskySolver(matrix[np.ix_(is_free, is_free)]).solve_refined(slopes[is_free])
+        direction[is_free] = -CholeskySolver(matrix[np.ix_(is_free, is_free)], 0.0).solve_refined(slopes[is_free])
         if not (is_wrong := direction * entry_signs < 0).any():
             return direction
         is_free = is_free & ~is_wrong

@@ -46,7 +46,7 @@ class CholeskySolver:
                 break
             if not np.isfinite(self.matrix).all():
                 raise FloatingPointError("the Hessian has a non-finite entry")
-            damping *= 10
+            damping = max(10 * damping, MIN_DAMPING)
         self.damping = damping
 
     def compute_log_determinant(self) -> float:

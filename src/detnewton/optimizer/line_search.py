@@ -1,5 +1,6 @@
 """Step control: the lengths that a round evaluates in one pass, and the comparison of two points."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,7 @@ _LOSS_ROUNDING = 1e-11
 _LONG_LENGTHS = (1.0, 0.75, 1.4, 0.4, 2.5, 0.1)
 _SLOW_LENGTHS = (1.0, 2.0, 4.0, 16.0, 0.5, 0.125)
 """Where a few extreme rows hold a column's curvature, a Newton step moves their margins by only about 1."""
+_MAX_COLD_SPREAD = 1.15
 _BACKTRACKING_LENGTHS = (1.0, 0.25, 0.06, 0.015, 0.004, 0.001)
 
 
@@ -84,3 +86,16 @@ def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejec
         factors = _SLOW_LENGTHS if is_slow or max_length < 1 else (1.0,)
     # Beyond an estimated gap of 1, the quadratic model predicts a negative objective.
     return [factor * min(max_length, outlook.best_length) / max(1.0, outlook.gap_estimate) for factor in factors]
+
+
+def bend_cold_step(outlook: Outlook, lengths: list[float], click_rate: float) -> tuple[list[float], list[float]]:
+    """Return the lengths and intercept shifts for a step that starts from equal margins.
+
+    Spreading the margins raises the mean probability of the rarer class exponentially, which the quadratic model
+    misses. So the spread is limited, and the intercept falls by half its variance.
+    """
+    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.quadratic.model.frame.mean_curvature
+    skew = 1 - 2 * click_rate
+    excess = max(1.0, lengths[0] * abs(skew) * math.sqrt(variance) / _MAX_COLD_SPREAD)
+    lengths = [length / excess for length in lengths]
+    return lengths, [-(length**2) * min(2.0, variance / 2) * skew for length in lengths]

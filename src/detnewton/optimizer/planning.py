@@ -9,7 +9,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
-from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, choose_lengths, resize_region
+from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, bend_cold_step, choose_lengths, resize_region
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_SETBACK_COUNT
@@ -78,7 +78,9 @@ def plan_step(
         if not has_reference or is_unchanged or outlook.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
             is_hessian_new = True
-    shifts = [_compute_intercept_shift(state, outlook, length) for length in lengths]
+    shifts = [0.0] * len(lengths)
+    if state.moments is not None and not point.coefficients[:-1].any():
+        lengths, shifts = bend_cold_step(outlook, lengths, compute_click_rate(state.moments))
     candidates = [
         apply_step(model.frame, point.coefficients, outlook.step, length, shift)
         for length, shift in zip(lengths, shifts, strict=True)
@@ -136,6 +138,8 @@ def _needs_hessian(state: OptimizerState, outlook: Outlook, is_slow: bool) -> bo
         return True
     terms = sum_terms(point)
     movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * gap_estimate * outlook.objective)
+    if state.pooled_round_count > 1 and gap_estimate**2 > GAP_TOLERANCE * state.gap_estimates[-2:][0]:
+        return True  # At the rate of the last Newton step, the next point will need another.
     if gap_estimate > _STALE_HESSIAN_GAP or movement > _MAX_MOVEMENT:
         return True
     floor = compute_floor(outlook.quadratic.model.frame, point, terms[Term.WEIGHT])
@@ -173,15 +177,6 @@ def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
         largest = np.argsort(-responses.weights * mask, kind="stable")[: math.ceil(mask.sum() / _WORKERS_PER_SENDER)]
         senders += [responses.workers[index] for index in largest]
     return senders
-
-
-def _compute_intercept_shift(state: OptimizerState, outlook: Outlook, length: float) -> float:
-    """From equal margins, spreading them raises the mean probability of the rarer class, by half their variance."""
-    assert state.moments is not None
-    if state.points[-1].coefficients[:-1].any():
-        return 0.0
-    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.quadratic.model.frame.mean_curvature
-    return -(length**2) * min(2.0, variance / 2) * (1 - 2 * compute_click_rate(state.moments))
 
 
 def _predict_targets(outlook: Outlook, point: np.ndarray, candidates: list[np.ndarray]) -> dict[str, list[np.ndarray]]:

@@ -43,6 +43,7 @@ def create_state(
         current_point=_convert_model(published_model, feature_names),
         plan=_plan_start(np.zeros(len(feature_names) + 1) if start is None else start, "the workers load their splits"),
         is_warm=start is not None,
+        known_objective=_get_zero_objective(settings),
         reference_digest=previous.reference_digest if previous and carries_reference else None,
     )
 
@@ -72,6 +73,7 @@ def restart_optimizer(
         current_point=state.current_point,
         plan=replace(_plan_start(np.zeros_like(point) if is_cold else point, reason), is_awaited=awaits_all),
         is_warm=state.is_warm and not is_cold,
+        known_objective=_get_zero_objective(state.settings),
         round_count=state.round_count,
         pooled_round_count=state.pooled_round_count,
         reference_digest=state.reference_digest,
@@ -152,6 +154,11 @@ def check_classes(settings: TrainingSettings, moments: ColumnMoments) -> None:
         raise InputError(f"the snapshot has no clicks: column {settings.label!r} is 0 in every shard")
     if moments.click_weight_sum >= moments.weight_sum * (1 - 1e-12):
         raise InputError(f"the snapshot has only clicks: column {settings.label!r} is 1 in every shard")
+
+
+def _get_zero_objective(settings: TrainingSettings) -> float | None:
+    """Without offsets, the zero model's objective is the same on any data."""
+    return math.log(2) if settings.offset is None and settings.negative_sampling_rate == 1 else None
 
 
 def _plan_start(point: np.ndarray, reason: str) -> Plan:

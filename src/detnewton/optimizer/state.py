@@ -69,8 +69,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The model in service, for the release gate."""
     plan: Plan
     is_warm: bool = False
-    abandoned_objective: float | None = None
-    """That of the accepted point when a warm start was abandoned."""
+    known_objective: float | None = None
+    """The exact objective of a model other than the accepted point: the zero model, or an abandoned warm start."""
     round_count: int = 0
     pooled_round_count: int = 0
     reference_digest: str | None = None

@@ -101,7 +101,7 @@ class _RoundUpdate:
             self._take_hessians()
         if update := self._accept_points(self._state.points[-1:]):
             return update
-        was_rejected |= self._discard_speculation()
+        self._discard_speculation()
         return self._await_slow_splits() or self._abandon_warm_start() or self._take_step(was_rejected)
 
     def _update_state(self, **changes: object) -> None:
@@ -157,7 +157,7 @@ class _RoundUpdate:
 
     def _take_hessians(self) -> None:
         """Let the round's Hessians replace the reference where that is of use, and record what they prove."""
-        task, lengths, (*older, newest) = self._task, self._state.plan.lengths, self._state.points
+        task, lengths = self._task, self._state.plan.lengths
         assert task.frame is not None and task.hessian_point is not None
         requested, index = CurvatureModel(task.frame, self._model.reference), self._decision.candidate
         is_near = not lengths or (index is not None and lengths[index] >= lengths[0] / 2)
@@ -166,13 +166,14 @@ class _RoundUpdate:
         is_pooled, certificate = task.kind is RoundKind.POOLED, None
         if self._decision.adopts_hessians:
             self._check_columns()
-            older = [replace(point, certificate=None) for point in older]
+            self._drop_certificates()
             is_whole = is_pooled and not self._responses.inputs.absent_splits
             self._update_state(has_pooled=is_pooled, newton_point=task.hessian_point if is_whole else None)
             if self._method.uses_reference:
                 self._update_state(pairs=[])
         if index is not None and is_pooled == self._decision.adopts_hessians and not self._is_beyond_precision:
             certificate = convergence.build_certificate(self._responses, requested, self._model if is_pooled else None)
+        *older, newest = self._state.points
         if np.array_equal(task.hessian_point, newest.coefficients):
             newest = replace(newest, sums={g: s * (np.arange(len(s)) != Term.MOVEMENT) for g, s in newest.sums.items()})
         elif newest.round_number < self._state.round_count:
@@ -195,15 +196,17 @@ class _RoundUpdate:
             self._model = self._model.replace_hessians(means)
             self._decide(adopts_hessians=True)
 
-    def _discard_speculation(self) -> bool:
-        """Drop the points that no estimate needs. Return True if the rest goes too, being worse than the accepted."""
+    def _discard_speculation(self) -> None:
+        """Drop the points that no estimate needs, and the rest too if they have proved worse than the accepted one."""
         points, accepted = self._state.points, self._state.accepted
         points = points[max((index for index, point in enumerate(points) if point.is_complete), default=0) :]
-        if accepted is None or compare_points(self._frame, points, [accepted]) <= 0:
-            self._update_state(points=points)
-            return False
-        self._update_state(points=[replace(accepted, certificate=None)], pairs=[], certificate=None, awaits_all=True)
-        return True
+        is_worse = accepted is not None and compare_points(self._frame, points, [accepted]) > 0
+        self._update_state(points=[accepted] if is_worse else points)
+
+    def _drop_certificates(self) -> None:
+        """They are relative to a reference that has been replaced."""
+        points, accepted = [replace(p, certificate=None) for p in self._state.points], self._state.accepted
+        self._update_state(points=points, accepted=accepted and replace(accepted, certificate=None), certificate=None)
 
     def _await_slow_splits(self) -> Update | None:
         """End the speculation once a split has missed too many rounds in a row."""
@@ -231,22 +234,25 @@ class _RoundUpdate:
         if not state.is_warm or state.accepted is None or self._task.frame is None:
             return None
         is_worse = planning.is_cold_start_better(
-            self._moments, state.accepted.coefficients, self._compute_loss() or 0.0
+            self._moments, state.accepted.coefficients, self._compute_objective(state.accepted)
         )
         if not is_worse and state.max_length > _BLOCKED_LENGTH:
             return None
         reason = "the warm start is worse than a cold one"
         restarted = start.restart_optimizer(state, reason, awaits_all=state.awaits_all, is_cold=True)
-        self._state = replace(restarted, abandoned_objective=self._compute_loss(), pooling_reason=state.pooling_reason)
+        self._state = replace(restarted, known_objective=self._compute_loss(), pooling_reason=state.pooling_reason)
         return self._stay_at(state.accepted)
 
     def _compute_loss(self) -> float | None:
         """Return the lowest exact objective so far."""
-        accepted, abandoned = self._state.accepted, self._state.abandoned_objective
+        accepted, known = self._state.accepted, self._state.known_objective
         if accepted is None:
-            return abandoned
-        value = missing_splits.estimate_value(self._frame, [accepted])
-        return min(line_search.compute_objective(self._frame, accepted.coefficients, value), abandoned or math.inf)
+            return known
+        return min(self._compute_objective(accepted), known or math.inf)
+
+    def _compute_objective(self, point: Point) -> float:
+        value = missing_splits.estimate_value(self._frame, [point])
+        return line_search.compute_objective(self._frame, point.coefficients, value)
 
     def _take_step(self, was_rejected: bool) -> Update:
         point = self._state.points[-1]
@@ -287,8 +293,8 @@ class _RoundUpdate:
         self._step = step if self._decision.length else self._step
         if changes_basis:
             self._model = precision.improve_basis(self._model, self._is_beyond_precision)
-            points = [replace(point, certificate=None) for point in self._state.points]
-            self._update_state(points=points, certificate=None, has_pooled=False, newton_point=None)
+            self._drop_certificates()
+            self._update_state(has_pooled=False, newton_point=None)
         return self._build_update(self._state.plan.candidates[0])
 
     def _choose_pairs(self, objective: float) -> list[SecantPair]:
