@@ -1,6 +1,7 @@
 """Runs the optimizer on one problem, and compares each hour with the plain solver."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import pairwise
 
 import numpy as np
@@ -41,8 +42,8 @@ def compare_problem(problem, schedule="none", **settings):
 
 def _compare_hour(driver, hour, schedule, seed, subject, settings):
     start = driver.published and (driver.published.coefficients, driver.published.intercept)
-    optimum = solve_newton(hour.shards, hour.l2)
-    plain = solve_newton(hour.shards, hour.l2, start) if start else optimum
+    optimum = _solve_cold(hour)
+    plain = solve_newton(hour.shards, hour.l2, start) if start and schedule == "none" else optimum
     max_rounds = max(TrainingSettings().max_rounds, min(200, (plain.evaluation_count or 0) + EXTRA_ROUND_COUNT))
     try:
         result = driver.run_retrain(
@@ -75,6 +76,11 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
         violations.append("unnamed_column")
     description = f"{subject}, {schedule}, plain {plain.evaluation_count}: {failure or ''} {describe_rounds(result)}"
     return Comparison(description, violations, model.round_count, plain.evaluation_count, result.delay_count)
+
+
+@lru_cache(maxsize=3)
+def _solve_cold(hour):
+    return solve_newton(hour.shards, hour.l2)
 
 
 def _load_shard(hour, shard):

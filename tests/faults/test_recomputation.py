@@ -76,7 +76,6 @@ def test_p5_renewal_and_rounds_of_a_pool_match(tmp_path):
         pytest.param(
             ["--l2=1e-14", "--l1=1e-9"],
             {"float64 basis", "l1"},
-            marks=pytest.mark.xfail(strict=True, reason="with nearly equal columns, the l1 step has the error 2e-6"),
         ),
     ],
     ids=["one_group", "l1", "float64_basis", "l1_in_float64_basis"],

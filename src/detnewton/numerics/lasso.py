@@ -1,14 +1,23 @@
 """The minimum of a quadratic model with an L1 penalty, by an active-set method."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from detnewton.numerics.linear_solver import CholeskySolver
 
 
-def solve_lasso(matrix: np.ndarray, gradient: np.ndarray, point: np.ndarray, l1: np.ndarray) -> np.ndarray:
+def solve_lasso(
+    matrix: np.ndarray,
+    multiply: Callable[[np.ndarray], np.ndarray],
+    gradient: np.ndarray,
+    point: np.ndarray,
+    l1: np.ndarray,
+) -> np.ndarray:
     """Return the `move` that minimizes `gradient @ move + move @ matrix @ move / 2 + l1 @ abs(point + move)`.
 
     Where the minimum is 0, `move` is exactly `-point`. Each iteration lowers the value, so no set of signs recurs.
+    `multiply` applies `matrix` from its factors, which is more accurate if it is ill-conditioned.
     """
 
     def compute_value(move: np.ndarray) -> float:
@@ -16,12 +25,12 @@ def solve_lasso(matrix: np.ndarray, gradient: np.ndarray, point: np.ndarray, l1:
 
     move, is_face_solved = np.zeros_like(point), False
     for _ in range(10 * len(point)):
-        slopes, is_zero = gradient + matrix @ move, (point + move == 0) & (l1 > 0)
+        slopes, is_zero = gradient + multiply(move), (point + move == 0) & (l1 > 0)
         signs = np.where(is_zero, -np.sign(slopes), np.sign(point + move)) * (l1 > 0)
         is_free = ~is_zero | (np.abs(slopes) > l1)
         direction = _solve_face(matrix, slopes + l1 * signs, is_free, signs * is_zero)
         if is_face_solved and not direction[is_zero].any():
-            break
+            return move + direction
         with np.errstate(divide="ignore", invalid="ignore"):
             crossings = np.where(direction * signs < 0, -(point + move) / direction, np.inf)
         is_face_solved = crossings.min() > 1

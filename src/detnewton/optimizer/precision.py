@@ -7,6 +7,8 @@ from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, pack_s
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.reference import CurvatureModel
 
+ILL_CONDITIONED_DAMPING = 4e-6
+"""For the step of a round that changes the basis. It hides rounding errors, and keeps the step reproducible."""
 _MAX_INFLATION = 3e4
 """At this variance inflation, the rounding allowance of a float32 Hessian is about an eighth of its curvature."""
 _MAX_DIAGONAL_RATIO = 1e15

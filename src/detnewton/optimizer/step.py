@@ -91,7 +91,11 @@ def compute_step(
         return np.asarray(apply_inverse_bfgs(gradient, total_pairs, decision.initial_scale) @ model.transform)
     if penalty.l1.any():
         matrix = model.restore_gradient(model.restore_gradient(solver.matrix).T)
-        return -solve_lasso(matrix, smooth_gradient, point, penalty.l1)
+
+        def multiply(move: np.ndarray) -> np.ndarray:
+            return model.restore_gradient(solver.matrix @ model.convert_step(move))
+
+        return -solve_lasso(matrix, multiply, smooth_gradient, point, penalty.l1)
     step = solver.solve_refined(gradient)
     for group, exponent in decision.exponents.items():
         assert local_steps is not None

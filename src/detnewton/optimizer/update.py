@@ -271,7 +271,7 @@ class _RoundUpdate:
         )
         changes_basis = is_new_reference and (self._is_beyond_precision or precision.is_ill_conditioned(self._model))
         if changes_basis:
-            self._decide(damping=self._model.rounding, changes_basis=True)
+            self._decide(damping=precision.ILL_CONDITIONED_DAMPING, changes_basis=True)
         pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
