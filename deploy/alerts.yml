@@ -95,12 +95,7 @@ groups:
         annotations:
           summary: The leader changed more than 3 times in 30 minutes.
       - alert: DetnewtonWorkersLost
-        # The second operand keeps a site whose series ended with its last worker.
-        expr: >-
-          (
-            max by (job, site) (detnewton_connected_workers)
-            or 0 * max by (job, site) (max_over_time(detnewton_connected_workers[6h]))
-          ) < 0.95 * max by (job, site) (max_over_time(detnewton_connected_workers[6h]))
+        expr: max by (job, site) (detnewton_connected_workers) < 0.95 * max by (job, site) (detnewton_expected_workers)
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from detnewton.formats.gate_baseline import GateBaseline, remove_sampling
 from detnewton.formats.metrics import compute_metrics
-from detnewton.formats.reports import Comparison, GateReport
+from detnewton.formats.reports import Comparison, FailedCheck, GateMeasure, GateReport
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.metrics import (
-    STATISTIC_COUNT,
     compute_class_weights,
     compute_entropy,
     compute_unsampled_loss,
+    get_bins,
 )
 from detnewton.numerics.summation import sum_rows
 from detnewton.optimizer.result import Convergence
@@ -53,23 +53,25 @@ def evaluate_gate(
         normalized_entropy=None,
         effective_click_count=sample.effective_click_count,
     )
-    scores = {site: values for site, values in result.scores.items() if values[3:STATISTIC_COUNT].any()}
+    width = get_bins(settings.holdout_fraction > 0).statistic_count
+    scores = {site: values for site, values in result.scores.items() if values[3:width].any()}
     if not scores:
         return None, baseline
-    statistics = sum_rows(np.array(list(scores.values())))
-    overall, sites = _compare_models(statistics), {site: _compare_models(values) for site, values in scores.items()}
+    statistics = sum_rows(np.array(list(scores.values()))).reshape(-1, width)
+    overall = _compare_models(statistics)
+    sites = {site: _compare_models(values.reshape(-1, width)) for site, values in scores.items()}
     optimism = result.parameter_count / sample.effective_size
     previous_count = previous.effective_click_count if previous else None
     volume_ratio = min(1.0, sample.effective_click_count / previous_count) if previous_count else 1.0
     expected_loss, loss_violation = _check_loss(overall, optimism, volume_ratio, settings)
     baseline = replace(baseline, normalized_entropy=_estimate_entropy(statistics, overall, sample, optimism, settings))
 
-    def find_changes(expected: GateBaseline) -> list[str]:
+    def find_changes(expected: GateBaseline) -> list[FailedCheck]:
         checks = [
             _check_information(baseline.normalized_entropy, expected.normalized_entropy, overall),
-            _check_clicks("the snapshot", sample, overall, expected.click_rate, settings),
+            _check_clicks(None, sample, overall, expected.click_rate, settings),
             *(
-                _check_clicks(f"site {site!r}", site_samples[site], sites[site], rate, settings)
+                _check_clicks(site, site_samples[site], sites[site], rate, settings)
                 for site, rate in expected.site_click_rates.items()
                 if len(sites) > 1 and site in sites and site in site_samples
             ),
@@ -82,11 +84,13 @@ def evaluate_gate(
             changes = []
         else:
             baseline = replace(baseline, before_override=previous.before_override or previous)
+    failed_checks = [check for check in (loss_violation, *changes) if check]
     report = GateReport(
         is_held_out=settings.holdout_fraction > 0,
         overall=overall,
         sites=sites,
-        violations=[violation for violation in (loss_violation, *changes) if violation],
+        violations=[check.message for check in failed_checks],
+        failed_checks=failed_checks,
         expected_log_loss=expected_loss,
         parameter_count=result.parameter_count,
         effective_sample_size=sample.effective_size,
@@ -111,7 +115,7 @@ def _summarize_samples(table: SplitTable, included_splits: list[int]) -> tuple[_
 
 
 def _compare_models(statistics: np.ndarray) -> Comparison:
-    candidate, *current = statistics.reshape(-1, STATISTIC_COUNT)
+    candidate, *current = statistics
     non_click_weight, click_weight = compute_class_weights(candidate)
     return Comparison(
         row_count=round(candidate[0]),
@@ -128,7 +132,7 @@ def _estimate_noise(comparison: Comparison) -> float:
 
 def _check_loss(
     comparison: Comparison, optimism: float, volume_ratio: float, settings: TrainingSettings
-) -> tuple[float, str | None]:
+) -> tuple[float, FailedCheck | None]:
     """Return the candidate's expected log-loss on new rows, and the violation if the model in service has a lower one.
 
     A model's loss on new rows exceeds that on its training rows by `optimism` (Akaike), half of which is its excess
@@ -149,8 +153,10 @@ def _check_loss(
         limit += volume_ratio * noise
     if expected_loss <= limit:
         return expected_loss, None
-    violation = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
-    return expected_loss, violation + f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    message = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
+    message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    measure = GateMeasure.EXPECTED_LOG_LOSS
+    return expected_loss, FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)
 
 
 def _estimate_entropy(
@@ -163,25 +169,29 @@ def _estimate_entropy(
     optimism_share = 0.0 if settings.holdout_fraction else optimism / compute_entropy(comparison.click_rate)
     if rate < 1:
         bin_center = math.log(sample.click_rate / (1 - sample.click_rate))
-        loss = compute_unsampled_loss(statistics[:STATISTIC_COUNT], bin_center, rate)
+        loss = compute_unsampled_loss(statistics[0], get_bins(settings.holdout_fraction > 0), bin_center, rate)
         entropy = loss / compute_entropy(remove_sampling(comparison.click_rate, rate))
     return entropy + optimism_share
 
 
-def _check_information(entropy: float | None, previous_entropy: float | None, comparison: Comparison) -> str | None:
+def _check_information(
+    entropy: float | None, previous_entropy: float | None, comparison: Comparison
+) -> FailedCheck | None:
     """Detect an hour whose labels no longer follow its features: no model could do well on it."""
     if entropy is None or previous_entropy is None:
         return None
     if entropy - previous_entropy <= max(0.6 * (1 - previous_entropy), _estimate_noise(comparison)):
         return None
-    return (
+    message = (
         f"normalized entropy rose from {previous_entropy:.4f} to {entropy:.4f}: the features barely predict the clicks"
     )
+    measure = GateMeasure.NORMALIZED_ENTROPY
+    return FailedCheck(measure=measure, value=entropy, baseline=previous_entropy, message=message)
 
 
 def _check_clicks(
-    subject: str, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
-) -> str | None:
+    site: str | None, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
+) -> FailedCheck | None:
     """Detect a significant change of the click rate that the model in service does not predict from the features."""
     sampled_previous_rate = remove_sampling(previous_rate, 1 / settings.negative_sampling_rate)
     deviation = math.sqrt(sampled_previous_rate / sample.effective_size)
@@ -193,4 +203,8 @@ def _check_clicks(
     if is_predicted or settings.gate_min_click_ratio * previous_rate <= rate <= _MAX_CLICK_RATIO * previous_rate:
         return None
     cause = "clicks are missing" if rate < previous_rate else "clicks are inflated"
-    return f"{cause}: the click rate of {subject} is {rate:.3g}, against {previous_rate:.3g} in the last published hour"
+    subject = "the snapshot" if site is None else f"site {site!r}"
+    message = (
+        f"{cause}: the click rate of {subject} is {rate:.3g}, against {previous_rate:.3g} in the last published hour"
+    )
+    return FailedCheck(measure=GateMeasure.CLICK_RATE, value=rate, baseline=previous_rate, message=message, site=site)
