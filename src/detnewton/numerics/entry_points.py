@@ -14,7 +14,7 @@ import numpy as np
 from llvmlite import binding
 from numba import carray, types
 
-from detnewton.numerics import kernels, store_kernel
+from detnewton.numerics import hessian_kernel, kernels, store_kernel
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
 
@@ -64,6 +64,21 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
             carray(addresses[8], (shapes[8, 0], shapes[8, 1], shapes[8, 2]), np.float32),
         )
 
+    def accumulate_hessian(addresses: Any, dimensions: Any) -> None:
+        shapes = carray(dimensions, (10, MAX_AXIS_COUNT))
+        hessian_kernel.accumulate_hessian(
+            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
+            carray(addresses[1], shapes[1, 0], np.int64),
+            carray(addresses[2], shapes[2, 0], np.float64),
+            carray(addresses[3], shapes[3, 0], np.float64),
+            carray(addresses[4], shapes[4, 0], np.float64),
+            carray(addresses[5], (shapes[5, 0], shapes[5, 1]), np.float32),
+            carray(addresses[6], (shapes[6, 0], shapes[6, 1]), np.float32),
+            carray(addresses[7], (shapes[7, 0], shapes[7, 1]), np.float64),
+            carray(addresses[8], (shapes[8, 0], shapes[8, 1]), np.float64),
+            carray(addresses[9], shapes[9, 0], np.float64),
+        )
+
     def gather_rows(addresses: Any, dimensions: Any) -> None:
         shapes = carray(dimensions, (6, MAX_AXIS_COUNT))
         kernels.gather_rows(
@@ -90,7 +105,7 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
             carray(addresses[9], (shapes[9, 0], shapes[9, 1]), np.float64),
         )
 
-    functions = {function.__name__: function for function in (accumulate_gradients, gather_rows, store_columns)}
+    functions = {f.__name__: f for f in (accumulate_gradients, accumulate_hessian, gather_rows, store_columns)}
     signature = types.void(types.CPointer(types.voidptr), types.CPointer(types.int64))
     entry_point = numba.cfunc(signature, error_model="numpy")(functions[name])
     return entry_point.native_name, entry_point.inspect_llvm()

@@ -1,19 +1,20 @@
 """A slice's Hessian, from all of its rows or from a sample, and the leverages of those rows."""
 
 import math
-import threading
+from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.numerics.layout import MAX_MARGIN
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
-from detnewton.numerics.row_block import RowBlock
+from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
 
-_PANEL_ROW_COUNT = 4112
-"""Rows in one BLAS call. Their products are accumulated in the panel's precision, and panels in float64."""
+_BLAS_PANEL_ROW_COUNT = 4112
+_KERNEL_PANEL_ROW_COUNT = 512
+"""Their products are accumulated in float32, and panels in float64."""
 _MIN_FLOAT32_FACTOR = 1e-50
 """Relative to the slice's largest. The square root of a smaller one would put subnormal values in a float32 panel."""
 _RARE_ROW_COUNT = 200
@@ -56,13 +57,13 @@ class HessianBuilder:
         worker_row_count: int,
     ) -> None:
         self._centers, self._scales, self._transform = centers, scales, transform
-        self._dtype = np.float32 if transform is None else np.float64
         self._whitening, self._leverage_limit = whitening, leverage_limit
         self._sampling_rate, self._worker_row_count = sampling_rate, worker_row_count
         is_sketched = len(whitening) > _SKETCH_ROW_COUNT
         sketch = math.sqrt(_SKETCH_SLACK) * _draw_sketch(len(whitening)) @ whitening if is_sketched else whitening
-        self._sketch: np.ndarray = sketch.astype(self._dtype)
-        self._buffers = threading.local()
+        shape = round_up(len(sketch), SKETCH_GROUP_SIZE), len(whitening)
+        self._sketch = np.zeros(shape, np.float32 if transform is None else np.float64)
+        self._sketch[: len(sketch)] = sketch
 
     @np.errstate(over="ignore", invalid="ignore")
     def compute_hessian(self, block: RowBlock, margins: np.ndarray, moments: ColumnMoments) -> SliceHessian:
@@ -73,18 +74,15 @@ class HessianBuilder:
         inflation = self._sample_rows(block, factors, moments) if self._sampling_rate < 1 else 1.0
         unit = float(factors.max())
         all_rows = np.flatnonzero(factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None))
-        matrix, leverages, leveraged_rows = np.zeros(self._whitening.shape), [np.zeros(0)], [all_rows[:0]]
-        for start in range(0, len(all_rows), _PANEL_ROW_COUNT):
-            rows = all_rows[start : start + _PANEL_ROW_COUNT]
-            shares = factors[rows] / unit
-            panel = self._gather_panel(block, rows, np.sqrt(shares))
-            matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
-            bounds = np.square(self._sketch @ panel, dtype=np.float64).sum(axis=0)
-            suspects = np.flatnonzero(~(bounds <= self._leverage_limit * shares))
-            exact = np.square(self._whitening @ panel[:, suspects]).sum(axis=0) / shares[suspects]
-            leverages.append(exact[exact > self._leverage_limit])
-            leveraged_rows.append(rows[suspects[exact > self._leverage_limit]])
-        return SliceHessian(unit * matrix, inflation, np.hstack(leverages), factors[np.hstack(leveraged_rows)])
+        shares = factors[all_rows] / unit
+        sum_products = self._sum_float32_products if self._transform is None else self._sum_float64_products
+        matrix, bounds = sum_products(block, all_rows, np.sqrt(shares))
+        suspects = all_rows[~(bounds <= self._leverage_limit * shares)]
+        panels = self._gather_panels(block, suspects, np.ones(len(suspects)))
+        leverages = np.hstack([np.zeros(0), *(np.square(self._whitening @ panel).sum(axis=0) for panel in panels)])
+        is_high = leverages > self._leverage_limit
+        matrix *= unit
+        return SliceHessian(matrix, inflation, leverages[is_high], factors[suspects[is_high]])
 
     def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> float:
         """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest. Return their inflation.
@@ -109,20 +107,41 @@ class HessianBuilder:
         factors *= is_kept + inflation * is_sampled
         return inflation
 
-    def _gather_panel(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> np.ndarray:
-        """Return a matrix whose columns are `rows` in the basis, times `factors`. Each thread reuses its memory."""
+    def _sum_float32_products(
+        self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        """Return the sum of the outer products of `rows` times `factors`, and the squared norms of their sketches."""
         dimension = len(self._whitening)
-        if len(getattr(self._buffers, "memory", ())) < dimension * len(rows):
-            self._buffers.memory = np.empty(dimension * len(rows), self._dtype)
-        panel: np.ndarray = self._buffers.memory[: dimension * len(rows)].reshape(dimension, len(rows))
+        column_count = round_up(dimension, COLUMN_GROUP_SIZE)
+        # An odd number of cache lines in a column spreads the columns over the cache's sets.
+        row_count = round_up(min(len(rows) + 1, _KERNEL_PANEL_ROW_COUNT), ROW_GROUP_SIZE) + CACHE_LINE_BYTES // 4
+        scratch = allocate_aligned((column_count, row_count), np.float32), np.zeros((1, row_count))
+        lower, bounds = allocate_aligned((column_count, column_count), np.float64), np.empty(len(rows))
+        basis_map = block.compute_basis_map(self._centers, self._scales)
+        call_kernel("accumulate_hessian", block.tiles, rows, factors, *basis_map, self._sketch, *scratch, lower, bounds)
+        lower = lower[:dimension, :dimension]
+        return np.where(np.tri(dimension, dtype=bool), lower, lower.T), bounds
+
+    def _sum_float64_products(
+        self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
+    ) -> tuple[np.ndarray, np.ndarray]:
+        matrix, bounds = np.zeros(self._whitening.shape), [np.zeros(0)]
+        for panel in self._gather_panels(block, rows, factors):
+            matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
+            bounds.append(np.square(self._sketch @ panel).sum(axis=0))
+        return matrix, np.hstack(bounds)
+
+    def _gather_panels(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> Iterator[np.ndarray]:
+        """Yield float64 matrices whose columns are `rows` in the basis, times `factors`."""
         multipliers, addends = block.compute_basis_map(self._centers, self._scales)
-        call_kernel("gather_rows", block.tiles, rows, factors, multipliers, addends, panel)
-        panel[-1] = factors
-        if self._transform is None:
-            return panel
-        if len(columns := block.error_columns):
-            errors = np.empty((len(columns), len(rows)))
-            error_map = multipliers[columns], np.zeros(len(columns))
-            call_kernel("gather_rows", block.error_tiles, rows, factors, *error_map, errors)
-            panel[columns] += errors
-        return np.asarray(self._transform @ panel)
+        for start in range(0, len(rows), _BLAS_PANEL_ROW_COUNT):
+            selection = rows[start : start + _BLAS_PANEL_ROW_COUNT], factors[start : start + _BLAS_PANEL_ROW_COUNT]
+            panel = np.empty((len(self._whitening), len(selection[0])))
+            call_kernel("gather_rows", block.tiles, *selection, multipliers, addends, panel)
+            panel[-1] = selection[1]
+            if self._transform is not None and len(columns := block.error_columns):
+                errors = np.empty((len(columns), panel.shape[1]))
+                error_map = multipliers[columns], np.zeros(len(columns))
+                call_kernel("gather_rows", block.error_tiles, *selection, *error_map, errors)
+                panel[columns] += errors
+            yield panel if self._transform is None else self._transform @ panel

@@ -8,6 +8,7 @@ import enum
 
 COLUMN_GROUP_SIZE = 4
 ROW_GROUP_SIZE = 32
+SKETCH_GROUP_SIZE = 8
 CACHE_LINE_BYTES = 64
 ROW_KEY_MULTIPLIER = 0x9E3779B97F4A7C15
 MAX_AXIS_COUNT = 3
@@ -16,7 +17,7 @@ MAX_MARGIN = 600.0
 
 KERNEL_SIGNATURES = (
     ("accumulate_gradients", "ffBdddddf"),
-    ("gather_rows", "fldddf"),
+    ("accumulate_hessian", "fldddffddd"),
     ("gather_rows", "fldddd"),
     ("store_columns", "lldllddffd"),
 )

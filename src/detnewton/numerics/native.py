@@ -22,7 +22,16 @@ from detnewton.errors import InputError
 from detnewton.files import write_atomically
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
-_SOURCE_NAMES = "entry_points.py", "intrinsics.py", "kernels.py", "layout.py", "native.py", "store_kernel.py"
+_SOURCE_MODULES = (
+    "entry_points",
+    "hessian_kernel",
+    "intrinsics",
+    "kernels",
+    "layout",
+    "matrix_intrinsics",
+    "native",
+    "store_kernel",
+)
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
 _CHECKSUM_BYTES = 32
 _LOAD_LOCK = threading.Lock()
@@ -71,8 +80,8 @@ def _get_cache_path(target: str) -> Path:
     """Return a path that changes with everything that the machine code depends on."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
     digest = hashlib.sha256(repr((target, version("numba"), version("llvmlite"), options)).encode())
-    for name in _SOURCE_NAMES:
-        digest.update(Path(__file__).with_name(name).read_bytes())
+    for name in _SOURCE_MODULES:
+        digest.update(Path(__file__).with_stem(name).read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "detnewton", f"kernels-{digest.hexdigest()[:32]}.bin")
 

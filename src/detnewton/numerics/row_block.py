@@ -148,7 +148,7 @@ class RowBlockBuilder:
         columns = sorted(self._errors)
         tile_count, _, tile_row_count = self._block.tiles.shape
         self._block.tiles[:, len(self._block.shifts) :] = 0
-        column_count = _round_up(len(columns), COLUMN_GROUP_SIZE)
+        column_count = round_up(len(columns), COLUMN_GROUP_SIZE)
         error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
@@ -191,10 +191,10 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
 
 def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
     """Return the shape of tiles of which two fit the L2 cache."""
-    column_count = _round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
+    column_count = round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
     tile_row_count = min(
-        _round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
-        _round_up(row_count, ROW_GROUP_SIZE),
+        round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
+        round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,
     )
     return math.ceil(row_count / tile_row_count), column_count, tile_row_count
@@ -214,5 +214,5 @@ def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
     return padded
 
 
-def _round_up(value: int, multiple: int) -> int:
+def round_up(value: int, multiple: int) -> int:
     return math.ceil(value / multiple) * multiple
