@@ -40,10 +40,11 @@ def compile_machine_code(machine: Any) -> tuple[bytes, bool]:
 
 
 def _compile_signatures() -> list[tuple[str, str]]:
-    """The first kernel takes as long as all the others, which a second process compiles meanwhile."""
+    """The last kernel takes as long as all the others, so a second process compiles it meanwhile."""
     with ThreadPoolExecutor(1) as executor:
         output = executor.submit(subprocess.check_output, [sys.executable, "-P", "-m", __name__])
-        return [_compile_entry_point(*KERNEL_SIGNATURES[0]), *json.loads(output.result().splitlines()[-1])]
+        others = [_compile_entry_point(*signature) for signature in KERNEL_SIGNATURES[:-1]]
+        return [*others, json.loads(output.result().splitlines()[-1])]
 
 
 def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
@@ -97,4 +98,4 @@ def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
 
 
 if __name__ == "__main__":
-    print(json.dumps([_compile_entry_point(*signature) for signature in KERNEL_SIGNATURES[1:]]))
+    print(json.dumps(_compile_entry_point(*KERNEL_SIGNATURES[-1])))

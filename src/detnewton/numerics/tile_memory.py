@@ -1,4 +1,4 @@
-"""Memory for tiles that passes from evicted rows to new ones.
+"""Memory for tiles and read buffers that passes from evicted rows to new ones.
 
 A page fault on new memory costs more than decoding the page's cells, above all in a virtual machine that returns free
 pages to its host. See journal/loading.md.
