@@ -34,7 +34,14 @@ def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
     episodes = prolong_faults(add_moves(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
-    result = run_trial(directory, lambda trial: trial.run_episodes(episodes), **options)
+
+    async def run_episodes(trial):
+        if part_index % 2:
+            # Like shards give more determinantal rounds and renewals.
+            trial.cluster.snapshots.write_contents(region_count=1)
+        await trial.run_episodes(episodes)
+
+    result = run_trial(directory, run_episodes, **options)
     if not result.findings.violations:
         shutil.rmtree(directory)
     return result.findings, result.injected, result.history.disturbance_counts, result.history.rejection_counts

@@ -58,6 +58,8 @@ def test_p5_renewal_and_rounds_of_a_pool_match(tmp_path):
         def has_renewal():
             return any(entry["is_renewal"] for entry, *_ in Archive(tmp_path).read_entries().values())
 
+        # Unlike shards are pooled, and a pooled retrain needs no renewal.
+        trial.cluster.snapshots.write_contents(region_count=1)
         trial.start_retrains()
         await wait_until(has_renewal, "a renewal is saved", 0.5)
 

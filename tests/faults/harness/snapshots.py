@@ -27,12 +27,17 @@ class Snapshots:
         self._disks = (disks or {}) | {self.root: SHARDS}
         self._content_directory = directory / "contents"
         self.hour_count = 0
+        self._seed = seed
+        self.write_contents()
+        for root in self._disks:
+            root.mkdir(parents=True)
+
+    def write_contents(self, region_count=SITE_COUNT):
+        """With one region, all shards are samples of one distribution. Call it before the first snapshot."""
         for hour in range(_DISTINCT_HOUR_COUNT):
             for index, shard in enumerate(SHARDS):
                 path = self._content_directory / str(hour) / f"{shard}.parquet"
-                write_columns(path, _build_columns(seed, hour, index))
-        for root in self._disks:
-            root.mkdir(parents=True)
+                write_columns(path, _build_columns(self._seed, hour, index, index % region_count))
 
     def create_snapshot(self, unreadable_shards=()):
         """Return the name of a new snapshot, which follows all earlier ones. Only `root` has `unreadable_shards`."""
@@ -52,9 +57,9 @@ class Snapshots:
         return {shard: self._content_directory / str(hour) / f"{shard}.parquet" for shard in SHARDS}
 
 
-def _build_columns(seed, hour, shard_index):
-    site_generator = np.random.default_rng((seed, shard_index % SITE_COUNT))
-    means, scales = site_generator.normal(0, 0.7, _FEATURE_COUNT), site_generator.lognormal(0, 0.6, _FEATURE_COUNT)
+def _build_columns(seed, hour, shard_index, region_index):
+    region_generator = np.random.default_rng((seed, region_index))
+    means, scales = region_generator.normal(0, 0.7, _FEATURE_COUNT), region_generator.lognormal(0, 0.6, _FEATURE_COUNT)
     generator = np.random.default_rng((seed, hour, shard_index))
     row_count = _LARGEST_ROW_COUNT // (shard_index + 1)
     features = means + scales * generator.standard_normal((row_count, _FEATURE_COUNT))
