@@ -1,4 +1,4 @@
-"""A sweep over eight penalties against one retrain, on a running cluster, and its effect on the default model.
+"""A sweep over eight penalties against one retrain, on a running cluster and locally, and its effect on the default model.
 
 Run from the repository root: taskset -c 0-3 python -m benchmarks.penalty_sweep
 Each repetition has two new hours. Times are those of the whole commands, or from submission to publication.
@@ -39,6 +39,12 @@ def compare_times(cluster, snapshot):
     return client.get_retrain(published.retrain_id)
 
 
+def compare_local_times(location, output_path):
+    train_seconds = time_command("train", location, "--holdout-fraction=0.1", "--output", output_path)
+    seconds = time_command("sweep", location)
+    print(f"local sweep {seconds:.2f} s = {seconds / train_seconds:.1f} x train ({train_seconds:.2f} s)")
+
+
 def measure_interference(cluster, swept_snapshot, snapshot, undisturbed):
     client = cluster.client
     options = ["--snapshot", swept_snapshot, "--standardize", "--state-directory", cluster.state_directory]
@@ -72,3 +78,5 @@ if __name__ == "__main__":
                 measure_interference(running_cluster, first, second, compare_times(running_cluster, first))
         finally:
             running_cluster.stop()
+        for hour in hours[: arguments.repeats]:
+            compare_local_times(root / hour, root.with_name("model.json"))

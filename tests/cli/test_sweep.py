@@ -12,6 +12,7 @@ from detnewton.cluster.sweep import order_grid
 from detnewton.numerics.sampling import sample_rows
 from tests.support.commands import run_command
 from tests.support.metrics import compute_expected_metrics
+from tests.support.models import build_model
 from tests.support.reference import Dataset, compute_gap, read_dataset, solve_reference
 from tests.support.shards import build_columns, write_columns, write_shards
 
@@ -107,6 +108,7 @@ def test_sweep_without_a_converged_candidate_exits_1(tmp_path):
 
 def test_consecutive_penalties_are_adjacent():
     assert order_grid([1, 3, 2, 3], [0, 5]) == [(3, 5), (2, 5), (1, 5), (1, 0), (2, 0), (3, 0)]
+    assert order_grid([1, 3, 2], [0, 5], build_model(l2=1.5)) == [(1, 0), (2, 0), (3, 0), (3, 5), (2, 5), (1, 5)]
 
 
 @pytest.mark.parametrize(

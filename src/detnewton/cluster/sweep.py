@@ -1,5 +1,7 @@
 """A sweep over penalties: consecutive candidates on one snapshot, compared on the same held-out rows."""
 
+import math
+import statistics
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
@@ -37,10 +39,17 @@ class SweepReport(msgspec.Struct, frozen=True):
     best: Candidate
 
 
-def order_grid(l2_values: Iterable[float], l1_values: Iterable[float]) -> list[Penalties]:
-    """Return every pair, starting from the strongest penalties, so that consecutive pairs are adjacent in the grid."""
-    l2_order, grid = sorted(set(l2_values), reverse=True), []
-    for l1 in sorted(set(l1_values), reverse=True):
+def order_grid(l2_values: Iterable[float], l1_values: Iterable[float], start: Model | None = None) -> list[Penalties]:
+    """Return every pair, so that consecutive pairs are adjacent in the grid and the first is the corner near `start`.
+
+    A cold start is nearest to the strongest penalties.
+    """
+
+    def order_values(values: set[float], start_value: float) -> list[float]:
+        return sorted(values, reverse=start_value >= statistics.median(values))
+
+    l2_order, grid = order_values(set(l2_values), start.l2 if start else math.inf), []
+    for l1 in order_values(set(l1_values), start.l1 if start else math.inf):
         grid += [Penalties(l2, l1) for l2 in l2_order]
         l2_order.reverse()
     return grid
@@ -52,7 +61,7 @@ def train_candidates(
     """Start each candidate from the last one that converged. `run_retrain` takes the fields of a request."""
     for penalties in grid:
         # Held-out rows are scored by the workers that answer a round, so a comparison needs all of them in each.
-        result = run_retrain(**penalties._asdict(), publish=False, minimum_coverage=1.0, initial_model=initial_model)
+        result = run_retrain(**penalties._asdict(), minimum_coverage=1.0, initial_model=initial_model)
         if result.model.converged:
             if result.held_out is None:
                 raise InputError("no row with a positive sample weight is held out: raise --holdout-fraction")

@@ -18,7 +18,7 @@ from detnewton.cli.options import (
 )
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.cli.progress import QUIET_SECONDS, ProgressPrinter
-from detnewton.client import Client
+from detnewton.client import Client, NotFoundError
 from detnewton.cluster import sweep
 from detnewton.cluster.training import TrainingResult, fetch_result, open_trainer
 from detnewton.errors import InputError
@@ -60,13 +60,19 @@ def _parse_numbers(text: str) -> list[float]:
 
 
 def run_sweep(arguments: argparse.Namespace) -> None:
-    grid = sweep.order_grid(arguments.l2_values or sweep.DEFAULT_L2_VALUES, arguments.l1_values or [0.0])
-    _check_arguments(arguments, grid)
-    initial_model, results = arguments.initial_model and Model.load(arguments.initial_model), []
-    with _open_cluster(arguments) as run_retrain:
-        for result in sweep.train_candidates(grid, run_retrain, initial_model):
+    values = arguments.l2_values or sweep.DEFAULT_L2_VALUES, arguments.l1_values or [0.0]
+    _check_arguments(arguments, sweep.order_grid(*values))
+    start, results = arguments.initial_model and Model.load(arguments.initial_model), []
+    client = None if arguments.snapshot is None else create_client(arguments, arguments.model)
+    if client and not start and arguments.warm_start is not False:
+        with contextlib.suppress(NotFoundError):
+            start = client.get_model()
+    grid = sweep.order_grid(*values, start)
+    with _open_cluster(arguments, client) as run_retrain:
+        for result in sweep.train_candidates(grid, run_retrain, start):
             results.append(result)
             print_progress(f"{len(results)}/{len(grid)} {_describe_penalties(result.model)}: {result.reason}")
+    results.sort(key=lambda result: (result.model.l1, result.model.l2), reverse=True)
     best = sweep.select_best(results)
     if arguments.output:
         best.model.save(arguments.output)
@@ -88,22 +94,23 @@ def _check_arguments(arguments: argparse.Namespace, grid: list[sweep.Penalties])
 
 
 @contextlib.contextmanager
-def _open_cluster(arguments: argparse.Namespace) -> Iterator[Callable[..., TrainingResult]]:
+def _open_cluster(arguments: argparse.Namespace, client: Client | None) -> Iterator[Callable[..., TrainingResult]]:
     """Yield a function that runs a retrain with the command's settings and the given request fields."""
-    if arguments.snapshot is not None:
-        client = create_client(arguments, arguments.model)
+    if client:
         yield partial(_run_on_cluster, client, arguments.snapshot, **get_given_options(arguments, TrainingSettings))
         return
     settings = build_settings(arguments, TrainingSettings)
     with open_trainer(
         arguments.location, settings, worker_count=arguments.workers, memory_limit=arguments.memory_limit
     ) as trainer:
+        # This cluster has no reader, and publishing on it passes each candidate's reference Hessian to the next.
         yield trainer.run_retrain
 
 
 def _run_on_cluster(client: Client, snapshot: str, /, **fields: object) -> TrainingResult:
     printer = ProgressPrinter()
-    for status in client.follow_retrain(client.submit_retrain(snapshot, **fields), interval_seconds=QUIET_SECONDS):
+    retrain_id = client.submit_retrain(snapshot, publish=False, **fields)
+    for status in client.follow_retrain(retrain_id, interval_seconds=QUIET_SECONDS):
         printer.print_delay(status)
     return fetch_result(client, status)
 
