@@ -1,4 +1,4 @@
-"""A sweep over eight penalties against one retrain, on a running cluster and locally, and its effect on the default model.
+"""Eight penalties against one retrain, on a running cluster and locally, and their effect on the default model.
 
 Run from the repository root: taskset -c 0-3 python -m benchmarks.penalty_sweep
 Each repetition has two new hours. Times are those of the whole commands, or from submission to publication.
