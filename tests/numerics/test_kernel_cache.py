@@ -7,10 +7,12 @@ import sys
 PROGRAM = """
 import sys, numpy as np
 from detnewton.numerics.split_rows import build_split_rows
+commands = []
+sys.addaudithook(lambda event, arguments: event == "subprocess.Popen" and commands.append(arguments[1]))
 (rows,) = build_split_rows(np.ones((100, 1)), np.ones(100)).slices
-print(rows.evaluate_points([np.zeros(2)])[0].residual, "numba" in sys.modules)
+print(rows.evaluate_points([np.zeros(2)])[0].residual, "numba" in sys.modules, bool(commands))
 """
-COMPILED, CACHED = "-50.0 True\n", "-50.0 False\n"
+COMPILED, CACHED = "-50.0 False True\n", "-50.0 False False\n"
 
 
 def run_programs(*cache_directories):

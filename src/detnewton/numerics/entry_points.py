@@ -1,116 +1,95 @@
-"""C entry points of the kernels. Only `native.py` imports this module, and only if its cache has no machine code.
+"""C entry points of the kernels. `compilation.py` runs this module as a program, to compile some of them.
 
 An entry point receives an address and `MAX_AXIS_COUNT` dimensions for each argument. A scalar is a 0-d array.
 """
 
+import gc
+import itertools
 import json
-import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numba
 import numpy as np
 from llvmlite import binding
-from numba import carray, types
+from numba import types
+from numba.extending import intrinsic
 
 from detnewton.numerics import hessian_kernel, kernels, store_kernel
+from detnewton.numerics.compilation import create_target_machine
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
+_KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
+    "store_columns": (store_kernel.store_columns, (2, 1, 0, 1, 1, 1, 1, 3, 2, 2, 1)),
+    "accumulate_gradients": (kernels.accumulate_gradients, (3, 3, 1, 1, 1, 3, 2, 3, 3)),
+    "accumulate_hessian": (hessian_kernel.accumulate_hessian, (3, 1, 1, 1, 1, 2, 2, 2, 2, 1)),
+    "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 2)),
+}
+"""Each kernel, and the axis count of each of its arguments."""
 
-def compile_machine_code(machine: Any) -> tuple[bytes, bool]:
-    """Return an object file with a symbol `<name>_<type codes>` for each signature, and whether it needs no Numba."""
-    module = binding.parse_assembly("")
-    for signature, (native_name, assembly) in zip(KERNEL_SIGNATURES, _compile_signatures(), strict=True):
-        part = binding.parse_assembly(assembly)
-        for value in (*part.functions, *part.global_variables):
-            if value.name == native_name:
-                value.name = "_".join(signature)
-            elif not value.is_declaration:
-                value.linkage = binding.Linkage.internal
-        module.link_in(part)
-    # Remove the unreachable code that would report a Python exception.
-    passes = binding.create_new_module_pass_manager()
-    passes.add_ipsccp_pass()
-    passes.add_simplify_cfg_pass()
-    passes.add_global_dead_code_eliminate_pass()
-    passes.run(module, binding.create_pass_builder(machine, binding.create_pipeline_tuning_options()))
+
+def compile_object_file(name: str, type_codes: str) -> tuple[bytes, bool]:
+    """Return an object file with the symbol `<name>_<type_codes>`, and whether it needs no symbol of Numba."""
+    native_name, assembly = _compile_entry_point(name, type_codes)
+    # Once inlined, Numba's reference counting disappears, because no array has an owner.
+    module, machine = binding.parse_assembly(assembly.replace(" noinline", " alwaysinline")), create_target_machine()
+    for value in (*module.functions, *module.global_variables):
+        if value.name == native_name:
+            value.name = f"{name}_{type_codes}"
+        elif not value.is_declaration:
+            value.linkage = binding.Linkage.internal
+    # This also removes the unreachable code that would report a Python exception.
+    builder = binding.create_pass_builder(machine, binding.create_pipeline_tuning_options(speed_level=3))
+    builder.getModulePassManager().run(module, builder)
     imported_names = [value.name for value in (*module.functions, *module.global_variables) if value.is_declaration]
     return machine.emit_object(module), all(name.startswith("llvm.") for name in imported_names)
 
 
-def _compile_signatures() -> list[tuple[str, str]]:
-    """The last kernel takes as long as all the others, so a second process compiles it meanwhile."""
-    with ThreadPoolExecutor(1) as executor:
-        output = executor.submit(subprocess.check_output, [sys.executable, "-P", "-m", __name__])
-        others = [_compile_entry_point(*signature) for signature in KERNEL_SIGNATURES[:-1]]
-        return [*others, json.loads(output.result().splitlines()[-1])]
-
-
 def _compile_entry_point(name: str, type_codes: str) -> tuple[str, str]:
     """Return the symbol and the LLVM assembly of an entry of `KERNEL_SIGNATURES`."""
-    last_type = np.dtype(type_codes[-1])
+    kernel, axis_counts = _KERNELS[name]
+    cell_types = (numba.from_dtype(np.dtype(code)) for code in type_codes)
+    argument_types = [
+        types.Array(cell_type, axis_count, "C") if axis_count else cell_type
+        for cell_type, axis_count in zip(cell_types, axis_counts, strict=True)
+    ]
+    unpack_arguments = _define_unpacking(types.Tuple(argument_types))
 
-    def accumulate_gradients(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (9, MAX_AXIS_COUNT))
-        kernels.accumulate_gradients(
-            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
-            carray(addresses[1], (shapes[1, 0], shapes[1, 1], shapes[1, 2]), np.float32),
-            carray(addresses[2], shapes[2, 0], np.uint8),
-            carray(addresses[3], shapes[3, 0], np.float64),
-            carray(addresses[4], shapes[4, 0], np.float64),
-            carray(addresses[5], (shapes[5, 0], shapes[5, 1], shapes[5, 2]), np.float64),
-            carray(addresses[6], (shapes[6, 0], shapes[6, 1]), np.float64),
-            carray(addresses[7], (shapes[7, 0], shapes[7, 1], shapes[7, 2]), np.float64),
-            carray(addresses[8], (shapes[8, 0], shapes[8, 1], shapes[8, 2]), np.float32),
-        )
+    def run_kernel(addresses: Any, dimensions: Any) -> None:
+        kernel(*unpack_arguments(addresses, dimensions))
 
-    def accumulate_hessian(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (10, MAX_AXIS_COUNT))
-        hessian_kernel.accumulate_hessian(
-            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
-            carray(addresses[1], shapes[1, 0], np.int64),
-            carray(addresses[2], shapes[2, 0], np.float64),
-            carray(addresses[3], shapes[3, 0], np.float64),
-            carray(addresses[4], shapes[4, 0], np.float64),
-            carray(addresses[5], (shapes[5, 0], shapes[5, 1]), np.float32),
-            carray(addresses[6], (shapes[6, 0], shapes[6, 1]), np.float32),
-            carray(addresses[7], (shapes[7, 0], shapes[7, 1]), np.float64),
-            carray(addresses[8], (shapes[8, 0], shapes[8, 1]), np.float64),
-            carray(addresses[9], shapes[9, 0], np.float64),
-        )
-
-    def gather_rows(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (6, MAX_AXIS_COUNT))
-        kernels.gather_rows(
-            carray(addresses[0], (shapes[0, 0], shapes[0, 1], shapes[0, 2]), np.float32),
-            carray(addresses[1], shapes[1, 0], np.int64),
-            carray(addresses[2], shapes[2, 0], np.float64),
-            carray(addresses[3], shapes[3, 0], np.float64),
-            carray(addresses[4], shapes[4, 0], np.float64),
-            carray(addresses[5], (shapes[5, 0], shapes[5, 1]), last_type),
-        )
-
-    def store_columns(addresses: Any, dimensions: Any) -> None:
-        shapes = carray(dimensions, (10, MAX_AXIS_COUNT))
-        store_kernel.store_columns(
-            carray(addresses[0], (shapes[0, 0], shapes[0, 1]), np.int64),
-            carray(addresses[1], shapes[1, 0], np.int64),
-            carray(addresses[2], 1, np.float64)[0],
-            carray(addresses[3], shapes[3, 0], np.int64),
-            carray(addresses[4], shapes[4, 0], np.int64),
-            carray(addresses[5], shapes[5, 0], np.float64),
-            carray(addresses[6], shapes[6, 0], np.float64),
-            carray(addresses[7], (shapes[7, 0], shapes[7, 1], shapes[7, 2]), np.float32),
-            carray(addresses[8], (shapes[8, 0], shapes[8, 1]), np.float32),
-            carray(addresses[9], (shapes[9, 0], shapes[9, 1]), np.float64),
-        )
-
-    functions = {f.__name__: f for f in (accumulate_gradients, accumulate_hessian, gather_rows, store_columns)}
     signature = types.void(types.CPointer(types.voidptr), types.CPointer(types.int64))
-    entry_point = numba.cfunc(signature, error_model="numpy")(functions[name])
+    entry_point = numba.cfunc(signature, error_model="numpy")(run_kernel)
     return entry_point.native_name, entry_point.inspect_llvm()
 
 
+def _define_unpacking(tuple_type: Any) -> Any:
+    """Return an intrinsic that builds a kernel's arguments. A `numba.carray` for each takes a second to compile."""
+
+    def generate(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        def load_item(pointer: Any, index: int) -> Any:
+            return builder.load(builder.gep(pointer, [context.get_constant(types.int64, index)]))
+
+        arguments = []
+        for index, argument_type in enumerate(tuple_type):
+            cell_type = getattr(argument_type, "dtype", argument_type)
+            data = builder.bitcast(load_item(values[0], index), context.get_data_type(cell_type).as_pointer())
+            if cell_type is argument_type:
+                arguments.append(builder.load(data))
+                continue
+            shape = [load_item(values[1], index * MAX_AXIS_COUNT + axis) for axis in range(argument_type.ndim)]
+            item_size = context.get_constant(types.intp, cell_type.bitwidth // 8)
+            strides = list(itertools.accumulate(shape[:0:-1], builder.mul, initial=item_size))[::-1]
+            array = context.make_array(argument_type)(context, builder)
+            context.populate_array(array, data=data, shape=shape, strides=strides, itemsize=item_size, meminfo=None)
+            arguments.append(array._getvalue())
+        return context.make_tuple(builder, tuple_type, arguments)
+
+    return intrinsic(lambda _context, addresses, dimensions: (tuple_type(addresses, dimensions), generate))
+
+
 if __name__ == "__main__":
-    print(json.dumps(_compile_entry_point(*KERNEL_SIGNATURES[-1])))
+    gc.disable()
+    results = [compile_object_file(*KERNEL_SIGNATURES[int(index)]) for index in sys.argv[1:]]
+    print(json.dumps([(code.hex(), is_self_contained) for code, is_self_contained in results]))
+    gc.freeze()  # Spares the interpreter's exit a collection.

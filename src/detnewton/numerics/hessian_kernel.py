@@ -6,8 +6,9 @@ from detnewton.numerics.kernels import compile_kernel, gather_rows
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
 from detnewton.numerics.matrix_intrinsics import add_product_block, add_sketch_squares
 
-_RESIDENT_COLUMN_COUNT = 12
-"""These stay in the L1 cache while all other columns are multiplied by them."""
+_L1_COLUMN_COUNT = 12
+_L2_COLUMN_COUNT = 192
+"""Blocks of this many of the panel's columns stay in each cache while they are multiplied by each other."""
 
 
 @compile_kernel()
@@ -52,8 +53,9 @@ def _multiply_panel(
     for row in range(0, row_count, ROW_GROUP_SIZE):
         for first in range(0, len(sketch), SKETCH_GROUP_SIZE):
             add_sketch_squares(sketch, first, panel, row, squares)
-    for start in range(0, len(panel), _RESIDENT_COLUMN_COUNT):
-        stop = min(start + _RESIDENT_COLUMN_COUNT, len(panel))
-        for second in range(0, stop, COLUMN_GROUP_SIZE):
-            for first in range(max(start, second), stop, COLUMN_GROUP_SIZE):
-                add_product_block(panel, first, second, row_count, matrix)
+    for outer in range(0, len(panel), _L2_COLUMN_COUNT):
+        for start in range(outer, len(panel), _L1_COLUMN_COUNT):
+            stop = min(start + _L1_COLUMN_COUNT, len(panel))
+            for second in range(outer, min(outer + _L2_COLUMN_COUNT, stop), COLUMN_GROUP_SIZE):
+                for first in range(max(start, second), stop, COLUMN_GROUP_SIZE):
+                    add_product_block(panel, first, second, row_count, matrix)

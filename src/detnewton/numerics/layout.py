@@ -16,12 +16,13 @@ MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
 KERNEL_SIGNATURES = (
+    ("store_columns", "lldllddffdd"),
+    ("store_columns", "lldllddffdf"),
     ("accumulate_gradients", "ffBdddddf"),
     ("accumulate_hessian", "fldddffddd"),
     ("gather_rows", "fldddd"),
-    ("store_columns", "lldllddffd"),
 )
-"""Each kernel's name, and the NumPy type code of each of its arguments."""
+"""Each kernel's name, and the NumPy type code of each of its arguments. The slowest to compile come first."""
 
 
 class Statistic(enum.IntEnum):

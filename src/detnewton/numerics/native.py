@@ -15,14 +15,17 @@ from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from llvmlite import binding
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
+from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
 _SOURCE_MODULES = (
+    "compilation",
     "entry_points",
     "hessian_kernel",
     "intrinsics",
@@ -59,19 +62,21 @@ def load_kernels() -> dict[tuple[str, str], Any]:
 @cache
 def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
     """Return the engine, which owns the machine code, and the functions."""
-    binding.initialize_native_target()
-    binding.initialize_native_asmprinter()
-    processor = {"cpu": binding.get_host_cpu_name(), "features": binding.get_host_cpu_features().flatten()}
-    machine = binding.Target.from_triple(binding.get_process_triple()).create_target_machine(jit=True, **processor)
-    path = _get_cache_path(f"{machine.triple} {processor}")
-    if (machine_code := _read_cache(path)) is None:
-        from detnewton.numerics.entry_points import compile_machine_code
-
-        machine_code, is_self_contained = compile_machine_code(machine)
+    machine = create_target_machine()
+    path = _get_cache_path(f"{machine.triple} {describe_processor()}")
+    if (content := _read_cache(path)) is not None:
+        object_files = msgspec.msgpack.decode(content, type=list[bytes])
+    else:
+        object_files, is_self_contained = compile_kernels()
         if is_self_contained:
-            _write_cache(path, machine_code)
+            _write_cache(path, msgspec.msgpack.encode(object_files))
+        else:
+            from detnewton.numerics.entry_points import compile_object_file
+
+            compile_object_file(*KERNEL_SIGNATURES[-1])  # It registers Numba's symbols in this process.
     engine = binding.create_mcjit_compiler(binding.parse_assembly(""), machine)
-    engine.add_object_file(binding.ObjectFileRef.from_data(machine_code))
+    for object_file in object_files:
+        engine.add_object_file(binding.ObjectFileRef.from_data(object_file))
     engine.finalize_object()
     return engine, {key: _ENTRY_POINT_TYPE(engine.get_function_address("_".join(key))) for key in KERNEL_SIGNATURES}
 

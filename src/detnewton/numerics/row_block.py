@@ -134,7 +134,9 @@ class RowBlockBuilder:
         bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
         rows = self._sample_rows, self._click_rows, self._column_weights
         outputs = block.tiles, errors, self._statistics
-        call_kernel("store_columns", np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs)
+        arguments = np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs
+        for prototype in {values.itemsize: values for values in arrays}.values():
+            call_kernel("store_columns", *arguments, prototype)
         statistics = self._statistics[columns]
         if not statistics[:, Statistic.MAGNITUDE].max() <= MAX_MAGNITUDE:
             raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")

@@ -22,25 +22,22 @@ def store_columns(
     tiles: np.ndarray,
     errors: np.ndarray,
     statistics: np.ndarray,
+    prototype: np.ndarray,
 ) -> None:
     """Store columns in `tiles`, and fill their rows of `statistics`.
 
-    Each row of `sources` has the address of the values, their item size (4 or 8), and the column. `bounds` has the
-    index of the first row in its file, and the row count. `weights` has one entry if all are equal and positive.
+    Each row of `sources` has the address of the values, their item size, and the column; only those of `prototype`'s
+    type are stored. `bounds` has the index of the first row in its file, and the row count. `weights` has one entry if
+    all are equal and positive.
     `errors[k]` receives the rounding errors of source `k` if its weighted sum of squares exceeds `error_threshold`.
     `scratch` is at least as long as `sample_rows` and as a column of a tile.
     """
     for k in range(len(sources)):
         address, column = cast_address(sources[k, 0]), sources[k, 2]
         rows, outputs = (sample_rows, click_rows, weights, scratch), (errors[k], statistics[column])
-        if sources[k, 1] == 4:
-            _store_column(
-                carray(address, bounds[1], np.float32), bounds[0], error_threshold, rows, tiles, column, outputs
-            )
-        else:
-            _store_column(
-                carray(address, bounds[1], np.float64), bounds[0], error_threshold, rows, tiles, column, outputs
-            )
+        if sources[k, 1] == prototype.itemsize:
+            values = carray(address, bounds[1], prototype.dtype)
+            _store_column(values, bounds[0], error_threshold, rows, tiles, column, outputs)
     fence_stores()
 
 

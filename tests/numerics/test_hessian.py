@@ -1,0 +1,34 @@
+"""The float32 Hessian kernel against NumPy in float64."""
+
+import numpy as np
+import pytest
+
+from detnewton.numerics.hessian import HessianBuilder
+from detnewton.numerics.split_rows import build_split_rows
+
+
+@pytest.mark.parametrize(
+    ("row_count", "feature_count"), [(1, 1), (31, 3), (512, 4), (545, 12), (1500, 35), (1100, 191), (700, 401)]
+)
+def test_sum_and_leverages_match_numpy_at_every_block_boundary(row_count, feature_count):
+    generator = np.random.default_rng(0)
+    features = generator.standard_normal((row_count, feature_count), np.float32)
+    features[[0, row_count // 2, -1]] *= 30
+    weights = generator.integers(0, 3, row_count).astype(float)
+    weights[[0, -1]] = 1
+    centers, scales = generator.normal(size=feature_count), 1 + generator.random(feature_count)
+    rows = build_split_rows(features, np.zeros(row_count), weights)
+    (part,) = rows.slices
+    limit = 50.0 * feature_count
+    builder = HessianBuilder(centers, scales, None, np.eye(feature_count + 1), limit, 1.0, row_count)
+
+    result = builder.compute_hessian(part.block, np.zeros(len(part.block.weights), np.float32), rows.moments)
+
+    design = np.column_stack([(features - centers) / scales, np.ones(row_count)])
+    expected = design.T @ (design * weights[:, None] / 4)
+    norms = np.sqrt(np.diag(expected))
+    assert np.abs((result.matrix - expected) / np.outer(norms, norms)).max() < 1e-6
+    leverages = np.square(design).sum(axis=1)
+    is_high = (leverages > limit) & (weights > 0)
+    np.testing.assert_allclose(result.leverages, leverages[is_high], rtol=1e-12)
+    np.testing.assert_array_equal(result.factors, weights[is_high] / 4)
