@@ -126,3 +126,20 @@ def test_answers_to_a_cancelled_attempt_do_not_count_in_the_next(tmp_path):
 
     result = run_passing_trial(tmp_path, deliver_answers_of_first_attempt, has_pool=True)
     assert result.history.rejection_counts["wrong_request"] > 0 == result.history.rejection_counts["malformed"]
+
+
+@pytest.mark.xfail(strict=True, reason="the convergence bound is 0 once a group has no rows")
+def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
+    async def kill_site(trial):
+        site_workers = [name for name, worker in trial.cluster.workers.items() if worker.site == "site-1"]
+
+        def is_late_answer(node, message):
+            return node in site_workers and message["type"] == "Submission" and message["tag"][1] > 2
+
+        with trial.cluster.worker_links.hold_messages(is_late_answer):
+            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
+            await trial.wait_for_versions(2)
+            async with faults.kill_nodes(trial.cluster, site_workers):
+                await trial.clients.wait_for_retrain(retrain_id)
+
+    run_complete_trial(tmp_path, kill_site)
