@@ -10,7 +10,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.consensus_failover import format_distribution, move_raft_leader
+from benchmarks.consensus_failover import format_distribution
 from detnewton.storage.consensus.etcd.gateway import open_gateway
 from tests.consensus.replica_set import ReplicaSet
 
@@ -18,8 +18,7 @@ LEASE_SECONDS = 2
 TRIAL_COUNT = 5
 
 
-async def measure_expiry(replicas, raft_leader):
-    await move_raft_leader(replicas, raft_leader)
+async def measure_expiry(replicas):
     async with open_gateway(replicas.directory / "b" / "consensus") as gateway:
         lease = await gateway.call_method("lease/grant", {"TTL": LEASE_SECONDS}, dict)
         await gateway.call_method("kv/put", {"key": b"leased", "lease": lease["ID"]}, dict)
@@ -37,7 +36,8 @@ def run_experiment():
             durations = []
             for _ in range(TRIAL_COUNT):
                 replicas.wait_until_ready("abc")
-                durations.append(asyncio.run(measure_expiry(replicas, raft_leader)))
+                replicas.move_raft_leader(raft_leader)
+                durations.append(asyncio.run(measure_expiry(replicas)))
                 replicas.start_replicas("a")
             print(f"raft leader: {raft_leader == 'a'!s:5} expiry {format_distribution(durations)} s")
 
