@@ -107,6 +107,8 @@ class Session:
         self.operator.wait_for_workers()
         client = self.create_client(FINAL_CLIENT, "reader_token")
         latest_version = client.send("GET", "/v1/models/latest").expect("recovers").answer.get("version", 0)
+        # The newest version may be a renewal, which is in no channel.
+        latest_version += client.send("GET", f"/v1/rounds/{latest_version + 1}").status == 200
         for before in range(latest_version + 1, 1, -100):
             client.send("GET", "/v1/models", limit=100, before=before)
         retrain_ids = {retrain["id"] for retrain in client.send("GET", "/v1/retrains", limit=100).answer["retrains"]}

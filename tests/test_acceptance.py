@@ -85,6 +85,8 @@ def generate_altered_records(original):
         ("shards_counted_once", lambda r: alter_rounds(r, 2, lambda _: {"shards": [*all_shards, all_shards[0]]})),
         ("rounds_in_sequence", lambda r: alter_rounds(r, 2, lambda _: {"round_number": 1})),
         ("rounds_in_sequence", lambda r: alter_rounds(r, 2, lambda summary: {"epoch": summary["epoch"] - 1})),
+        ("rounds_in_sequence", lambda r: alter_rounds(r, 2, lambda _: {"kind": "renewal"})),
+        ("versions_consecutive", lambda r: alter_rounds(r, 2, lambda _: {"kind": "renewal"})),
         ("absent_shards_not_counted", lambda r: alter_rounds(r, partial, lambda _: {"shards": all_shards})),
         ("coverage_sufficient", lambda r: alter_rounds(r, with_errors, lambda _: {"shards": all_shards[:2]})),
         ("coverage_sufficient", lambda r: alter_models(r, partial, lambda _: {"coverage": 1.0})),

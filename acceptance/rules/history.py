@@ -22,6 +22,7 @@ class History:
         self.rounds = {
             exchange.answer["version"]: exchange.answer for exchange in self.select("GET", r"/v1/rounds/\d+")
         }
+        self.renewals = {version for version, summary in self.rounds.items() if summary["kind"] == "renewal"}
         pages = [exchange for exchange in self.select("GET", "/v1/models") if exchange.client == FINAL_CLIENT]
         self.entries = {entry["version"]: entry for page in pages for entry in page.answer["versions"]}
         self.submissions = self.select("POST", "/v1/retrains")

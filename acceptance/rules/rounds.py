@@ -32,7 +32,10 @@ def check_membership(history: History) -> Checks:
 
 
 def check_round_numbers(history: History) -> Checks:
-    """A round belongs to its model's retrain, is committed once, and never follows one of a later leader."""
+    """A round belongs to its model's retrain, is committed once, and never follows one of a later leader.
+
+    A renewal repeats the model that the round before it has published.
+    """
     summaries = [history.rounds[version] for version in sorted(history.rounds)]
     for previous, summary in itertools.pairwise(summaries):
         is_same_retrain = previous["retrain_id"] == summary["retrain_id"]
@@ -41,10 +44,12 @@ def check_round_numbers(history: History) -> Checks:
             allowed_numbers.add(1)
         model = history.models[summary["version"]]
         holds = summary["round_number"] in allowed_numbers and summary["epoch"] >= previous["epoch"]
-        yield (
-            holds and (model["retrain_id"], model["round_count"]) == (summary["retrain_id"], summary["round_number"]),
-            (previous, summary),
-        )
+        if summary["version"] in history.renewals:
+            is_published = history.entries.get(previous["version"], {}).get("is_published", False)
+            holds &= is_published and {**model, "version": previous["version"]} == history.models[previous["version"]]
+        else:
+            holds &= model["round_count"] == summary["round_number"]
+        yield holds and model["retrain_id"] == summary["retrain_id"], (previous, summary)
 
 
 def check_absent_shards(history: History) -> Checks:
@@ -95,7 +100,7 @@ def check_reproducibility(history: History) -> Checks:
     """Equal data and settings give the same steps to 1e-9, whatever the arrival order and the leader."""
 
     def list_points(snapshot_name: str) -> list[np.ndarray]:
-        models = [history.models[version] for version in sorted(history.rounds)]
+        models = [history.models[version] for version in sorted(history.rounds.keys() - history.renewals)]
         return [np.array([*m["coefficients"], m["intercept"]]) for m in models if m["snapshot"] == snapshot_name]
 
     for names in history.record.repeated_snapshots:

@@ -16,7 +16,10 @@ DOCUMENTED_ERRORS = {
 
 
 def build_timelines(history: History) -> dict[str, VersionTimeline]:
-    """Return each channel's timeline. Models, rounds and retrain statuses all prove that a version exists."""
+    """Return each channel's timeline, and that of all saved versions. A renewal is in no channel.
+
+    Models, rounds and retrain statuses all prove that a version exists.
+    """
     publications = history.select("GET", "/v1/models/published") + history.select("POST", "/v1/.*/(revert|override)")
     published = [(exchange.end, exchange.answer["version"]) for exchange in publications]
     published += [
@@ -25,7 +28,9 @@ def build_timelines(history: History) -> dict[str, VersionTimeline]:
     answers = history.model_answers + history.select("GET", r"/v1/rounds/\d+")
     saved = [(exchange.end, exchange.answer["version"]) for exchange in answers]
     saved += [(exchange.end, entry["version"]) for exchange, status in history.statuses for entry in status["rounds"]]
-    return {"published": VersionTimeline(published), "latest": VersionTimeline(published + saved)}
+    latest = [(time, version) for time, version in published + saved if version not in history.renewals]
+    observations = {"published": published, "latest": latest, "saved": published + saved}
+    return {name: VersionTimeline(items) for name, items in observations.items()}
 
 
 def check_immutability(history: History) -> Checks:
@@ -39,7 +44,7 @@ def check_immutability(history: History) -> Checks:
 
 def check_durability(history: History) -> Checks:
     """No replica denies a version that a client has seen, and in the end every replica serves all of them."""
-    timeline = build_timelines(history)["latest"]
+    timeline = build_timelines(history)["saved"]
     final_reads = set()
     for exchange in history.select("GET", r"/v1/models/\d+", (200, 404)):
         version = int(exchange.path.rpartition("/")[2])
@@ -53,18 +58,22 @@ def check_durability(history: History) -> Checks:
 
 
 def check_sequence(history: History) -> Checks:
-    for index, version in enumerate(sorted(history.entries), 1):
+    """The listed versions and the renewals, which are not listed, have no gap."""
+    for index, version in enumerate(sorted([*history.entries, *history.renewals]), 1):
         yield version == index, f"entry {index} of the version history has version {version}"
 
 
 def check_read_order(history: History) -> Checks:
     """No answer is older than one that any client had from any replica before the request was sent."""
-    for channel, timeline in build_timelines(history).items():
+    timelines = build_timelines(history)
+    for channel in ("published", "latest"):
         for exchange in history.select("GET", f"/v1/models/{channel}", (200, 204, 404)):
-            known_version = timeline.get_version_before(exchange.start)
+            known_version = timelines[channel].get_version_before(exchange.start)
             after = exchange.query.get("after", 0)
             if exchange.status == 200:
-                yield exchange.answer["version"] >= max(known_version, after + 1), (known_version, exchange)
+                version = exchange.answer["version"]
+                holds = version >= max(known_version, after + 1) and version not in history.renewals
+                yield holds, (known_version, exchange)
             else:
                 yield known_version <= after, (known_version, exchange)
 
