@@ -1,3 +1,4 @@
+import re
 import shlex
 
 from playwright.sync_api import expect
@@ -70,6 +71,9 @@ def test_sign_in_and_replica_failures(tmp_path, start_cluster, page):
     page.keyboard.press("Enter")
     expect(page.locator("#summary")).to_contain_text("Ready replicas3 / 3")
     page.reload()
+    cluster.kill_node("plain-1")
+    # After 3 s, every replica has read the saved workers.
+    expect(page.locator("#workers")).to_contain_text(re.compile(r"disconnected for ([3-9]|\d\d) s"))
     cluster.kill_node("replica-2")
     expect(page.locator("#summary")).to_contain_text("Ready replicas2 / 3")
     expect(page.locator("#replicas tbody tr").last).to_contain_text("unreachable")
@@ -84,7 +88,7 @@ def test_sign_in_and_replica_failures(tmp_path, start_cluster, page):
     page.keyboard.press("Enter")
     expect(page.locator("#error")).to_contain_text("Replica replica-1 is not ready")
     expect(page.locator("#problems")).to_contain_text("replica-1 reaches no ready majority")
-    expect(page.locator("#sites")).to_contain_text("3 / 3")
+    expect(page.locator("#sites")).to_contain_text("degraded2 / 3")
 
     page.route("**/v1/status", lambda route: route.fulfill(status=502, content_type="text/html", body="<h1>Bad</h1>"))
     expect(page.locator("#error")).to_contain_text("is behind a server that answered with status 502")

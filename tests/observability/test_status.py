@@ -80,8 +80,8 @@ def test_leader_that_misses_one_request_is_not_reported_as_absent(tmp_path, star
     write_shards(tmp_path / "data" / "hour-1")
     cluster = start_cluster(tmp_path / "data", "--set", "consensus.leader_lease=30")
     leader = cluster.get_leader()
-    follower_url = next(url for url in cluster.urls if url != cluster.get_node(leader)["url"])
-    client = Client([follower_url], cluster.operator_token)
+    follower_urls = [url for url in cluster.urls if url != cluster.get_node(leader)["url"]]
+    client, other_client = (Client([url], cluster.operator_token) for url in follower_urls)
     cluster.kill_node("shard-0")
     retrain_id = client.submit_retrain("hour-1")
     reason = wait_until(lambda: (status := client.get_retrain(retrain_id)).state == "delayed" and status.reason)
@@ -89,6 +89,7 @@ def test_leader_that_misses_one_request_is_not_reported_as_absent(tmp_path, star
     cluster.pause_node(leader)
     try:
         assert "shard-0" in client.get_retrain(retrain_id).reason
+        assert other_client.get_retrain(retrain_id).reason != "no leader is answering"
         wait_until(lambda: client.get_retrain(retrain_id).reason == "no leader is answering", timeout_seconds=20)
     finally:
         cluster.resume_node(leader)

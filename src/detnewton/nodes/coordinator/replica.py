@@ -3,20 +3,22 @@
 import asyncio
 import math
 import time
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import aiohttp
 import msgspec
 
-from detnewton.api import ErrorCode, Health
+from detnewton.api import ErrorCode, Health, WorkerStatus
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.expected_workers import read_expected_workers
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
-from detnewton.nodes.coordinator.records import KEY_PREFIX
+from detnewton.nodes.coordinator.records import KEY_PREFIX, WORKERS_KEY
 from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -45,6 +47,8 @@ class Replica:
     """None while the replica recovers."""
     state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
     """Notified when a stored retrain or the schedule may have changed."""
+    stored_workers: list[WorkerStatus] = field(default_factory=list)
+    """The expected workers as last read, for a status without a leader or a majority."""
     _last_answer: tuple[LiveState, float] | None = None
     """The leader's last live state, and its monotonic time."""
     _unanswered_since: float = math.inf
@@ -55,12 +59,18 @@ class Replica:
         async with self.history.open_log(self.consensus.store) as log, asyncio.TaskGroup() as tasks:
             self.log = log
             tasks.create_task(self._watch_state())
+            tasks.create_task(self._watch_workers())
             tasks.create_task(self.leader.run(log))
             tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_worker_count))
 
     async def _watch_state(self) -> None:
         async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):
             self.state_changes.notify_waiters()
+
+    async def _watch_workers(self) -> None:
+        async for _ in self.consensus.store.watch_prefix(WORKERS_KEY):
+            with suppress(*UNAVAILABLE_ERRORS):
+                self.stored_workers = await read_expected_workers(self.consensus.store, allow_stale=True)
 
     def require_log(self) -> VersionLog:
         if self.log is None:

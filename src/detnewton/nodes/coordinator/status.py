@@ -22,7 +22,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.expected_workers import merge_workers, read_expected_workers
+from detnewton.nodes.coordinator.expected_workers import merge_workers
 from detnewton.nodes.coordinator.leader import LiveState
 from detnewton.nodes.coordinator.problems import list_problems
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
@@ -121,8 +121,6 @@ class StoredView:
     """By model: its last publishing retrain, if that was rejected or has failed."""
     latest_record: RetrainRecord | None = None
     """The retrain of the newest round of `default`."""
-    workers: list[WorkerStatus] = field(default_factory=list)
-    """The expected workers, which are read even without a majority."""
 
 
 @dataclass
@@ -146,7 +144,7 @@ async def read_cluster_view(replica: Replica) -> ClusterView:
     )
     workers = live.workers if live else None
     if workers is None:
-        workers = merge_workers(stored.workers, replica.leader.hub.get_workers(), time.time())
+        workers = merge_workers(replica.stored_workers, replica.leader.hub.get_workers(), time.time())
     return ClusterView(health, dict(zip(names, peers, strict=True)), live, stored, workers)
 
 
@@ -155,7 +153,6 @@ async def _read_stored_view(replica: Replica) -> StoredView:
     if replica.log is None:
         return view
     with suppress(*UNAVAILABLE_ERRORS):
-        view.workers = await read_expected_workers(store, allow_stale=True)
         view.control, view.head = await asyncio.gather(read_control(store), replica.log.confirm_head())
         names = {DEFAULT_MODEL, *replica.config.models, *view.control.models, *view.control.named_schedules}
         for name in sorted(names.union(view.head.models if view.head else ())):

@@ -83,7 +83,7 @@ function showView(view) {
   showPanels(view.error ? STATUS_PANELS : PANELS, view);
   updateElement("connection", `${view.status.replica} · ${formatTime(view.now)} UTC`);
   if (view.error) {
-    showError(view.error, "The models and the retrains are not current.");
+    showError(view.error, "The models and the retrains are not current, and the workers may be incomplete.");
   } else {
     updateElement("error");
     showModelSelector(view);
