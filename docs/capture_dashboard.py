@@ -34,11 +34,13 @@ def capture_dashboard(directory: Path, output_path: Path) -> None:
         cluster.wait_until_ready()
         *earlier_snapshots, last_snapshot = SNAPSHOTS
         for snapshot in earlier_snapshots:
-            cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
+            status = cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot))
+            assert status.state == "published", status.reason
         retrain_id = cluster.client.submit_retrain(last_snapshot)
         wait_until(lambda: cluster.client.get_retrain(retrain_id).round_count > 0)
         cluster.kill_node("worker-1")
-        cluster.client.wait_for_retrain(retrain_id)
+        status = cluster.client.wait_for_retrain(retrain_id)
+        assert status.state == "rejected", status.reason
         with open_page(viewport={"width": 1440, "height": 900}) as page:
             page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
             page.wait_for_selector("#rounds table")
