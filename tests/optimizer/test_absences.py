@@ -8,7 +8,8 @@ from scipy.special import expit
 
 from benchmarks.verification import estimate_model_gap
 from detnewton.data.synthetic_spec import Layout
-from tests.optimizer.datasets import generate_hour
+from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from tests.optimizer.datasets import assert_optimal, generate_hour
 from tests.optimizer.driver import Driver, Shard
 
 UNUSUAL_SHARDS = (28, 29)
@@ -62,3 +63,36 @@ def test_random_absences_cost_no_delay_and_few_rounds(layout):
 def test_an_estimate_is_never_reported_as_the_loss():
     result = run_warm_hour(generate_unusual_hour, lambda number: UNUSUAL_SHARDS if number < 3 else ())
     assert [update.loss == np.log(2) for update in result.updates[:3]] == [True, True, False]
+
+
+class RelocatingDriver(Driver):
+    """From round `first_round` on, workers of site-0 evaluate the splits of site-1."""
+
+    def __init__(self, first_round):
+        super().__init__()
+        self._first_round = first_round
+
+    def _run_round(self, state, reference, absent):
+        if state.round_count + 1 == self._first_round:
+            sites = [site.replace("site-1", "site-0") for site in self._sites]
+            splits = [Split(site, [rows]) for site, rows in zip(sites, self._splits, strict=True)]
+            self._workers = InMemoryWorkers(splits, 1)
+        return super()._run_round(state, reference, absent)
+
+
+@pytest.mark.parametrize("first_round", [2, 3, 4])
+def test_a_site_whose_splits_all_move_away_does_not_block_convergence(first_round):
+    driver = RelocatingDriver(first_round)
+    for hour in range(2):
+        shards = generate_hour(hour, layout=Layout.REGIONAL, site_count=4)
+        result = driver.run_retrain(shards)
+        assert len(result.updates[0].step.frame.group_shares) == 4
+        assert_optimal(result, shards)
+        assert result.model.round_count <= 10
+
+
+def test_no_step_is_taken_once_only_an_absent_split_can_change_the_estimate():
+    result = run_warm_hour(lambda hour: generate_hour(hour, rows_per_shard=20_000), lambda number: [0] * (number > 2))
+    solved = [update for update in result.updates if update.gap_bound is None and (update.gap_estimate or 1) < 1e-11]
+    assert solved
+    assert not any(update.step.step.any() for update in solved)

@@ -30,7 +30,7 @@ def solve_lasso(
         is_free = ~is_zero | (np.abs(slopes) > l1)
         direction = _solve_face(matrix, slopes + l1 * signs, is_free, signs * is_zero)
         if is_face_solved and not direction[is_zero].any():
-            return move + direction
+            return np.asarray(move + direction)
         with np.errstate(divide="ignore", invalid="ignore"):
             crossings = np.where(direction * signs < 0, -(point + move) / direction, np.inf)
         is_face_solved = crossings.min() > 1

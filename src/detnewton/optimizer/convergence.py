@@ -16,7 +16,7 @@ from detnewton.optimizer.missing_splits import estimate_value, sum_terms
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import Certificate, Point
-from detnewton.optimizer.task import Curvature, Frame, Term
+from detnewton.optimizer.task import VACANT_SHARE, Curvature, Frame, Term
 
 GAP_TOLERANCE = 1e-8
 _MAX_MARGIN_CHANGE = 0.7
@@ -35,6 +35,7 @@ def build_certificate(responses: Responses, requested: CurvatureModel, pooled: C
     floor_weight = min(
         compute_dot(responses.weights[masks[group]], floors[masks[group]]) / share if group in masks else 0.0
         for group, share in frame.group_shares.items()
+        if share > VACANT_SHARE
     )
     lost_weight = compute_dot(responses.weights, curvatures[:, Curvature.LOST_LEVERAGE])
     leverage = float(curvatures[:, Curvature.LEVERAGE].max())

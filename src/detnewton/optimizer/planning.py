@@ -78,6 +78,8 @@ def plan_step(
         if not has_reference or is_unchanged or outlook.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
             is_hessian_new = True
+    if _is_solved_without_absent_splits(state):
+        lengths = [0.0]
     shifts = [0.0] * len(lengths)
     if state.moments is not None and not point.coefficients[:-1].any():
         lengths, shifts = bend_cold_step(outlook, lengths, compute_click_rate(state.moments))
@@ -92,10 +94,16 @@ def plan_step(
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
 
+def _is_solved_without_absent_splits(state: OptimizerState) -> bool:
+    """Return whether the estimated gap would pass at the lowest floor, so that a further step follows only rounding."""
+    return not state.points[-1].is_complete and state.gap_estimates[-1] < GAP_TOLERANCE * _MIN_FLOOR / 10
+
+
 def _is_settling(state: OptimizerState) -> bool:
     """Return whether only absent splits may keep the newest points from being verified."""
     recent = state.gap_estimates[-len(state.points) - 1 :]
-    return not state.points[-1].is_complete and recent[-1] < GAP_TOLERANCE <= max(recent)
+    has_just_fallen = not state.points[-1].is_complete and recent[-1] < GAP_TOLERANCE <= max(recent)
+    return has_just_fallen or _is_solved_without_absent_splits(state)
 
 
 def _find_setback(state: OptimizerState, responses: Responses) -> str:

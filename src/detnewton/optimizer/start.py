@@ -18,7 +18,7 @@ from detnewton.optimizer.pooling_criteria import find_disparity
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import OptimizerState, Plan
-from detnewton.optimizer.task import Frame
+from detnewton.optimizer.task import VACANT_SHARE, Frame
 
 _MAX_COEFFICIENT = 1e60
 """With the largest cell and weight, the loss of such a model is still finite."""
@@ -130,11 +130,10 @@ def refresh_frame(state: OptimizerState, responses: Responses) -> OptimizerState
     if responses.task.frame is not None and (parts := responses.list_moments()):
         moments = combine_moments([moments, *parts], len(state.feature_names))
         frame = replace(frame, penalty=Penalty.from_settings(state.settings, moments))
-    # A group that has lost its workers keeps a token share, so that every point's sums have one.
-    weights = dict.fromkeys(frame.group_shares, 1e-12 * float(responses.weights.sum()))
+    weights = dict.fromkeys(frame.group_shares, 0.0)
     for site, weight in responses.sum_site_weights().items():
         weights[frame.get_group(site)] += weight
-    shares = {group: weight / math.fsum(weights.values()) for group, weight in weights.items()}
+    shares = {group: max(VACANT_SHARE, weight / math.fsum(weights.values())) for group, weight in weights.items()}
     return replace(state, frame=replace(frame, group_shares=shares), moments=moments)
 
 

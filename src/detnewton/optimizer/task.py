@@ -69,6 +69,10 @@ class PendingPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
     is_start: bool
 
 
+VACANT_SHARE = 1e-30
+"""The share of a group whose splits have all moved to other sites. Earlier points still have sums under its name."""
+
+
 class Frame(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """What the starting round establishes about the objective."""
 

@@ -160,8 +160,7 @@ class _RoundUpdate:
         task, lengths = self._task, self._state.plan.lengths
         assert task.frame is not None and task.hessian_point is not None
         requested, index = CurvatureModel(task.frame, self._model.reference), self._decision.candidate
-        is_near = not lengths or (index is not None and lengths[index] >= lengths[0] / 2)
-        if is_near or self._model.reference is None:
+        if not lengths or index is not None or self._model.reference is None:
             self._adopt_hessians()
         is_pooled, certificate = task.kind is RoundKind.POOLED, None
         if self._decision.adopts_hessians:
