@@ -6,7 +6,9 @@ import os
 import shutil
 
 import numpy as np
+import pyarrow as pa
 import pytest
+from pyarrow import feather
 
 from detnewton import Model
 from tests.support.commands import run_command
@@ -201,3 +203,71 @@ def test_cause_of_a_dropped_shard_is_in_the_result(tmp_path, start_cluster):
     model = Model.decode_json(run_command("model", "get", *connection).stdout)
     assert model.missing_shards == ["bad"]
     assert compute_model_gap(model, paths) <= 1e-8
+
+
+@pytest.mark.parametrize("row_count", [2000, 2100], ids=["same size", "other size"])
+def test_files_that_are_replaced_during_the_loads_start_the_retrain_again(tmp_path, start_cluster, row_count):
+    def write_files(row_count, seed):
+        paths = [tmp_path / f"data/hour-1/shard-{index}.arrow" for index in range(2)]
+        for index, path in enumerate(paths):
+            feather.write_feather(pa.table(build_columns(row_count, seed=(seed, index))), path, "uncompressed")
+
+    (tmp_path / "data/hour-1").mkdir(parents=True)
+    write_files(2000, seed=0)
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    client = cluster.client
+    cluster.pause_node("shard-1")
+    retrain_id = client.submit_retrain("hour-1")
+    wait_until(lambda: (progress := client.get_retrain(retrain_id).progress) and progress.coverage > 0)
+    write_files(row_count, seed=1)
+    cluster.resume_node("shard-1")
+    status = client.wait_for_retrain(retrain_id, timeout_seconds=60)
+    assert status.state == "published", status.reason
+    paths = write_shards(tmp_path / "expected", shard_count=2, row_count=row_count, seed=1)
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
+def test_window_skips_the_snapshots_that_are_empty_or_were_refused(tmp_path, start_cluster):
+    def write_hour(hour, **columns):
+        path = write_columns(tmp_path / f"data/hour-{hour}/part.parquet", build_columns(seed=hour) | columns)
+        (path.parent / "_SUCCESS").touch()
+        return path
+
+    def run_retrain(hour):
+        return client.wait_for_retrain(client.submit_retrain(f"hour-{hour}", window=3), timeout_seconds=60)
+
+    paths = [write_hour(1)]
+    client = start_cluster(tmp_path / "data", "--workers", 1, replica_count=1).client
+    assert run_retrain(1).state == "published"
+    write_hour(2).unlink()
+    write_hour(3).write_bytes(b"PAR1")
+    write_hour(4, label=np.zeros(2000))
+    write_hour(5, **build_columns(0))
+    paths.append(write_hour(6))
+    statuses = [run_retrain(hour) for hour in (3, 4, 5)]
+    assert [status.state for status in statuses] == ["failed", "rejected", "failed"]
+    assert "'hour-5' has no training row" in statuses[2].reason
+    assert run_retrain(6).state == "published"
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+    paths[0] = write_hour(4)
+    assert run_retrain(6).state == "published"
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
+def test_pool_reads_the_copies_that_have_the_fingerprints_of_the_manifest(tmp_path):
+    def write_copy(root, seed):
+        (root / "hour-1").mkdir(parents=True)
+        (root / "hour-1/_SUCCESS").touch()
+        for index in range(4):
+            table = pa.table(build_columns(seed=(seed, index)))
+            feather.write_feather(table, root / f"hour-1/shard-{index}.arrow", "uncompressed")
+
+    write_copy(tmp_path / "data", seed=0)
+    write_copy(tmp_path / "stale", seed=1)
+    assert run_command("manifest", tmp_path / "data/hour-1", "--write").returncode == 0
+    worker_options = [["--name", "pool-default", "--data-directory", tmp_path / name] for name in ("data", "stale")]
+    with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
+        wait_until(lambda: len(client.get_status().workers) == 2)
+        model = publish_snapshot(client, "hour-1")
+    assert compute_model_gap(model, write_shards(tmp_path / "expected")) <= 1e-8

@@ -11,7 +11,7 @@ from tests.coordinator.plain_http import send_request
 from tests.support import http
 from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
-from tests.support.shards import write_shards
+from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until
 
 
@@ -138,3 +138,15 @@ def test_schedule_follows_nested_snapshots_and_ignores_a_backfill(start_cluster,
     with pytest.raises(DetnewtonError, match="is older than"):
         client.submit_retrain("dt=2027-03-01/hour=22")
     assert wait_until(lambda: len(client.list_retrains()) == 2)
+
+
+def test_candidate_of_another_label_cannot_replace_the_model(start_cluster, tmp_path):
+    columns = build_columns()
+    write_columns(tmp_path / "data/hour-0/part.parquet", columns | {"other": columns["label"][::-1].copy()})
+    client = start_cluster(tmp_path / "data", "--features=x*", replica_count=1).client
+    published = client.wait_for_retrain(client.submit_retrain("hour-0"))
+    candidate = client.wait_for_retrain(client.submit_retrain("hour-0", label="other", publish=False))
+    for publish_version in (client.promote_candidate, client.revert_model):
+        with pytest.raises(DetnewtonError, match="predicts the label 'label'"):
+            publish_version(candidate.version)
+    assert client.get_model().version == published.version

@@ -8,6 +8,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RetrainState
 from tests.retrain.datasets import assert_optimal, generate_hour, generate_rows
+from tests.retrain.simulated_worker import WorkerSpec
 from tests.retrain.simulation import Rows, Simulation, build_dataset, split_rows
 
 
@@ -168,3 +169,23 @@ def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation
     for rows in shards.values():
         drop_clicks(rows)
     assert "against 0.111 in the last published hour" in simulation.run_retrain(shards).outcome.reason
+
+
+def test_sites_that_share_their_files_are_not_compared_with_the_last_hour():
+    simulation, workers = Simulation(), [WorkerSpec("east", "east"), WorkerSpec("west", "west")]
+    simulation.list_files = lambda spec: (simulation._entries, False)
+    for hour, click_rates in enumerate([(0.3, 0.05), (0.05, 0.3)]):
+        hours = [generate_hour(hour, shard_count=1, feature_count=5, click_rate=rate) for rate in click_rates]
+        files = {f"part-{index}": next(iter(shards.values())) for index, shards in enumerate(hours)}
+        outcome = simulation.run_retrain(files, workers=workers).outcome
+        assert (outcome.state, len(outcome.gate.sites)) == (RetrainState.PUBLISHED, 2), outcome.reason
+
+
+@pytest.mark.parametrize("corrupt", [drop_clicks, drop_site_clicks])
+def test_a_window_does_not_dilute_missing_clicks(corrupt):
+    simulation, hours = Simulation(), [generate_hour(hour, shard_count=10, feature_count=5) for hour in range(6)]
+    assert simulation.run_retrain(hours[4], older=hours[3::-1]).outcome.state is RetrainState.PUBLISHED
+    for rows in hours[5].values():
+        corrupt(rows)
+    outcome = simulation.run_retrain(hours[5], older=hours[4:0:-1]).outcome
+    assert (outcome.state, outcome.reason[:18]) == (RetrainState.REJECTED, "clicks are missing")

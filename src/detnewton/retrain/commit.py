@@ -45,6 +45,7 @@ class ClosedRound:
     split_errors: dict[int, str]
     shard_errors: dict[str, str]
     worker_count: int
+    has_shared_files: bool
     timings: dict[str, float]
     rejection_counts: dict[str, int]
     read_byte_counts: dict[str, int]
@@ -108,7 +109,7 @@ class ClosedRound:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
         report, baseline = evaluate_gate(
-            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline
+            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline, self.has_shared_files
         )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
         if report and report.violations and update.state.settings.gate:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.errors import InputError
 from detnewton.formats.gate_baseline import GateBaseline, remove_sampling
 from detnewton.formats.metrics import compute_metrics
 from detnewton.formats.reports import Comparison, FailedCheck, GateMeasure, GateReport
@@ -35,6 +36,7 @@ class _Sample:
     click_rate: float
     effective_size: float
     """The number of equally weighted rows that would be as informative."""
+    click_weight_sum: float
 
     @property
     def effective_click_count(self) -> float:
@@ -42,14 +44,28 @@ class _Sample:
 
 
 def evaluate_gate(
-    table: SplitTable, included_splits: list[int], result: Convergence, previous: GateBaseline | None
+    table: SplitTable,
+    included_splits: list[int],
+    result: Convergence,
+    previous: GateBaseline | None,
+    has_shared_files: bool,
 ) -> tuple[GateReport | None, GateBaseline]:
-    """Return the report on a converged model (None without validation rows), and the next hour's baseline."""
+    """Return the report on a converged model (None without validation rows), and the next hour's baseline.
+
+    Click rates are those of the newest snapshot, because a window would dilute its defects. With `has_shared_files`,
+    a site's rows depend on the assignment and not on the data, so its click rate is not compared between hours.
+    """
     settings, sampling_rate = table.settings, table.settings.negative_sampling_rate
     sample, site_samples = _summarize_samples(table, included_splits)
+    newest_splits = [index for index in included_splits if table.ages[table.records[index].shard_index] == 0]
+    newest, newest_by_site = _summarize_samples(table, newest_splits)
+    if has_shared_files:
+        newest_by_site = {}
     baseline = GateBaseline(
-        click_rate=remove_sampling(sample.click_rate, sampling_rate),
-        site_click_rates={site: remove_sampling(item.click_rate, sampling_rate) for site, item in site_samples.items()},
+        click_rate=remove_sampling(newest.click_rate, sampling_rate),
+        site_click_rates={
+            site: remove_sampling(item.click_rate, sampling_rate) for site, item in newest_by_site.items()
+        },
         normalized_entropy=None,
         effective_click_count=sample.effective_click_count,
     )
@@ -69,11 +85,11 @@ def evaluate_gate(
     def find_changes(expected: GateBaseline) -> list[FailedCheck]:
         checks = [
             _check_information(baseline.normalized_entropy, expected.normalized_entropy, overall),
-            _check_clicks(None, sample, overall, expected.click_rate, settings),
+            _check_clicks(None, newest, sample, overall, expected.click_rate, settings),
             *(
-                _check_clicks(site, site_samples[site], sites[site], rate, settings)
+                _check_clicks(site, newest_by_site[site], site_samples[site], sites[site], rate, settings)
                 for site, rate in expected.site_click_rates.items()
-                if len(sites) > 1 and site in sites and site in site_samples
+                if len(sites) > 1 and site in sites and site in newest_by_site
             ),
         ]
         return [change for change in checks if change]
@@ -104,11 +120,13 @@ def _summarize_samples(table: SplitTable, included_splits: list[int]) -> tuple[_
         if (summary := record.summary) and (decay := decays[record.shard_index]) * summary.training_weight_sum > 0:
             weights = decay * summary.training_weight_sum, decay * summary.click_weight_sum
             terms_by_site[record.site].append((*weights, decay**2 * summary.squared_weight_sum))
+    if not terms_by_site:
+        raise InputError(f"snapshot {table.snapshots[0]!r} has no training row with a positive weight")
 
     def summarize_terms(terms: list[tuple[float, float, float]]) -> _Sample:
         weight_sum, click_weight_sum, squared_weight_sum = map(math.fsum, zip(*terms, strict=True))
         effective_size = weight_sum / squared_weight_sum * weight_sum if squared_weight_sum else 1.0
-        return _Sample(click_weight_sum / weight_sum, effective_size)
+        return _Sample(click_weight_sum / weight_sum, effective_size, click_weight_sum)
 
     overall = summarize_terms([term for terms in terms_by_site.values() for term in terms])
     return overall, {site: summarize_terms(terms) for site, terms in sorted(terms_by_site.items())}
@@ -189,8 +207,23 @@ def _check_information(
     return FailedCheck(measure=measure, value=entropy, baseline=previous_entropy, message=message)
 
 
+def _is_click_rate_predicted(newest: _Sample, window: _Sample, comparison: Comparison) -> bool:
+    """The calibration is measured on the window, so its error is attributed to the newest snapshot's clicks."""
+    calibration = comparison.current.calibration if comparison.current else None
+    if calibration is None or not newest.click_weight_sum:
+        return False
+    scale = window.click_weight_sum / newest.click_weight_sum
+    margin = (scale - 1) * _estimate_noise(comparison)
+    return 0.8 + margin < 1 + scale * (calibration - 1) < 1.25 - margin
+
+
 def _check_clicks(
-    site: str | None, sample: _Sample, comparison: Comparison, previous_rate: float, settings: TrainingSettings
+    site: str | None,
+    sample: _Sample,
+    window: _Sample,
+    comparison: Comparison,
+    previous_rate: float,
+    settings: TrainingSettings,
 ) -> FailedCheck | None:
     """Detect a significant change of the click rate that the model in service does not predict from the features."""
     sampled_previous_rate = remove_sampling(previous_rate, 1 / settings.negative_sampling_rate)
@@ -198,8 +231,7 @@ def _check_clicks(
     if abs(sample.click_rate - sampled_previous_rate) <= _SIGNIFICANT_DEVIATION_COUNT * deviation:
         return None
     rate = remove_sampling(sample.click_rate, settings.negative_sampling_rate)
-    calibration = comparison.current.calibration if comparison.current else None
-    is_predicted = calibration is not None and 0.8 < calibration < 1.25
+    is_predicted = _is_click_rate_predicted(sample, window, comparison)
     if is_predicted or settings.gate_min_click_ratio * previous_rate <= rate <= _MAX_CLICK_RATIO * previous_rate:
         return None
     cause = "clicks are missing" if rate < previous_rate else "clicks are inflated"

@@ -334,6 +334,7 @@ class RetrainMachine:
             split_errors=supervisor.exclusion.invalid_splits,
             shard_errors=supervisor.exclusion.explain_splits(is_excluded),
             worker_count=sum(worker.is_usable for worker in self._readers.workers),
+            has_shared_files=self._readers.has_shared_files(),
             timings={"quorum": quorum_time - current.start_time, "gather": now - current.start_time},
             rejection_counts=rejection_counts,
             read_byte_counts=read_byte_counts,

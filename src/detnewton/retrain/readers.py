@@ -66,6 +66,12 @@ class Readers:
             self._pool_readers[key] = np.array(sorted(members), np.intp)
         return self._pool_readers[key] if key else _NO_READERS
 
+    def has_shared_files(self) -> bool:
+        """Return whether the pools of several sites have listed one file."""
+        sites = [{self.workers[index].identity.site for index in members} for members in self._listing_members]
+        keys = set(self._file_listings.values())
+        return any(len(set().union(*(sites[listing] for listing in key))) > 1 for key in keys)
+
     def can_read_shard(self, worker: Worker, shard_index: int) -> bool:
         """`worker` has the shard's credential."""
         return worker.is_usable and worker not in self.shard_problems.get(shard_index, ())
@@ -287,6 +293,9 @@ class Readers:
         if not _is_plausible(summary):
             message = f"file {path}: worker {worker.name!r} reported negative or non-finite sizes"
             self._add_failure(worker, index, SplitFailure(message=message, is_input_error=True))
+            return
+        if worker.is_pool_member and (problem := self.shard_problems.get(record.shard_index, {}).get(worker)):
+            self._add_failure(worker, index, problem)  # Its copy lacks the manifest's fingerprint.
             return
         self.clear_failure(worker, index)
         if record.summary is None:

@@ -34,8 +34,9 @@ def attach_survey(retrain: RetrainInput, survey: Survey) -> RetrainInput:
 
 async def _survey_retrain(term: Term, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
     """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`."""
-    survey = term.last_survey = await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker)
-    return attach_survey(retrain, survey)
+    digests = list(term.queue.control.get_model(retrain.spec.model).refusal_digests.values())
+    survey = term.last_survey = await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker, digests)
+    return attach_survey(replace(retrain, refusal_digests=digests), survey)
 
 
 async def submit_retrain(
@@ -199,7 +200,14 @@ async def _republish_entry(term: Term, entry: Entry, revision: int | None) -> En
     if revision is not None:
         change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
         require_revision(revision, control.get_model(entry.model_name).publication_revision, control.revision, change)
-    return await term.save_republication(entry.version, await read_record(term.store, term.log, entry.retrain_id))
+    source, label = await read_record(term.store, term.log, entry.retrain_id), control.get_model(entry.model_name).label
+    if source.state == RetrainState.CANDIDATE and label not in (None, source.get_label()):
+        raise ApiError(
+            ErrorCode.CONFLICT,
+            f"model {entry.model_name!r} predicts the label {label!r}, and candidate version {entry.version} predicts "
+            f"{source.get_label()!r}; to change the label, retrain with allow_label_change (--allow-label-change)",
+        )
+    return await term.save_republication(entry.version, source)
 
 
 async def set_schedule(term: Term, model_name: str, settings: ScheduleSettings | None, revision: int | None) -> None:

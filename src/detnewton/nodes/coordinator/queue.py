@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode, RoundOverview
-from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
-from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
+from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.admission import Admission, PublishedModel, require_revision
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import (
@@ -16,8 +16,10 @@ from detnewton.nodes.coordinator.records import (
     ModelRecord,
     RetrainInput,
     RetrainRecord,
+    compute_content_digest,
     encode_stored,
 )
+from detnewton.nodes.coordinator.refusals import update_refusals
 from detnewton.nodes.coordinator.snapshot_order import is_older
 
 # One transaction can supersede every unfinished publishing retrain of a model. These limits keep it within etcd's 128
@@ -94,7 +96,7 @@ class RetrainQueue:
             snapshot=spec.snapshot,
             settings=spec.settings if len(encode_value(spec.settings)) <= MAX_RECORDED_SETTINGS_BYTES else None,
             submitted_at=now,
-            content_digest=_compute_content_digest(spec),
+            content_digest=compute_content_digest(spec.manifest, spec.listing_digest),
             attempt=previous.attempt + 1 if previous else 1,
             after_version=head_version,
             reason=waiting_reason[:MAX_REASON_LENGTH] or "queued",
@@ -234,6 +236,7 @@ class RetrainQueue:
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.models.setdefault(finished.model, ModelRecord())
+        update_refusals(model, finished)
         if finished.publish and finished.is_finished:
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
         if finished.state == RetrainState.PUBLISHED:
@@ -274,11 +277,6 @@ class RetrainQueue:
             expired_id = self.control.finished_ids.pop(0)
             del self.records[expired_id]
             self._writes[RECORD_PREFIX + expired_id] = None
-
-
-def _compute_content_digest(spec: RetrainSpec) -> str:
-    entries = sorted((entry.shard, entry.row_count, entry.fingerprint) for entry in spec.manifest)
-    return compute_digest(encode_value(entries) + spec.listing_digest.encode())[:24]
 
 
 def apply_outcome(record: RetrainRecord, outcome: Outcome, now: float) -> RetrainRecord:

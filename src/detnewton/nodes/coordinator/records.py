@@ -8,9 +8,9 @@ import msgspec
 from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
-from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import GateReport, RetrainState
-from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.model import Model
 
 T = TypeVar("T")
@@ -41,6 +41,8 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     is_scheduled: bool = False
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
+    refusal_digests: list[str] = []
+    """The model's at the time of the survey, so that a later survey finds the same window."""
 
 
 class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -113,6 +115,8 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     last_outcome: RetrainState | None = None
     last_retrain_id: str = ""
     """`last_outcome` and `last_retrain_id` are of the publishing retrain that finished last."""
+    refusal_digests: dict[str, str] = {}
+    """By snapshot; see `refusals`."""
 
 
 class ControlState(msgspec.Struct, kw_only=True):
@@ -145,6 +149,11 @@ class ControlState(msgspec.Struct, kw_only=True):
     def advance_revision(self) -> int:
         self.revision += 1
         return self.revision
+
+
+def compute_content_digest(manifest: list[ManifestEntry], listing_digest: str) -> str:
+    entries = sorted((entry.shard, entry.row_count, entry.fingerprint) for entry in manifest)
+    return compute_digest(encode_value(entries) + listing_digest.encode())[:24]
 
 
 def encode_stored(value: RetrainInput | RetrainRecord | ControlState | list[WorkerStatus]) -> bytes:

@@ -30,6 +30,8 @@ YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
 SURVEY_INTERVAL_SECONDS = 1.0
 """A retrain that starts or is delayed lists its files again, unless the last listing is younger than this."""
+RECHECK_TIMEOUT_SECONDS = 5.0
+"""A storage outage delays a retrain whose rows are loaded by at most this long for each check of its files."""
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -52,6 +54,10 @@ class RetrainRunner:
         self._wakeup = asyncio.Event()
         self._error: Exception | None = None
         self._delayed_since: float | None = None
+        self._is_loading = True
+        """No saved round has covered every split yet."""
+        self._needs_recheck, self._is_rechecked = asyncio.Event(), asyncio.Event()
+        self._is_rechecked.set()
 
     @property
     def is_renewing(self) -> bool:
@@ -97,10 +103,14 @@ class RetrainRunner:
                 instruction, deferred = deferred or self._send_instructions(), None
                 match instruction:
                     case CloseRound():
-                        deferred = await self._commit_round()
+                        if await self._wait_for_recheck():
+                            deferred = await self._commit_round()
                     case Finish() if self.is_renewing:
                         return
                     case Finish(outcome):
+                        self._request_recheck()  # A file that is being replaced looks invalid.
+                        if not await self._wait_for_recheck():
+                            continue
                         async with term.lock_queue() as queue:
                             if term.is_active(record):
                                 queue.finish(record.id, outcome, time.time())
@@ -109,6 +119,18 @@ class RetrainRunner:
                         self._wakeup.clear()
                         await wait_for_event(self._wakeup, TIMER_SECONDS)
                         await self._yield_if_delayed()
+
+    def _request_recheck(self) -> None:
+        self._is_rechecked.clear()
+        self._needs_recheck.set()
+
+    async def _wait_for_recheck(self) -> bool:
+        """Return whether the files are still those of the submission, as far as they can be listed."""
+        if self.is_renewing:
+            return True
+        await wait_for_event(self._is_rechecked, RECHECK_TIMEOUT_SECONDS)
+        self._is_rechecked.set()
+        return self._changed_input is None
 
     def _is_current(self) -> bool:
         if self._publication is None:
@@ -152,6 +174,10 @@ class RetrainRunner:
                 self._machine.confirm_commit(time.monotonic())
                 return None
             self._machine.confirm_commit(combined_at)
+            if self._is_loading:
+                # Files that changed during the loads would mix two versions. The listing overlaps the next round.
+                self._request_recheck()
+                self._is_loading = bool(commit.summary.absent_shards)
             # The renewal's Hessians would compete with the publication for the leader's time and network.
             instruction = self._send_instructions() if commit.outcome is None else None
             await self._term.save_commit(commit, combine_seconds=combined_at - started_at)
@@ -190,17 +216,20 @@ class RetrainRunner:
                 await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
                 survey = await self._survey_files(retrain)
             self._start_machine(retrain, resume, survey)
-            await run_until_first_exit(self._measure_splits(survey), self._survey_while_delayed(retrain))
+            await run_until_first_exit(self._measure_splits(survey), self._recheck_files(retrain))
         except Exception as error:
             self._error = self._error or error
 
-    async def _survey_files(self, retrain: RetrainInput) -> Survey | None:
+    async def _survey_files(
+        self, retrain: RetrainInput, max_age_seconds: float = SURVEY_INTERVAL_SECONDS
+    ) -> Survey | None:
         """Return the survey if it has found the files of the submission."""
         last = self._term.last_survey
-        if last and last.spec == retrain.spec and time.monotonic() - last.finished_at < SURVEY_INTERVAL_SECONDS:
+        if last and last.spec == retrain.spec and time.monotonic() - last.finished_at < max_age_seconds:
             return last
         try:
-            survey = await run_in_daemon_thread(survey_window, self._config.snapshots, retrain.spec, retrain.marker)
+            arguments = self._config.snapshots, retrain.spec, retrain.marker, retrain.refusal_digests
+            survey = await run_in_daemon_thread(survey_window, *arguments)
         except DataUnavailableError as error:
             self._survey_problem = str(error)
             return None
@@ -215,12 +244,16 @@ class RetrainRunner:
             self._changed_input = operations.attach_survey(retrain, survey)
         return None
 
-    async def _survey_while_delayed(self, retrain: RetrainInput) -> None:
+    async def _recheck_files(self, retrain: RetrainInput) -> None:
+        """List the files again on request, and periodically while the retrain is delayed."""
         while True:
-            await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
-            if self._find_delay() is not None:
+            await wait_for_event(self._needs_recheck, SURVEY_INTERVAL_SECONDS)
+            if self._needs_recheck.is_set() or self._find_delay() is not None:
+                self._needs_recheck.clear()
                 with suppress(DetnewtonError):
-                    await self._survey_files(retrain)
+                    await self._survey_files(retrain, max_age_seconds=0)
+                if not self._needs_recheck.is_set():
+                    self._is_rechecked.set()
 
     async def _measure_splits(self, survey: Survey) -> None:
         assert self._machine is not None

@@ -1,7 +1,7 @@
 """The survey of a retrain's window: its snapshots, their shards, and digests of their files. Every function blocks."""
 
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import islice
@@ -15,7 +15,10 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
+from detnewton.nodes.coordinator.records import compute_content_digest
+from detnewton.nodes.coordinator.refusals import compute_refusal_digest
 from detnewton.nodes.coordinator.snapshots import (
+    EmptySnapshotError,
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
@@ -50,7 +53,9 @@ class Survey:
         return dict(zip(splits, map_in_threads(measure_size, splits.values(), THREAD_COUNT), strict=True))
 
 
-def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "") -> Survey:
+def survey_window(
+    config: SnapshotSettings, spec: RetrainSpec, marker: str = "", refusal_digests: Collection[str] = ()
+) -> Survey:
     """Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest."""
     if spec.settings.window > 1 and not config.has_root:
         raise InputError(f"window={spec.settings.window} needs snapshots.root, in which to find the older snapshots")
@@ -59,7 +64,7 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
         newest = inspector.list_snapshot(spec.snapshot)
     else:
         newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
-    older = _find_older_snapshots(inspector, spec.snapshot, spec.settings.window - 1)
+    older = _find_older_snapshots(inspector, spec, refusal_digests)
     files: dict[FileEntry, DataFile] = dict(newest.files)
     shards = list(newest.shards)
     for age, snapshot in enumerate(older, start=1):
@@ -86,18 +91,23 @@ def survey_window(config: SnapshotSettings, spec: RetrainSpec, marker: str = "")
     )
 
 
-def _find_older_snapshots(inspector: SnapshotInspector, newest: str, count: int) -> list[Snapshot]:
-    """Return the `count` complete snapshots before `newest`, or as many as there are."""
+def _find_older_snapshots(
+    inspector: SnapshotInspector, spec: RetrainSpec, refusal_digests: Collection[str]
+) -> list[Snapshot]:
+    """Return the window's other snapshots, or as many as there are. Skip incomplete, empty and refused ones."""
 
-    def inspect_if_complete(name: str) -> Snapshot | None:
-        with suppress(IncompleteSnapshotError):
-            return inspector.inspect_snapshot(name)
+    def inspect_if_usable(name: str) -> Snapshot | None:
+        with suppress(IncompleteSnapshotError, EmptySnapshotError):
+            snapshot = inspector.inspect_snapshot(name)
+            content_digest = compute_content_digest([], _compute_snapshots_digest([snapshot]))
+            if compute_refusal_digest(content_digest, spec.settings) not in refusal_digests:
+                return snapshot
         return None
 
-    names = iterate_older_snapshots(inspector.location, newest)
+    names = iterate_older_snapshots(inspector.location, spec.snapshot)
     snapshots: list[Snapshot] = []
-    while batch := list(islice(names, count - len(snapshots))):
-        snapshots += filter(None, map_in_threads(inspect_if_complete, batch, THREAD_COUNT))
+    while batch := list(islice(names, spec.settings.window - 1 - len(snapshots))):
+        snapshots += filter(None, map_in_threads(inspect_if_usable, batch, THREAD_COUNT))
     return snapshots
 
 

@@ -166,6 +166,13 @@ class Session:
     def _report_progress(self, allocation: Allocation, is_forced: bool = False) -> bool:
         """Send what is new. Return whether the worker is still loading or computing."""
         pipeline, results = self._host.pipeline, self._collect_results(allocation)
+        # The leader must know a shard's fingerprint first, or it would take a stale copy for the expected content.
+        unhashed = self._find_unhashed_shards(allocation)
+        results = {
+            index: result
+            for index, result in results.items()
+            if isinstance(result, SplitFailure) or allocation.splits[index].file.shard not in unhashed
+        }
         changes = {index: result for index, result in results.items() if self._reported.get(index) != result}
         self._reported |= changes
         failures = {index: result for index, result in changes.items() if isinstance(result, SplitFailure)}
@@ -209,6 +216,11 @@ class Session:
             else:
                 results[index] = result
         return results
+
+    def _find_unhashed_shards(self, allocation: Allocation) -> set[str]:
+        if not self._assignment.needs_fingerprints or self._listing is None or not self._listing.is_expected:
+            return set()
+        return {split.file.shard for split in allocation.splits.values() if split.file.age == 0} - self._hashed_shards
 
     def _is_answer_due(self) -> bool:
         request, allocation = self._request, self._allocation
@@ -254,13 +266,11 @@ class Session:
         assert allocation is not None and listing is not None
         if self._request is None or self._request.tag != request.tag or answer.version != self._host.pipeline.version:
             raise ScanAbortedError
-        shards = {split.file.shard for split in allocation.splits.values() if split.file.age == 0}
-        if self._assignment.needs_fingerprints and (
-            shards := shards - self._hashed_shards - listing.fingerprints.keys()
-        ):
+        if shards := self._find_unhashed_shards(allocation):
             self._fingerprints |= await run_in_daemon_thread(listing.compute_fingerprints, shards)
             self._hashed_shards |= shards
             self._update_inventory(self._listing or listing)
+            self._needs_report.set()
             raise ScanAbortedError  # The host keeps the answer, which is checked again against the newest state.
         self._collect_results(allocation)
         if self._has_changed_split:
