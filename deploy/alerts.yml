@@ -1,5 +1,5 @@
 # Prometheus alert rules for an hourly schedule. Each deployment needs its own `job` label.
-# docs/runbook.md has a section for each alert. Test: promtool test rules deploy/alerts.test.yml
+# docs/operations.md has a section for each alert. Test: promtool test rules deploy/alerts.test.yml
 groups:
   - name: detnewton-models
     rules:

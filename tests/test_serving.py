@@ -90,7 +90,7 @@ def test_extra_and_reordered_columns_score_as_in_training_and_a_missing_offset_i
 
 
 def test_documented_reader_sees_increasing_versions_across_a_replica_failure(tmp_path, start_cluster):
-    text = (Path(__file__).parent.parent / "docs" / "http-api.md").read_text()
+    text = (Path(__file__).parent.parent / "docs" / "serving.md").read_text()
     (script,) = (block for block in re.findall(r"```python\n(.*?)```", text, re.DOTALL) if "urllib" in block)
     script += READER_MAIN
     for hour in range(2):

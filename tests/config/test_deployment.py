@@ -8,7 +8,7 @@ import pytest
 from detnewton.config.deployment import DeploymentConfig, load_config, write_config
 from detnewton.errors import InputError
 
-REFERENCE = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text()
+REFERENCE = (Path(__file__).parents[2] / "docs" / "reference.md").read_text()
 MINIMAL = """
 [[coordinators]]
 name = "one"

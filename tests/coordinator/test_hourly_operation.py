@@ -33,9 +33,10 @@ def write_shard(data_directory, hour, shard):
 
 
 def load_documented_reader():
-    page = (Path(__file__).parents[2] / "docs" / "http-api.md").read_text()
+    page = (Path(__file__).parents[2] / "docs" / "serving.md").read_text()
     namespace = {}
-    exec(re.search(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace)
+    (script,) = (block for block in re.findall(r"```python\n(.*?)```", page, re.DOTALL) if "urllib" in block)
+    exec(script, namespace)
     return namespace["follow_models"]
 
 

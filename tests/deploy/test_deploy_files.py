@@ -32,7 +32,8 @@ def test_every_alert_has_a_unit_test_and_a_runbook_section():
         return set(re.findall(pattern, (DEPLOY_DIRECTORY / path).read_text()))
 
     alerts = find_names(r"alert: (\w+)", "alerts.yml")
-    assert alerts == find_names(r"alertname: (\w+)", "alerts.test.yml") == find_names(r"## (\w+)", "../docs/runbook.md")
+    assert alerts == find_names(r"alertname: (\w+)", "alerts.test.yml")
+    assert alerts == find_names(r"### (Detnewton\w+)", "../docs/operations.md")
 
 
 @pytest.mark.parametrize("role", ["coordinator", "pool", "relay", "worker"])

@@ -56,7 +56,7 @@ def test_running_cluster_exports_every_metric_that_the_alerts_and_docs_name(tmp_
 
     exported_names = set(re.findall(r"^# TYPE (detnewton_\w+)", text, re.MULTILINE))
     assert set(re.findall(r"detnewton_\w+", (REPOSITORY / "deploy" / "alerts.yml").read_text())) <= exported_names
-    documented_names = set(re.findall(r"`(\w+)", (REPOSITORY / "docs" / "monitoring.md").read_text()))
+    documented_names = set(re.findall(r"`(\w+)", (REPOSITORY / "docs" / "reference.md").read_text()))
     assert {name.removeprefix("detnewton_") for name in exported_names if "_created" not in name} <= documented_names
     if shutil.which("promtool") is None:
         pytest.skip("promtool is not on PATH")
