@@ -1,4 +1,7 @@
-"""Print one machine's float64 loss and gradient sums at each published model, using none of the product's numerics."""
+"""Sum the float64 loss and gradient of a series' published models over one machine's files, into its sums.log.
+
+Each file is summed by exactly one of the machines that hold it. None of the product's numerics is used.
+"""
 
 import argparse
 import os
@@ -7,46 +10,57 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
+from scipy.special import expit
 from threadpoolctl import threadpool_limits
 
-from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan, print_event
+from benchmarks.deployment.plan import append_event, create_client, load_plan
+
+BATCH_ROW_COUNT = 16_384
 
 
-def sum_row_group(path, index, model):
-    """Return the row count, the loss, and the gradient by coefficient and then by intercept, as one vector."""
-    table = pq.ParquetFile(path, pre_buffer=True).read_row_group(index, use_threads=False)
-    labels = table["label"].to_numpy().astype(np.float64)
-    columns = [table[name].to_numpy() for name in model.feature_names]
-    margins = np.full(len(labels), model.intercept)
-    for column, coefficient in zip(columns, model.coefficients, strict=True):
-        margins += coefficient * column.astype(np.float64)
-    residuals = 1 / (1 + np.exp(-margins)) - labels
-    loss = np.sum(np.logaddexp(0, margins) - labels * margins)
-    gradient = [column.astype(np.float64) @ residuals for column in columns]
-    return np.array([len(labels), loss, *gradient, residuals.sum()])
+def sum_file(path, models):
+    """Return one row for each model: the row count, the loss, and the gradient by coefficient and by intercept."""
+    names, sums = list(models[0].feature_names), 0.0
+    points = np.array([[*model.coefficients, model.intercept] for model in models])
+    for batch in pq.ParquetFile(path).iter_batches(BATCH_ROW_COUNT, use_threads=False):
+        labels = batch["label"].to_numpy().astype(np.float64)
+        design = np.ones((len(names) + 1, len(labels)))
+        for index, name in enumerate(names):
+            design[index] = batch[name].to_numpy()
+        margins = points @ design
+        losses = np.sum(np.logaddexp(0, margins) - labels * margins, axis=1)
+        sums += np.column_stack([np.full(len(models), len(labels)), losses, (expit(margins) - labels) @ design.T])
+    return sums
 
 
-def sum_files(paths, model):
-    tasks = [(path, index) for path in paths for index in range(pq.read_metadata(path).num_row_groups)]
-    with threadpool_limits(1), ThreadPoolExecutor(os.cpu_count()) as executor:
-        return sum(executor.map(lambda task: sum_row_group(*task, model), tasks))
+def sum_series(plan, host, name, models):
+    """Return the sums of each model over its window, in which a generated hour may occur several times."""
+    sums = np.zeros((len(models), plan.feature_count + 3))
+    windows = [plan.list_window_hours(model.snapshot) for model in models]
+    with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        for hour in sorted(set().union(*windows)):
+            counts = np.array([window.count(hour) for window in windows])
+            selected = [model for model, count in zip(models, counts, strict=True) if count]
+            files = [file for file in plan.list_files(name, hour) if file.hosts[0] == host]
+            paths = [plan.get_generated_path(host, name, hour, file.shard_index) for file in files]
+            sums[counts > 0] += counts[counts > 0, None] * sum(executor.map(sum_file, paths, [selected] * len(paths)))
+    return sums
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("host")
+    parser.add_argument("name", metavar="SERIES")
     arguments = parser.parse_args()
-    plan = load_plan(arguments.directory)
-    if not (shard_indices := plan.machines[arguments.host].shard_indices):
+    plan, host, name = load_plan(arguments.directory), arguments.host, arguments.name
+    if not plan.machines[host].worker_count:
         return
-    client = create_client(arguments.directory, timeout_seconds=90, request_timeout_seconds=15)
-    hours = {get_snapshot_name(hour): hour for hour in range(plan.hour_count)}
-    for overview in client.list_versions(limit=plan.hour_count, published_only=True):
-        model = client.get_model(overview.version)
-        paths = [plan.get_shard_path(hours[model.snapshot], index) for index in shard_indices]
-        if paths := [path for path in paths if path.stem not in model.missing_shards]:
-            print_event("sums", version=model.version, shard_count=len(paths), sums=sum_files(paths, model).tolist())
+    client = create_client(arguments.directory, timeout_seconds=90, request_timeout_seconds=15, model=name)
+    overviews = client.list_versions(limit=plan.series[name].hours, published_only=True)
+    models = [client.get_model(overview.version) for overview in overviews]
+    for model, sums in zip(models, sum_series(plan, host, name, models), strict=True):
+        append_event(plan.get_log_directory(host) / "sums.log", "sums", version=model.version, sums=sums.tolist())
 
 
 if __name__ == "__main__":

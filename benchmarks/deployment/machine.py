@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import gzip
+import json
 import os
 import signal
 import subprocess
@@ -10,11 +11,15 @@ import sys
 import time
 from pathlib import Path
 
-from benchmarks.deployment.plan import CONFIG_NAME, create_client, get_snapshot_name, load_plan, print_event
+from benchmarks.deployment.nodes import DELAY_MARKER_NAME
+from benchmarks.deployment.plan import CONFIG_NAME, append_event, create_client, load_plan
+from benchmarks.deployment.snapshots import remove_series, write_files, write_manifests
 from detnewton.config.deployment import load_config
 
 ROLES = ("replica", "relay", "workers")
 SAVE_TIMEOUT_SECONDS = 10
+THROTTLE_PERIOD_SECONDS = 0.1
+LOG_POLL_SECONDS = 0.005
 
 
 class LocalMachine:
@@ -24,25 +29,21 @@ class LocalMachine:
         self._machine = machine = self._plan.machines[host]
         self._log_directory = self._plan.get_log_directory(host)
         self._log_directory.mkdir(parents=True, exist_ok=True)
-        nodes = (machine.replica, machine.relay, machine.shard_indices)
+        nodes = (machine.replica, machine.relay, machine.worker_count)
         self._roles = [role for role, node in zip(ROLES, nodes, strict=True) if node]
 
-    def generate_data(self):
-        """Write every hour's shards to the disk and evict them from the page cache."""
-        if not self._machine.shard_indices:
-            return
-        from detnewton.data.synthetic_files import write_snapshot
+    def generate_data(self, name):
+        """Write a series' manifests, or this machine's copies of its files."""
+        started_at = time.monotonic()
+        if self._machine.replica:
+            write_manifests(self._plan, name)
+        if self._machine.worker_count:
+            write_files(self._plan, self._host, name)
+        self._log_event("generated", series=name, seconds=round(time.monotonic() - started_at, 1))
 
-        seconds = []
-        for hour in range(self._plan.hour_count):
-            started_at = time.monotonic()
-            output_directory = Path(self._plan.data_directory, get_snapshot_name(hour))
-            for path in write_snapshot(self._plan.get_spec(hour), output_directory, self._machine.shard_indices):
-                with path.open("rb") as file:
-                    os.fsync(file.fileno())
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            seconds.append(round(time.monotonic() - started_at, 1))
-        self._log_event("generated", seconds=seconds)
+    def remove_data(self, name):
+        """Delete this machine's files of a series."""
+        remove_series(self._plan, self._host, name)
 
     def start_nodes(self, roles):
         for role in set(roles).intersection(self._roles):
@@ -77,38 +78,88 @@ class LocalMachine:
             finally:
                 self._send_signal("replica", signal.SIGKILL)
 
-    def inject_fault(self, role, hour, signal_name, outage_seconds):
-        """After the first round of `hour`, signal the relay, or the replica if it leads. Restart it later."""
-        if role not in self._roles:
-            return
-        client = create_client(self._directory)
-        # The leader is read beforehand: a replica that reacts late would otherwise find itself the successor.
-        leader = client.get_status().leader
-        for model in client.follow_models(channel="latest"):
-            if model.snapshot == get_snapshot_name(hour):
-                break
-            if model.converged:
-                leader = client.get_status().leader
-        if role == "relay" or leader == self._machine.replica:
+    def inject_fault(self, role, snapshots, round_number, signal_name, outage_seconds):
+        """In a round of each snapshot, signal the workers, the relay, or the replica if it leads. Restart it later."""
+        for snapshot in snapshots if role in self._roles else ():
+            if role == "workers":
+                self._wait_for_request(snapshot, round_number)
+            elif self._wait_for_round(snapshot, round_number) != self._machine.replica and role == "replica":
+                continue
             self._send_signal(role, signal.Signals[signal_name])
             time.sleep(outage_seconds)
             self._send_signal(role, signal.SIGKILL)
             time.sleep(1)
             self.start_nodes([role])
 
+    def throttle_workers(self, cpu_share, unusual_series):
+        """Until SIGTERM, let the workers run for only `cpu_share` of every 100 ms."""
+        if unusual_series and self._host not in self._plan.list_unusual_hosts(unusual_series):
+            return
+        group = self._read_pid("workers")
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        (self._log_directory / "throttle.pid").write_text(str(os.getpid()))
+        with contextlib.suppress(PermissionError):  # The logged share shows the effect of late signals.
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+        started_at, running_seconds = time.monotonic(), 0.0
+        try:
+            while True:
+                os.killpg(group, signal.SIGSTOP)
+                time.sleep((1 - cpu_share) * THROTTLE_PERIOD_SECONDS)
+                resumed_at = time.monotonic()
+                os.killpg(group, signal.SIGCONT)
+                time.sleep(cpu_share * THROTTLE_PERIOD_SECONDS)
+                running_seconds += time.monotonic() - resumed_at
+        finally:
+            (self._log_directory / "throttle.pid").unlink()
+            self._log_event("throttled", cpu_share=round(running_seconds / (time.monotonic() - started_at), 4))
+            os.killpg(group, signal.SIGCONT)
+
+    def delay_replies(self):
+        """Delay a random 2% of the workers' replies by 60 s."""
+        (self._log_directory / DELAY_MARKER_NAME).touch()
+
+    def clear_faults(self):
+        """Undo `throttle` and `delay-replies`."""
+        (self._log_directory / DELAY_MARKER_NAME).unlink(missing_ok=True)
+        with contextlib.suppress(FileNotFoundError):
+            os.kill(self._read_pid("throttle"), signal.SIGTERM)
+
     def collect_logs(self, output_directory):
         output_directory.mkdir(parents=True, exist_ok=True)
         for path in self._log_directory.glob("*.log"):
             (output_directory / f"{self._host}.{path.name}.gz").write_bytes(gzip.compress(path.read_bytes()))
 
+    def _wait_for_request(self, snapshot, round_number):
+        with (self._log_directory / "workers.log").open() as file:
+            file.seek(0, os.SEEK_END)
+            while True:
+                if not (line := file.readline()):
+                    time.sleep(LOG_POLL_SECONDS)
+                elif line.startswith('{"event": "request"'):
+                    event = json.loads(line)
+                    if (event["snapshot"], event["round"]) == (snapshot, round_number):
+                        return
+
+    def _wait_for_round(self, snapshot, round_number):
+        """Return the leader that opened the round. A replica that asked later might find itself the successor."""
+        client = create_client(self._directory)
+        while True:
+            status = client.get_status()
+            retrain = status.retrain
+            if retrain and retrain.snapshot == snapshot and retrain.round_count >= round_number - 1:
+                return status.leader
+            time.sleep(0.2)
+
+    def _read_pid(self, name):
+        return int((self._log_directory / f"{name}.pid").read_text())
+
     def _send_signal(self, role, signal_number):
         with contextlib.suppress(ProcessLookupError):
-            os.killpg(int((self._log_directory / f"{role}.pid").read_text()), signal_number)
+            os.killpg(self._read_pid(role), signal_number)
             self._log_event("signalled", role=role, signal=signal_number.name)
 
     def _log_event(self, event, **fields):
-        with (self._log_directory / "machine.log").open("a") as file, contextlib.redirect_stdout(file):
-            print_event(event, **fields)
+        append_event(self._log_directory / "machine.log", event, **fields)
 
 
 def main():
@@ -122,14 +173,21 @@ def main():
         action.set_defaults(method=method)
         return action
 
-    add_action("generate", LocalMachine.generate_data)
+    add_action("generate", LocalMachine.generate_data).add_argument("name", metavar="SERIES")
+    add_action("remove", LocalMachine.remove_data).add_argument("name", metavar="SERIES")
     add_action("start", LocalMachine.start_nodes).add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     add_action("kill", LocalMachine.kill_nodes).add_argument("--roles", nargs="+", choices=ROLES, default=ROLES)
     add_action("kill-after-save", LocalMachine.kill_after_save)
     add_action("collect", LocalMachine.collect_logs).add_argument("output_directory", type=Path)
+    add_action("delay-replies", LocalMachine.delay_replies)
+    add_action("clear-faults", LocalMachine.clear_faults)
+    throttle = add_action("throttle", LocalMachine.throttle_workers)
+    throttle.add_argument("--cpu-share", type=float, default=0.05)
+    throttle.add_argument("--unusual-series", metavar="SERIES", help="act only if this machine has its unusual data")
     fault = add_action("inject-fault", LocalMachine.inject_fault)
-    fault.add_argument("role", choices=["replica", "relay"])
-    fault.add_argument("--hour", type=int, required=True)
+    fault.add_argument("role", choices=ROLES)
+    fault.add_argument("snapshots", nargs="+")
+    fault.add_argument("--round", dest="round_number", type=int, default=2)
     fault.add_argument("--signal", dest="signal_name", choices=["SIGKILL", "SIGSTOP"], default="SIGKILL")
     fault.add_argument("--outage-seconds", type=float, default=30)
     options = vars(parser.parse_args())

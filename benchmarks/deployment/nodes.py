@@ -1,17 +1,20 @@
-"""Run one machine's relay or workers: the product's own nodes, with timing events and injected stragglers."""
+"""Run one machine's relay or workers: the product's own nodes, with timing events and optionally delayed replies."""
 
 import argparse
 import os
 import resource
-import time
+import threading
 from pathlib import Path
 
-from benchmarks.deployment.plan import CONFIG_NAME, get_snapshot_name, load_plan, print_event
+from benchmarks.deployment.plan import CONFIG_NAME, load_plan, print_event
+from benchmarks.deployment.snapshots import evict_other_hours
 from detnewton.cluster.nodes import RelayNode, WorkerNode, preload_libraries
 from detnewton.config.deployment import load_config
 
-STRAGGLER_PROBABILITY = 0.02
-STRAGGLER_DELAY_SECONDS = 60
+DELAY_MARKER_NAME = "delays-replies"
+"""While this file is in a machine's log directory, its workers delay a share of their replies."""
+DELAY_PROBABILITY = 0.02
+DELAY_SECONDS = 60
 _BLOCK_BYTES = 512
 
 
@@ -45,52 +48,69 @@ def instrument_relay():
     Relay.handle_assignment = record_assignment
 
 
-def instrument_workers(plan):
-    """Print each load and evaluation, and delay a random share of the replies in `plan.straggler_hours`."""
-    from detnewton.nodes.worker.shard_host import ShardHost
+def measure_usage():
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return {
+        "user_seconds": round(usage.ru_utime, 2),
+        "system_seconds": round(usage.ru_stime, 2),
+        "disk_bytes": usage.ru_inblock * _BLOCK_BYTES,
+        "peak_mib": usage.ru_maxrss // 1024,
+    }
+
+
+def instrument_workers(plan, host):
+    """Print each assignment, allocation, request and answer. After a retrain, evict the other hours' files."""
+    from detnewton.nodes.worker.service import Worker
     from tests.network_faults.faulty_worker import ReplyFaults, install_reply_filter
 
-    load_snapshot, evaluate_request = ShardHost.load_snapshot, ShardHost.evaluate_request
-    faults = ReplyFaults(STRAGGLER_PROBABILITY, delay_seconds=STRAGGLER_DELAY_SECONDS, seed=plan.spec.seed)
-    straggler_snapshots = set(map(get_snapshot_name, plan.straggler_hours))
-    current_snapshot = None
+    handle_assignment, handle_allocation = Worker.handle_assignment, Worker.handle_allocation
+    handle_request = Worker.handle_request
+    faults = ReplyFaults(DELAY_PROBABILITY, delay_seconds=DELAY_SECONDS, seed=plan.seed)
+    snapshot = None
 
-    def record_load(host, snapshot, settings):
-        nonlocal current_snapshot
-        current_snapshot, started_at, before = snapshot, time.monotonic(), resource.getrusage(resource.RUSAGE_SELF)
-        summary = load_snapshot(host, snapshot, settings)
-        after = resource.getrusage(resource.RUSAGE_SELF)
-        print_event(
-            "load",
-            snapshot=snapshot,
-            seconds=round(time.monotonic() - started_at, 3),
-            user_seconds=round(after.ru_utime - before.ru_utime, 2),
-            system_seconds=round(after.ru_stime - before.ru_stime, 2),
-            disk_bytes=(after.ru_inblock - before.ru_inblock) * _BLOCK_BYTES,
-            peak_mib=after.ru_maxrss // 1024,
-        )
-        return summary
+    def print_worker_event(event, **fields):
+        print_event(event, pid=os.getpid(), snapshot=snapshot, **fields)
 
-    def record_evaluation(host, request, reference_blob):
-        started_at = time.monotonic()
-        submission = evaluate_request(host, request, reference_blob)
-        seconds = round(time.monotonic() - started_at, 3)
-        print_event("evaluation", snapshot=current_snapshot, round=request.tag.round_number, seconds=seconds)
-        return submission
+    def record_assignment(worker, assignment):
+        nonlocal snapshot
+        if assignment is not None:
+            snapshot = assignment.snapshots[0]
+        elif snapshot is not None:
+            threading.Thread(target=evict_other_hours, args=(plan, host, snapshot), daemon=True).start()
+        print_worker_event("assignment" if assignment else "release", **measure_usage())
+        handle_assignment(worker, assignment)
 
-    ShardHost.load_snapshot, ShardHost.evaluate_request = record_load, record_evaluation
-    install_reply_filter(lambda submission: faults(submission) if current_snapshot in straggler_snapshots else [0])
+    def record_allocation(worker, allocation):
+        splits = allocation.splits.values()
+        byte_count = round(sum(split.byte_count for split in splits))
+        print_worker_event("allocation", split_count=len(splits), byte_count=byte_count)
+        handle_allocation(worker, allocation)
+
+    def record_request(worker, request, reference_blob):
+        if request is not None:
+            print_worker_event("request", round=request.tag.round_number)
+        handle_request(worker, request, reference_blob)
+
+    def record_answer(submission):
+        delays = faults(submission) if (plan.get_log_directory(host) / DELAY_MARKER_NAME).exists() else [0]
+        print_worker_event("answer", round=submission.tag.round_number, delay_seconds=delays[0], **measure_usage())
+        return delays
+
+    Worker.handle_assignment, Worker.handle_allocation = record_assignment, record_allocation
+    Worker.handle_request = record_request
+    install_reply_filter(record_answer)
 
 
-def run_workers(plan, machine, config):
+def run_workers(plan, host, config):
+    machine = plan.machines[host]
     preload_libraries(for_workers=True)
-    instrument_workers(plan)
-    for shard_index in machine.shard_indices:
+    instrument_workers(plan, host)
+    for index in range(machine.worker_count):
         if os.fork() == 0:
-            name = plan.spec.get_shard_name(shard_index)
-            WorkerNode(name, site=machine.site, data_directory=plan.data_directory).run(config)
+            data_directory = str(plan.get_directory(host, "snapshots"))
+            WorkerNode(f"pool-{machine.site}", data_directory=data_directory, worker_name=f"{host}-{index}").run(config)
             return
-    for _ in machine.shard_indices:
+    for _ in range(machine.worker_count):
         os.wait()
 
 
@@ -101,12 +121,11 @@ def main():
     parser.add_argument("role", choices=["relay", "workers"])
     arguments = parser.parse_args()
     plan, config = load_plan(arguments.directory), load_config(arguments.directory / CONFIG_NAME)
-    machine = plan.machines[arguments.host]
     if arguments.role == "relay":
         instrument_relay()
-        RelayNode(machine.relay).run(config)
+        RelayNode(plan.machines[arguments.host].relay).run(config)
     else:
-        run_workers(plan, machine, config)
+        run_workers(plan, arguments.host, config)
 
 
 if __name__ == "__main__":

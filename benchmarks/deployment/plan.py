@@ -1,50 +1,139 @@
-"""A benchmark deployment's plan: the data, and the nodes on each machine. Every script reads it."""
+"""A benchmark deployment's plan: the nodes on each machine, and which machines hold each file."""
 
-import dataclasses
+import contextlib
 import json
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from detnewton import Client
 from detnewton.config.deployment import load_config
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.security.credentials import read_token
 from detnewton.security.tokens import Role
 
 PLAN_NAME = "plan.json"
 CONFIG_NAME = "deployment.toml"
+SITE_PARTITION = "region"
 
 
 class Machine(msgspec.Struct):
     site: str
     replica: str | None = None
     relay: str | None = None
-    shard_indices: list[int] = []
+    worker_count: int = 0
+
+
+class Series(msgspec.Struct, forbid_unknown_fields=True):
+    """The hourly snapshots of one named model."""
+
+    rows: int = 2_500_000
+    """For each worker machine, in a whole window."""
+    files: int = 25
+    """For each worker machine in one hour, without the second copies."""
+    window: int = 1
+    hours: int = 100
+    generated_hours: int = 2
+    """The hours alternate between this many distinct ones, through hard links: 0, 1, 2, 1, 0, 1, ..."""
+    unusual_share: float = 0.0
+    """Of the worker machines: their rows come from a further region, with its own features and click rate."""
+    sizes: ShardSizes = ShardSizes.EVEN
+
+    def get_generated_hour(self, hour):
+        period = max(1, 2 * (self.generated_hours - 1))
+        return min(hour % period, period - hour % period)
+
+
+class PlannedFile(NamedTuple):
+    shard_index: int
+    """Its index in the series' `SyntheticSpec`."""
+    site: str
+    hosts: tuple[str, str]
+    """The machine that checks it, then the machine with its second copy."""
 
 
 class Plan(msgspec.Struct):
-    spec: SyntheticSpec
-    hour_count: int
-    straggler_hours: list[int]
+    feature_count: int
+    seed: int
+    series: dict[str, Series]
+    """By model name."""
     data_directory: str
     log_directory: str
     machines: dict[str, Machine]
     """By host name."""
 
-    def get_spec(self, hour):
-        return dataclasses.replace(self.spec, hour=hour)
+    def group_worker_hosts(self):
+        hosts = {}
+        for host, machine in self.machines.items():
+            if machine.worker_count:
+                hosts.setdefault(machine.site, []).append(host)
+        return hosts
 
-    def get_shard_path(self, hour, shard_index):
-        return Path(self.data_directory, get_snapshot_name(hour), f"{self.spec.get_shard_name(shard_index)}.parquet")
+    def list_unusual_hosts(self, name):
+        """Return the last worker machines, of each site in turn."""
+        groups = self.group_worker_hosts().values()
+        ranked = sorted((rank, host) for hosts in groups for rank, host in enumerate(reversed(hosts)))
+        return [host for _, host in ranked[: round(self.series[name].unusual_share * len(ranked))]]
+
+    def build_spec(self, name, generated_hour=0):
+        """Each file's number has one shard in every region, and `list_files` chooses one of them."""
+        series, groups = self.series[name], self.group_worker_hosts().values()
+        region_count = len(groups) + bool(series.unusual_share)
+        return SyntheticSpec(
+            shard_count=region_count * series.files * sum(map(len, groups)),
+            rows_per_shard=series.rows // (series.files * series.window),
+            feature_count=self.feature_count,
+            layout=Layout.REGIONAL,
+            sizes=series.sizes,
+            site_count=region_count,
+            hour=generated_hour,
+            seed=self.seed,
+        )
+
+    def list_files(self, name, generated_hour):
+        """Return one hour's files. The second copies of a machine's files are spread over the rest of its site."""
+        file_count, region_count = self.series[name].files, self.build_spec(name).site_count
+        unusual_hosts, files = set(self.list_unusual_hosts(name)), []
+        for site_index, (site, hosts) in enumerate(self.group_worker_hosts().items()):
+            peer_count = max(1, len(hosts) - 1)
+            stride = max(1, peer_count // file_count)
+            for host_index, host in enumerate(hosts):
+                region = region_count - 1 if host in unusual_hosts else site_index
+                for number in range(generated_hour * file_count, (generated_hour + 1) * file_count):
+                    peer = hosts[(host_index + 1 + number * stride % peer_count) % len(hosts)]
+                    files.append(PlannedFile(len(files) * region_count + region, site, (host, peer)))
+        return files
+
+    def list_window_hours(self, snapshot):
+        """Return the generated hour of each snapshot in the window that ends with `snapshot`."""
+        name, hour = parse_snapshot_name(snapshot)
+        series = self.series[name]
+        return [series.get_generated_hour(older) for older in range(hour, max(hour - series.window, -1), -1)]
+
+    def get_directory(self, host, kind):
+        """`kind` is "generated" or "snapshots", which is the workers' root."""
+        return Path(self.data_directory, host, kind)
+
+    def get_generated_path(self, host, name, generated_hour, shard_index):
+        file_name = f"{SyntheticSpec().get_shard_name(shard_index)}.parquet"
+        return self.get_directory(host, "generated") / name / str(generated_hour) / file_name
+
+    def get_manifest_root(self):
+        return Path(self.data_directory, "manifests")
 
     def get_log_directory(self, host):
         return Path(self.log_directory, host)
 
 
-def get_snapshot_name(hour):
-    return f"hour-{hour}"
+def get_snapshot_name(name, hour):
+    return f"{name}/hour={hour:03d}"
+
+
+def parse_snapshot_name(snapshot):
+    name, _, hour = snapshot.partition("/hour=")
+    return name, int(hour)
 
 
 def load_plan(directory):
@@ -65,3 +154,8 @@ def create_client(directory, urls=None, **options):
 def print_event(event, **fields):
     """Print one JSON line with the Unix time."""
     print(json.dumps({"event": event, "time": round(time.time(), 3)} | fields) + "\n", end="", flush=True)
+
+
+def append_event(path, event, **fields):
+    with path.open("a") as file, contextlib.redirect_stdout(file):
+        print_event(event, **fields)

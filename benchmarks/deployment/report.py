@@ -1,22 +1,20 @@
-"""Summarize the logs collected from a deployment's machines, and check each model against the gradient sums."""
+"""Show where each retrain's time went, from the logs of all machines, and check each model's gap and coverage."""
 
 import argparse
 import gzip
 import json
-import statistics
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from benchmarks.deployment.gaps import GapChecker
 from benchmarks.deployment.plan import load_plan
-from benchmarks.verification import estimate_gap, sum_derivatives
-from detnewton.data.synthetic import compute_row_counts, generate_blocks
 
 MAX_GAP = 1e-8
-HESSIAN_ROWS_PER_SITE = 100_000
+WORKER_EVENTS = ("assignment", "allocation", "request", "answer")
 
 
 def read_events(log_directory):
@@ -31,34 +29,9 @@ def read_events(log_directory):
     return events
 
 
-def estimate_hessian(spec, point):
-    """Return the mean Hessian of the loss, from a regenerated sample of each site's rows."""
-    row_counts, hessian = np.array(compute_row_counts(spec)), 0.0
-    for site_index in range(spec.site_count):
-        indices = range(site_index, spec.shard_count, spec.site_count)
-        sample_count, site_hessian = 0, 0.0
-        for block in (block for index in indices for block in generate_blocks(spec, index)):
-            row_count, _, _, block_hessian = sum_derivatives(block.features, block.labels, point)
-            sample_count, site_hessian = sample_count + row_count, site_hessian + block_hessian
-            if sample_count >= HESSIAN_ROWS_PER_SITE:
-                break
-        hessian += site_hessian / sample_count * row_counts[indices].sum() / row_counts.sum()
-    return hessian
-
-
-def verify_model(plan, model, events):
-    """Return the gap on the declared shards, or None unless the sums of all of them were collected."""
-    parts = [event for event in events["sums"] if event["version"] == model["version"]]
-    if sum(part["shard_count"] for part in parts) != plan.spec.shard_count - len(model["missing_shards"]):
-        return None
-    row_count, loss, *gradient = np.sum([part["sums"] for part in parts], axis=0)
-    point = np.array([*model["coefficients"], model["intercept"]])
-    hessian = estimate_hessian(plan.get_spec(int(model["snapshot"].rpartition("-")[2])), point)
-    return estimate_gap(point, model["l2"], [(row_count, loss, np.array(gradient), hessian * row_count)])
-
-
 def format_quantiles(values):
-    return "/".join(f"{value:.2f}" for value in np.quantile(values, [0.5, 0.9, 1])) if values else "-"
+    values = list(values)
+    return "/".join(f"{value:.2f}" for value in np.quantile(values, [0, 0.5, 1])) if values else "-"
 
 
 def count_relay_bytes(events, retrain_id, round_number):
@@ -73,51 +46,104 @@ def count_relay_bytes(events, retrain_id, round_number):
     return totals
 
 
-def print_rounds(result, events):
-    status = result["status"]
-    loads = [event for event in events["load"] if event["snapshot"] == status["snapshot"] and event["seconds"] > 0.05]
+def build_timelines(result, events):
+    """Return each worker's events in this retrain by kind, with times in seconds since the POST."""
+    timelines = defaultdict(lambda: defaultdict(list))
+    for kind in WORKER_EVENTS:
+        for event in events[kind]:
+            if event["snapshot"] == result["status"]["snapshot"] and event["time"] < result["ended_at"]:
+                timelines[event["host"], event["pid"]][kind].append(
+                    event | {"time": event["time"] - result["started_at"]}
+                )
+    return timelines
+
+
+def print_workers(result, timelines):
+    def list_first_times(kind):
+        return [timeline[kind][0]["time"] for timeline in timelines.values() if timeline[kind]]
+
+    def list_increases(field, unit=1):
+        answered = [timeline for timeline in timelines.values() if timeline["answer"]]
+        return [(timeline["answer"][-1][field] - timeline["assignment"][0][field]) / unit for timeline in answered]
+
+    read_byte_counts = sum((Counter(summary["read_byte_counts"]) for summary in result["summaries"]), Counter())
+    read_ratio = max(read_byte_counts.values(), default=0) * len(timelines) / max(read_byte_counts.total(), 1)
+    peak_mib = max((event["peak_mib"] for timeline in timelines.values() for event in timeline["answer"]), default=0)
     print(
-        f"  load {format_quantiles([event['seconds'] for event in loads])} s (median/90%/max),"
-        f" {sum(event['disk_bytes'] for event in loads) / 1e9:.1f} GB from disk,"
-        f" peak {max((event['peak_mib'] for event in loads), default=0)} MiB"
+        f"  submitted at {result['status']['submitted_at'] - result['started_at']:.2f} s,",
+        f"assigned at {format_quantiles(list_first_times('assignment'))},",
+        f"allocated at {format_quantiles(list_first_times('allocation'))} (min/median/max over workers)",
     )
-    saved = {event["version"]: event for event in events["round saved"]}
+    print(
+        f"  GB read {format_quantiles(count / 1e9 for count in read_byte_counts.values())}",
+        f"(max/mean {read_ratio:.2f}),",
+        f"from disk {format_quantiles(list_increases('disk_bytes', 1e9))},",
+        f"CPU seconds user {format_quantiles(list_increases('user_seconds'))}",
+        f"system {format_quantiles(list_increases('system_seconds'))}, peak {peak_mib} MiB",
+    )
+
+
+def print_rounds(result, timelines, events):
+    status, saved = result["status"], {event["version"]: event for event in events["round saved"]}
     for overview, summary in zip(status["rounds"], result["summaries"], strict=True):
-        number, weights = overview["round_number"], overview["weights"]
-        evaluations = [e for e in events["evaluation"] if (e["snapshot"], e["round"]) == (status["snapshot"], number)]
-        timings = saved.get(overview["version"], {}).get("seconds", overview["timings"])
+        number, request_times, durations = overview["round_number"], [], {}
+        for (host, _), timeline in timelines.items():
+            requests, answers = (
+                [e["time"] for e in timeline[kind] if e["round"] == number] for kind in WORKER_EVENTS[2:]
+            )
+            request_times += requests[:1]
+            if requests and answers:
+                durations[host] = answers[-1] - requests[0]
+        timings = overview["timings"] | saved.get(overview["version"], {}).get("seconds", {})
         sent_bytes, received_bytes = count_relay_bytes(events, status["id"], number)
         print(
-            f"  {number:2} at {overview['committed_at'] - result['started_at']:5.1f} s {overview['kind']:13}",
-            f"exponent {weights['exponent']:.2f} blend {weights['blend']:.2f}" if weights else " " * 24,
-            f"gap {overview['gap_estimate'] or 0:.0e} absent {overview['absent_shard_count']:2}",
-            f"compute {format_quantiles([event['seconds'] for event in evaluations])}",
-            *(f"{stage} {seconds:.2f}" for stage, seconds in timings.items()),
-            f"MB up {sent_bytes / 1e6:.1f} down {received_bytes / 1e6:.1f}",
+            f"  {number:2} {overview['kind']:13} from {format_quantiles(request_times)}",
+            f"work {format_quantiles(durations.values())} ({max(durations, key=durations.get, default='-')})",
+            *(f"{stage} {timings[stage]:.2f}" for stage in ("gather", "combine", "commit") if stage in timings),
+            f"gap {overview['gap_estimate'] or 0:.0e} coverage {overview['coverage']:.3f}",
+            f"moved {summary['moved_split_count']} reopened {summary['reopen_count']}",
+            f"MB {sent_bytes / 1e6:.1f} up {received_bytes / 1e6:.1f} down",
             summary["reason"] if overview["kind"] == "pooled" else "",
         )
+
+
+def print_retrain(result, gap, events):
+    status, model = result["status"], result["model"]
+    print(
+        f"{status['snapshot']} {result['label']}: {status['state']} in {result['seconds']:.1f} s,",
+        f"{status['round_count']} rounds, leader {result['leader']},",
+        f"coverage {model['coverage']}," if model else status["reason"],
+        "not verified" if gap is None else f"verified gap {gap:.1e}",
+    )
+    for event in events["signalled"]:
+        if 0 < (seconds := event["time"] - result["started_at"]) < result["seconds"]:
+            print(f"  {event['signal']} to {event['role']} on {event['host']} at {seconds:.2f} s")
+    timelines = build_timelines(result, events)
+    print_workers(result, timelines)
+    print_rounds(result, timelines, events)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("log_directory", type=Path)
+    parser.add_argument("--last", type=int, default=0, help="report only this many retrains")
     arguments = parser.parse_args()
     plan, events = load_plan(arguments.directory), read_events(arguments.log_directory)
     threadpool_limits(1)  # On a loaded machine, BLAS threads that spin make the check many times slower.
-    gaps = []
-    for result in events["retrains"]:
+    checker, rows, failure_count = GapChecker(plan, events["sums"]), defaultdict(list), 0
+    for result in sorted(events["retrains"], key=lambda result: result["started_at"])[-arguments.last :]:
         status, model = result["status"], result["model"]
-        gaps.append(verify_model(plan, model, events) if model else None)
-        print(
-            f"{status['snapshot']}: {status['state']} in {result['seconds']:.1f} s, {status['round_count']} rounds,",
-            f"{model['pooled_round_count']} pooled, missing {model['missing_shards']}," if model else status["reason"],
-            "not verified" if gaps[-1] is None else f"verified gap {gaps[-1]:.1e}",
-        )
-        print_rounds(result, events)
-    if warm_seconds := [result["seconds"] for result in events["retrains"][1:]]:
-        print(f"warm: median {statistics.median(warm_seconds):.1f} s, slowest {max(warm_seconds):.1f} s")
-    sys.exit(not gaps or any(gap is None or gap > MAX_GAP for gap in gaps))
+        gap = checker.compute_gap(model) if model else None
+        failure_count += gap is None or not gap <= MAX_GAP or model["coverage"] != 1
+        print_retrain(result | {"ended_at": result["started_at"] + result["seconds"]}, gap, events)
+        rows[result["label"]].append((result["seconds"], "".join(item["kind"][0] for item in status["rounds"]), gap))
+    print("\n| Label | Seconds | Rounds | Largest gap |\n|---|---|---|---|")
+    for label, runs in rows.items():
+        seconds, kinds, gaps = zip(*runs, strict=True)
+        largest_gap = "not verified" if None in gaps else f"{max(gaps):.1e}"
+        print(f"| {label} | {', '.join(f'{value:.1f}' for value in seconds)} | {', '.join(kinds)} | {largest_gap} |")
+    sys.exit(not rows or failure_count > 0)
 
 
 if __name__ == "__main__":

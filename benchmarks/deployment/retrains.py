@@ -1,17 +1,20 @@
-"""Run one retrain for each hour, timed from the POST until the published model has been read.
+"""Retrain a series' next hours, each timed from the POST until the published model has been read.
 
 Each retrain's status, rounds and model go to retrains.log in the machine's log directory.
 """
 
 import argparse
+import itertools
+import json
 import time
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan
-from detnewton.data.synthetic import compute_row_counts
+from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan, parse_snapshot_name
 from detnewton.formats.reports import RetrainState
+
+LISTED_RETRAIN_COUNT = 100
 
 
 def wait_for_workers(client, expected_count, timeout_seconds):
@@ -25,21 +28,17 @@ def wait_for_workers(client, expected_count, timeout_seconds):
         time.sleep(0.5)
 
 
-def build_manifest(spec):
-    return [
-        {"shard": spec.get_shard_name(index), "row_count": int(row_count), "weight_sum": float(row_count)}
-        for index, row_count in enumerate(compute_row_counts(spec))
-    ]
+def find_next_hour(client, plan, name):
+    snapshots = [parse_snapshot_name(item.snapshot) for item in client.list_retrains(limit=LISTED_RETRAIN_COUNT)]
+    return max((hour + 1 for other, hour in snapshots if other == name), default=plan.series[name].window - 1)
 
 
-def run_retrain(client, plan, hour, settings, timeout_seconds):
-    manifest = build_manifest(plan.get_spec(hour))
+def run_retrain(client, snapshot, settings, timeout_seconds):
     started_at = time.time()
-    retrain_id = client.submit_retrain(get_snapshot_name(hour), manifest=manifest, **settings)
-    status = client.wait_for_retrain(retrain_id, timeout_seconds=timeout_seconds)
+    status = client.wait_for_retrain(client.submit_retrain(snapshot, **settings), timeout_seconds=timeout_seconds)
     model = client.get_model() if status.state is RetrainState.PUBLISHED else None
     seconds = time.time() - started_at
-    summaries = [msgspec.structs.replace(client.get_round(item.version), shards=[]) for item in status.rounds]
+    summaries = [client.get_round(item.version) for item in status.rounds]
     return {"started_at": started_at, "seconds": seconds, "status": status, "summaries": summaries, "model": model}
 
 
@@ -47,31 +46,41 @@ def format_result(result):
     status, model = result["status"], result["model"]
     kinds = "".join(item.kind[0] for item in status.rounds)
     outcome = f"coverage {model.coverage:.4f}" if model else status.reason
-    return f"{status.snapshot}: {status.state} in {result['seconds']:.1f} s, rounds {kinds}, {outcome}"
+    return (
+        f"{status.snapshot} {result['label']}: {status.state} in {result['seconds']:.1f} s, rounds {kinds}, {outcome}"
+    )
 
 
-def main():
+def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("host")
-    parser.add_argument("--hours", type=int, nargs="+", help="default: all")
-    parser.add_argument("--passes", type=int, default=1, help="each further pass over the hours changes l2")
-    parser.add_argument("--start-timeout-seconds", type=float, default=60)
+    parser.add_argument("name", metavar="SERIES")
+    parser.add_argument("labels", nargs="+", help="one for each retrain; the report groups the times by label")
+    parser.add_argument("--repeat", type=int, default=1, help="passes over the labels")
+    parser.add_argument("--settings", type=json.loads, default={}, help="further keys of the request, as JSON")
+    parser.add_argument("--pause-seconds", type=float, default=3, help="between retrains, for renewal and eviction")
+    parser.add_argument("--start-timeout-seconds", type=float, default=60, help="of the wait for all nodes")
     parser.add_argument("--timeout-seconds", type=float, default=300)
-    arguments = parser.parse_args()
-    plan = load_plan(arguments.directory)
-    client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds)
-    status = wait_for_workers(client, plan.spec.shard_count, arguments.start_timeout_seconds)
-    print(f"leader {status.leader}, {len(status.workers)} workers", flush=True)
+    return parser.parse_args()
+
+
+def main():
+    arguments = parse_arguments()
+    plan, name = load_plan(arguments.directory), arguments.name
+    client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds, model=name)
+    worker_count = sum(machine.worker_count for machine in plan.machines.values())
+    settings = {"window": plan.series[name].window} | arguments.settings
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
-    for pass_index in range(arguments.passes):
-        settings = {"l2": 1e-6 * (1 + pass_index / 1000), "allow_older": True} if pass_index else {}
-        for hour in arguments.hours or range(plan.hour_count):
-            result = run_retrain(client, plan, hour, settings, arguments.timeout_seconds)
-            with (log_directory / "retrains.log").open("ab") as file:
-                file.write(msgspec.json.encode(result) + b"\n")
-            print(format_result(result), flush=True)
+    for label, hour in zip(arguments.labels * arguments.repeat, itertools.count(find_next_hour(client, plan, name))):
+        status = wait_for_workers(client, worker_count, arguments.start_timeout_seconds)
+        result = run_retrain(client, get_snapshot_name(name, hour), settings, arguments.timeout_seconds)
+        result |= {"label": label, "leader": status.leader, "worker_count": len(status.workers)}
+        with (log_directory / "retrains.log").open("ab") as file:
+            file.write(msgspec.json.encode(result) + b"\n")
+        print(format_result(result), flush=True)
+        time.sleep(arguments.pause_seconds)
 
 
 if __name__ == "__main__":
