@@ -1,6 +1,7 @@
 """What the state machines report. These are served as JSON by the HTTP API."""
 
 import enum
+from typing import Self
 
 import msgspec
 
@@ -24,7 +25,7 @@ class RetrainState(enum.StrEnum):
     FAILED = "failed"
 
 
-class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
+class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     exponent: float
     """1 is the paper's estimator, 0 the plain mean."""
     effective_sample_size: float
@@ -32,6 +33,8 @@ class WeightDiagnostics(msgspec.Struct, frozen=True, kw_only=True):
     largest_weight: float
     log_determinant_range: float
     log_determinant_deviation: float
+    blend: float | None = None
+    """Only in the rounds of release 0.1.0."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -74,6 +77,17 @@ class Metrics(msgspec.Struct, frozen=True, kw_only=True):
     normalized_entropy: float | None
     calibration: float | None
     auc: float | None
+
+
+class Evaluation(Metrics, frozen=True, kw_only=True):
+    """A model's metrics, with the rows that they were measured on."""
+
+    row_count: int
+    click_rate: float
+
+    @classmethod
+    def from_metrics(cls, metrics: Metrics, row_count: int, click_rate: float) -> Self:
+        return cls(**msgspec.structs.asdict(metrics), row_count=row_count, click_rate=click_rate)
 
 
 class Comparison(msgspec.Struct, frozen=True, kw_only=True):
