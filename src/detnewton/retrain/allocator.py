@@ -7,6 +7,7 @@ in the pool. See journal/rebalancing.md.
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 
@@ -14,13 +15,14 @@ from detnewton.formats.reports import MoveCause
 from detnewton.formats.splits import Split
 from detnewton.retrain.assignment import Pool, plan_assignment
 from detnewton.retrain.balancing import Balancer
-from detnewton.retrain.projection import Projection
+from detnewton.retrain.liveness import SILENCE_SECONDS
+from detnewton.retrain.projection import MIN_GAIN_SECONDS, REACTION_SECONDS, Projection
 from detnewton.retrain.readers import MAX_ATTEMPT_COUNT, Readers
+from detnewton.retrain.stealing import plan_steals
 from detnewton.retrain.workers import Worker
 
-_MIN_GAIN_SECONDS = 0.3
-_MIN_GAIN_SHARE = 0.15
-"""A worker is relieved if that ends its round earlier by `_MIN_GAIN_SECONDS` and by this share of the round."""
+_DRAINED_SLOWNESS = 4.0
+"""A worker that is this slow loses even its loaded splits. Sound machines were seen to differ by a factor of 3."""
 _RECONNECT_SECONDS = 2.0
 """When most readers of a file disconnect, the cause is probably a relay, and their splits stay for this long."""
 
@@ -114,35 +116,18 @@ class Allocator:
             orphans = [index for index in self._unowned.union(lost) if len(filter_readers.get_readers(index))]
         if not orphans:
             return []
-        balancer = self._create_balancer(projection, filter_readers)
-        for index in sorted(orphans, key=lambda index: (-self._table.columns.byte_counts[index], index)):
-            balancer.assign_split(index)
-        recipients = set(balancer.owners.values())
-        balancer.relieve_workers(recipients, self._compute_even_time(balancer.finish_times, projection))
-        return self._apply_moves(balancer.owners, causes)
+        return self._apply_moves(self._spread_splits(orphans, projection, filter_readers).owners, causes)
 
-    def rebalance_workers(self, projection: Projection, elapsed_seconds: float) -> list[Move]:
-        """Spread the unfinished splits of the workers that would finish well after their peers."""
-        finish_times = projection.finish_times
-        even_time = self._compute_even_time(finish_times, projection)
-        min_gain = max(_MIN_GAIN_SECONDS, _MIN_GAIN_SHARE * (elapsed_seconds + even_time))
-        earliest_times = projection.least_slowness * projection.remaining_work
-        filter_readers, stragglers = _ReaderFilter(self._readers), []
-        for worker in (self._workers[index] for index in np.flatnonzero(earliest_times > even_time + min_gain)):
-            groups = map(filter_readers.get_readers, self._list_movable_splits(worker.index))
-            distinct_groups = {id(group): group for group in groups if len(group)}.values()
-            if any(
-                np.quantile(finish_times[g], 0.25, method="lower") < earliest_times[worker.index] - min_gain
-                for g in distinct_groups
-            ):
-                stragglers.append(worker.index)
-        if not stragglers:
-            return []
-        balancer = self._create_balancer(projection, filter_readers)
-        balancer.relieve_workers(stragglers, even_time)
-        if not (balancer.finish_times[stragglers] < finish_times[stragglers] - min_gain).any():
-            return []
-        return self._apply_moves(balancer.owners, {})
+    def rebalance_workers(self, projection: Projection) -> list[Move]:
+        """Drain the workers that are far slower than their peers, or else let those about to finish steal splits."""
+        is_slow = projection.least_slowness > _DRAINED_SLOWNESS
+        for worker in (self._workers[index] for index in np.flatnonzero(is_slow)):
+            has_evidence = worker.workload.busy_seconds >= SILENCE_SECONDS and not worker.has_answered
+            if has_evidence and (moves := self._drain_worker(worker, projection, is_slow)):
+                return moves
+        get_readers, byte_counts = _ReaderFilter(self._readers).get_readers, self._table.columns.byte_counts
+        list_splits = partial(self._list_movable_splits, projection)
+        return self._apply_moves(plan_steals(self._workers, projection, byte_counts, get_readers, list_splits), {})
 
     def commit_changes(self, now: float) -> list[Worker]:
         """Give each worker whose splits have changed its next allocation, and return those workers."""
@@ -258,18 +243,46 @@ class Allocator:
         )
         return float(finish_times @ speeds / speeds.sum()) if speeds.any() else 0.0
 
-    def _list_movable_splits(self, worker_index: int) -> list[int]:
+    def _list_movable_splits(self, projection: Projection, worker_index: int) -> list[int]:
+        """Return the splits that the worker will not have begun to read by the time that it learns of a move."""
         worker = self._workers[worker_index]
-        unfinished = [] if worker.has_answered else worker.splits[worker.workload.done_count :]
-        return [index for index in unfinished if self._owners.get(index) is worker and index not in worker.failures]
+        further_work = REACTION_SECONDS / (projection.least_slowness[worker_index] or 1.0)
+        count = worker.workload.count_started_splits(further_work, projection.compute_cost, projection.load_cost)
+        return [
+            index
+            for index in ([] if worker.has_answered else worker.splits[count:])
+            if self._owners.get(index) is worker
+            and index not in worker.failures
+            and index not in worker.resident_splits
+        ]
+
+    def _drain_worker(self, worker: Worker, projection: Projection, is_slow: np.ndarray) -> list[Move]:
+        """Move all its splits that others can read, if they would be done with them before it is."""
+        filter_readers = _ReaderFilter(self._readers, is_excluded=is_slow)
+        splits = [i for i in worker.splits if self._owners.get(i) is worker and len(filter_readers.get_readers(i))]
+        if not splits:
+            return []
+        balancer = self._spread_splits(splits, projection, filter_readers)
+        end_time = balancer.finish_times[list(balancer.owners.values())].max()
+        is_faster = end_time + MIN_GAIN_SECONDS < projection.earliest_times[worker.index]
+        return self._apply_moves(balancer.owners, {}) if is_faster else []
+
+    def _spread_splits(self, splits: list[int], projection: Projection, filter_readers: "_ReaderFilter") -> Balancer:
+        balancer = self._create_balancer(projection, filter_readers)
+        for index in sorted(splits, key=lambda index: (-self._table.columns.byte_counts[index], index)):
+            balancer.assign_split(index)
+        balancer.finish_times[[self._owners[index].index for index in splits if index in self._owners]] = 0.0
+        even_time = self._compute_even_time(balancer.finish_times, projection)
+        balancer.relieve_workers(set(balancer.owners.values()), even_time + REACTION_SECONDS)
+        return balancer
 
     def _create_balancer(self, projection: Projection, filter_readers: "_ReaderFilter") -> Balancer:
         return Balancer(
-            finish_times=projection.finish_times,
-            slowness=projection.slowness,
+            finish_times=projection.ready_times.copy(),
+            slowness=np.maximum(projection.slowness, 1.0),
             get_readers=filter_readers.get_readers,
             get_holders=self._holders.__getitem__,
-            list_movable_splits=self._list_movable_splits,
+            list_movable_splits=partial(self._list_movable_splits, projection),
             byte_counts=np.maximum(self._table.columns.byte_counts, 1.0),
             compute_cost=projection.compute_cost,
             load_cost=projection.load_cost,
@@ -304,11 +317,11 @@ class Allocator:
 class _ReaderFilter:
     """The pool's readers of each split that could take it at one moment."""
 
-    def __init__(self, readers: Readers, tries_silent: bool = False) -> None:
+    def __init__(self, readers: Readers, tries_silent: bool = False, is_excluded: np.ndarray | None = None) -> None:
         self._readers = readers
         # A silent worker without splits owes no message, so only a new allocation can show that it has returned.
         flags = [w.is_usable and (not w.is_silent or (tries_silent and not w.splits)) for w in readers.workers]
-        self._is_eligible = np.array(flags, bool)
+        self._is_eligible = np.array(flags, bool) & (True if is_excluded is None else ~is_excluded)
         self._groups: dict[tuple[int, ...], np.ndarray] = {}
 
     def get_readers(self, index: int) -> np.ndarray:

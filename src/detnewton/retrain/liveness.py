@@ -9,14 +9,12 @@ import numpy as np
 
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.messages import PROGRESS_INTERVAL_SECONDS
-from detnewton.retrain.projection import Projection, compute_lower_median
+from detnewton.retrain.projection import MAX_SLOWNESS, Projection, compute_lower_median
 from detnewton.retrain.readers import Readers
 from detnewton.retrain.round import Round
 from detnewton.retrain.workers import Worker
 
 SILENCE_SECONDS = 5 * PROGRESS_INTERVAL_SECONDS
-MAX_SLOWNESS = 2.0
-"""A round waits for a worker that advances at no less than half of the median worker's speed."""
 
 
 class SplitStatus(enum.IntEnum):

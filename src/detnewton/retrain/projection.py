@@ -7,6 +7,13 @@ import numpy as np
 
 from detnewton.retrain.workers import Worker
 
+MAX_SLOWNESS = 2.0
+"""A round waits for a worker that advances at no less than half of the median worker's speed."""
+REACTION_SECONDS = 0.5
+"""From a worker's progress to the arrival of the allocation that follows from it: a report, a check, a round trip."""
+MIN_GAIN_SECONDS = 0.3
+"""A move for speed must end the owner's round earlier by this much."""
+
 _COMPUTE_TO_LOAD_RATIO = 0.1
 """Assumed in the round that measures the load cost, in which the two cannot be told apart."""
 _DEFAULT_LOAD_COST = 1e-9
@@ -23,6 +30,12 @@ class Projection:
     """If the row group in progress were about to finish. Only this is evidence against a worker."""
     remaining_work: np.ndarray
     """In seconds at a slowness of 1."""
+    ready_times: np.ndarray
+    """When it could start on further splits. One that has answered by then must first repeat its work."""
+
+    @property
+    def earliest_times(self) -> np.ndarray:
+        return np.asarray(self.least_slowness * self.remaining_work)
 
     @property
     def finish_times(self) -> np.ndarray:
@@ -35,11 +48,14 @@ class CostModel:
     def __init__(self) -> None:
         self._load_cost = _DEFAULT_LOAD_COST
         self._compute_cost = _COMPUTE_TO_LOAD_RATIO * _DEFAULT_LOAD_COST
+        self._min_compute_cost = 0.0
         self._is_load_cost_final = False
         self._has_measured = False
 
-    def start_request(self) -> None:
+    def start_request(self, is_repeated: bool) -> None:
+        """Most workers answer a repeated request from their caches, which does not show the cost of computing."""
         self._is_load_cost_final = self._has_measured
+        self._min_compute_cost = self._compute_cost if is_repeated else 1e-3 * self._load_cost
 
     def project_workers(self, workers: list[Worker]) -> Projection:
         """Also store each measured slowness in its worker, for the rounds in which it has not reported yet."""
@@ -65,13 +81,16 @@ class CostModel:
         for index in np.flatnonzero(is_measured).tolist():
             workers[index].slowness = float(least_slowness[index])
         remaining_work = np.maximum(costs @ (total - done), 0.0)
-        return Projection(self._compute_cost, self._load_cost, slowness, least_slowness, remaining_work)
+        finish_times = slowness * remaining_work
+        will_have_answered = is_measured & (finish_times < REACTION_SECONDS)
+        ready_times = finish_times + will_have_answered * (2 * REACTION_SECONDS + self._compute_cost * total[0])
+        return Projection(self._compute_cost, self._load_cost, slowness, least_slowness, remaining_work, ready_times)
 
     def _update_costs(self, busy_seconds: np.ndarray, done_bytes: np.ndarray, loaded_bytes: np.ndarray) -> None:
         self._has_measured = True
         if self._is_load_cost_final:
             compute_cost = compute_lower_median((busy_seconds - self._load_cost * loaded_bytes) / done_bytes)
-            self._compute_cost = max(compute_cost, 1e-3 * self._load_cost)
+            self._compute_cost = max(compute_cost, self._min_compute_cost)
         else:
             self._load_cost = compute_lower_median(busy_seconds / (loaded_bytes + _COMPUTE_TO_LOAD_RATIO * done_bytes))
             self._compute_cost = _COMPUTE_TO_LOAD_RATIO * self._load_cost

@@ -76,7 +76,7 @@ class RoundSupervisor:
         if report.loaded:
             self.allocator.record_loads(worker, report.loaded)
         round_number, done_bytes = self.round.number if self.round else 0, worker.workload.done_bytes
-        worker.record_progress(report, round_number)
+        worker.record_progress(report, round_number, now)
         if report.round_number == round_number:
             self._liveness.record_response(worker, now)
         if worker.workload.done_bytes > done_bytes and not worker.is_blocked:
@@ -147,7 +147,7 @@ class RoundSupervisor:
         moves = self.allocator.update_owners(projection, now)
         if not moves and now >= self._rebalance_time:
             self._rebalance_time = now + PROGRESS_INTERVAL_SECONDS / 2
-            moves = self.allocator.rebalance_workers(projection, now - current.request_time)
+            moves = self.allocator.rebalance_workers(projection)
         self.reporter.record_moves(current, moves, now)
         self._send_allocations(current, now)
         return self._liveness.classify_splits(current, projection, now)
@@ -183,7 +183,7 @@ class RoundSupervisor:
             self.measurements.add_splits(is_absent & self._table.columns.is_active, now)
 
     def _send_request(self, current: Round, now: float) -> None:
-        self._costs.start_request()
+        self._costs.start_request(is_repeated=current.reopen_count > 0)
         self._liveness.start_request(now)
         self.round_wait = RoundWait(self._timing, current.state.plan.is_awaited, now)
         for worker in self._readers.workers:

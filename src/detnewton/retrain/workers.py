@@ -48,6 +48,16 @@ class Workload:
         self._load_bounds = [0.0, *accumulate(load_sizes)]
         self.done_bytes = min(self.done_bytes, self._bounds[-1])
 
+    def count_started_splits(self, further_work: float, compute_cost: float, load_cost: float) -> int:
+        """Return how many splits will have been started after `further_work`, in the unit of the costs."""
+        done_bytes, loaded_bytes, _, _ = self.measure_progress()
+        limit = further_work + compute_cost * done_bytes + load_cost * loaded_bytes
+
+        def compute_work(count: int) -> float:
+            return compute_cost * self._bounds[count] + load_cost * self._load_bounds[count]
+
+        return bisect.bisect_left(range(len(self._bounds) - 1), limit, key=compute_work)
+
     def measure_progress(self) -> tuple[float, float, float, float]:
         """Return the pair that is done, then the pair that may be done without having been reported yet."""
         count, bounds, load_bounds = self.done_count, self._bounds, self._load_bounds
@@ -84,7 +94,11 @@ class Worker:
         self.has_answered = False
         self.slowness = 1.0
         """Its time for a given amount of work as a multiple of the median worker's, when it was last measured."""
+        self.first_byte_count = 0.0
+        """Of its first allocation that had splits."""
         self._byte_counts: list[float] = []
+        self._allocation_byte_counts: list[float] = []
+        self._idle_until = -math.inf
         self._reported_byte_count = 0
 
     @property
@@ -112,10 +126,14 @@ class Worker:
             self.announced_splits, self.failures, self.has_answered = set(), {}, False
 
     def set_splits(self, splits: list[int], byte_counts: list[float], now: float) -> None:
+        if not self.splits:
+            self._idle_until = now
         self.splits, self._byte_counts = splits, byte_counts
         self.allocations.append(splits)
         self.workload.splits_to_load.update(index for index in splits if index not in self.resident_splits)
         self.workload.set_splits(splits, byte_counts)
+        self._allocation_byte_counts.append(self.workload.total[0])
+        self.first_byte_count = self.first_byte_count or self.workload.total[0]
         self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
 
     def start_request(self, now: float) -> None:
@@ -130,20 +148,19 @@ class Worker:
     def record_message(self, now: float) -> None:
         self.is_silent, self.silent_since = False, now if self.splits and not self.has_answered else math.inf
 
-    def record_progress(self, report: WorkerProgress, round_number: int) -> None:
+    def record_progress(self, report: WorkerProgress, round_number: int, now: float) -> None:
         # The count starts again in a new process.
         previous_count = self._reported_byte_count if report.read_byte_count >= self._reported_byte_count else 0
         self.read_byte_count += report.read_byte_count - previous_count
         self._reported_byte_count = report.read_byte_count
-        is_current = report.round_number == round_number and report.allocation_number in (None, len(self.allocations))
-        if (
-            is_current
-            and not self.has_answered
-            and 0 <= report.completed_share <= 1 + 1e-9
-            and report.busy_seconds >= 0
-        ):
-            self.workload.done_bytes = min(report.completed_share, 1.0) * self.workload.total[0]
-            self.workload.busy_seconds, self.workload.has_report = report.busy_seconds, True
+        # Allocations change at their ends, so a report on an earlier one still shows how many bytes are done.
+        number = len(self.allocations) if report.allocation_number is None else report.allocation_number
+        is_current = report.round_number == round_number and 0 < number <= len(self.allocations)
+        is_valid = 0 <= report.completed_share <= 1 + 1e-9 and report.busy_seconds >= 0
+        if is_current and is_valid and not self.has_answered:
+            workload, byte_count = self.workload, self._allocation_byte_counts[number - 1]
+            workload.done_bytes = min(report.completed_share * byte_count, workload.total[0])
+            workload.busy_seconds, workload.has_report = min(report.busy_seconds, now - self._idle_until), True
 
     def record_answer(self, response_seconds: float) -> None:
         if not self.has_completed:
