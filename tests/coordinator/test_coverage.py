@@ -194,9 +194,10 @@ def test_cause_of_a_dropped_shard_is_in_the_result(tmp_path, start_cluster):
     write_columns(tmp_path / "data/hour-1/bad.parquet", build_columns(100) | {"x1": [None, *[1.0] * 99]})
     cluster = start_cluster(tmp_path / "data", replica_count=1)
     connection = ["--state-directory", cluster.state_directory]
-    result = run_command("retrain", "hour-1", "--wait", "--json", *connection)
-    assert result.returncode == 0, result.stderr
-    assert "column 'x1', row 1: the cell is null" in result.stdout
+    for options in (["--json"], []):
+        result = run_command("retrain", "hour-1", "--wait", *options, *connection)
+        assert result.returncode == 0, result.stderr
+        assert "column 'x1', row 1: the cell is null" in result.stdout
     model = Model.decode_json(run_command("model", "get", *connection).stdout)
     assert model.missing_shards == ["bad"]
     assert compute_model_gap(model, paths) <= 1e-8

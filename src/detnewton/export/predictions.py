@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
+from detnewton.data.encoded_columns import encode_span
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, open_table
@@ -55,9 +56,10 @@ def find_input_files(input_path: str) -> list[DataFile]:
 
 def open_input(model: Model, file: DataFile, *, keep_empty_rows: bool) -> tuple[TableFile, list[str]]:
     """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
-    table, input_columns = open_table(file, keep_empty_rows=keep_empty_rows), [name for name, _ in model.list_terms()]
-    check_columns(table, input_columns)
-    return table, input_columns
+    table = open_table(file, keep_empty_rows=keep_empty_rows)
+    numeric_names, categorical_names = model.list_input_columns()
+    check_columns(table, numeric_names, categorical_names)
+    return table, numeric_names + categorical_names
 
 
 def create_executor() -> Executor:
@@ -65,7 +67,7 @@ def create_executor() -> Executor:
 
 
 def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:
-    terms = model.list_terms()
+    terms, span = model.list_terms(), encode_span(span, model.encoding)
     tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
     return sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
-from detnewton.model import Model
+from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.update import Update, apply_round
@@ -128,6 +128,8 @@ class ClosedRound:
             missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
             retrain_id=checkpoint.retrain_id,
             row_count=count_training_rows(table, self.round.included_splits),
+            encoding=checkpoint.encoding,
+            format_version=ENCODED_FORMAT_VERSION if checkpoint.encoding else MODEL_FORMAT_VERSION,
         )
 
     def _build_summary(self, update: Update, version: int) -> RoundSummary:
@@ -155,5 +157,6 @@ class ClosedRound:
             worker_count=len(self.inputs.responses),
             read_byte_counts=self.read_byte_counts,
             moved_split_count=self.round.moved_split_count,
+            moves=self.round.moves,
             reopen_count=self.round.reopen_count,
         )
