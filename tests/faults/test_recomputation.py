@@ -58,6 +58,8 @@ def test_p5_renewal_and_rounds_of_a_pool_match(tmp_path):
         def has_renewal():
             return any(entry["is_renewal"] for entry, *_ in Archive(tmp_path).read_entries().values())
 
+        # Unlike shards are pooled, and a pooled retrain needs no renewal.
+        trial.cluster.snapshots.write_contents(region_count=1)
         trial.start_retrains()
         await wait_until(has_renewal, "a renewal is saved", 0.5)
 
@@ -76,7 +78,6 @@ def test_p5_renewal_and_rounds_of_a_pool_match(tmp_path):
         pytest.param(
             ["--l2=1e-14", "--l1=1e-9"],
             {"float64 basis", "l1"},
-            marks=pytest.mark.xfail(strict=True, reason="with nearly equal columns, the l1 step has the error 2e-6"),
         ),
     ],
     ids=["one_group", "l1", "float64_basis", "l1_in_float64_basis"],
