@@ -7,6 +7,7 @@ import argparse
 import itertools
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -15,6 +16,7 @@ from benchmarks.deployment.plan import create_client, get_snapshot_name, load_pl
 from detnewton.formats.reports import RetrainState
 
 LISTED_RETRAIN_COUNT = 100
+MODEL_POLL_SECONDS = 30
 
 
 def wait_for_workers(client, expected_count, timeout_seconds):
@@ -34,10 +36,16 @@ def find_next_hour(client, plan, name):
 
 
 def run_retrain(client, snapshot, settings, timeout_seconds):
+    """The model is read as a server would read it, by a long poll."""
+    version = max((item.version for item in client.list_versions(limit=1, published_only=True)), default=0)
     started_at = time.time()
-    status = client.wait_for_retrain(client.submit_retrain(snapshot, **settings), timeout_seconds=timeout_seconds)
-    model = client.get_model() if status.state is RetrainState.PUBLISHED else None
-    seconds = time.time() - started_at
+    retrain_id, model = client.submit_retrain(snapshot, **settings), None
+    with ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(client.wait_for_retrain, retrain_id, timeout_seconds=timeout_seconds)
+        while model is None and not (outcome.done() and outcome.result().state is not RetrainState.PUBLISHED):
+            model = client.wait_for_model(version, timeout_seconds=MODEL_POLL_SECONDS)
+        seconds = time.time() - started_at
+    status = outcome.result()
     summaries = [client.get_round(item.version) for item in status.rounds]
     return {"started_at": started_at, "seconds": seconds, "status": status, "summaries": summaries, "model": model}
 

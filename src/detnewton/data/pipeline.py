@@ -38,6 +38,8 @@ _REMOTE_BUFFER_BYTES = 32 * 2**20
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
+_HEADROOM_SHARE = 0.25
+"""Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
 
@@ -166,6 +168,16 @@ class SplitPipeline:
                     completed += allocated.split.byte_count * allocated.compute_completed_share()
                 is_in_order &= allocated not in self._incomplete
             return min(completed / (sum(s.split.byte_count for s in splits) or 1.0), 1.0)
+
+    def prepare_headroom(self) -> None:
+        """Fault in spare pages for the splits that may be taken over in the next retrain. Return when work arrives."""
+        while not is_memory_scarce():
+            with self._condition:
+                chunks = (rows for s in self._splits.values() if s.cached for rows in s.cached.chunks.values())
+                target = min(self.memory_limit, round((1 + _HEADROOM_SHARE) * sum(rows.byte_count for rows in chunks)))
+                max_spare_bytes = 0 if self._scan or self._loading else target - self._cache.used_byte_count
+            if not self._cache.memory.grow_spare_bytes(max_spare_bytes):
+                return
 
     def start_scan(self) -> Scan:
         with self._condition:

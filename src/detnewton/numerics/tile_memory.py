@@ -18,6 +18,13 @@ _HUGE_PAGE_BYTES = 2 * 2**20
 _MIN_ROUNDED_BYTES = 16 * _HUGE_PAGE_BYTES
 
 
+def _create_mapping(byte_count: int) -> mmap.mmap:
+    mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return mapping
+
+
 class TileMemory:
     """Creates one memory mapping for each array, and takes it back when the array is no longer referenced.
 
@@ -49,12 +56,21 @@ class TileMemory:
                 self._release_bytes(byte_count - len(mapping))
                 mapping.resize(byte_count)
             else:
-                mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
-                with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
-                    mapping.madvise(mmap.MADV_HUGEPAGE)
+                mapping = _create_mapping(byte_count)
         cells = np.frombuffer(mapping, np.float32, cell_count)
         weakref.finalize(cells.base, self._returned.append, mapping)
         return cells.reshape(shape)
+
+    def grow_spare_bytes(self, max_byte_count: int) -> bool:
+        """Fault in one more mapping. Return False instead if the spare pages would exceed `max_byte_count`."""
+        with self.lock:
+            self._collect_mappings()
+            if self._spare_byte_count + _MIN_ROUNDED_BYTES > max_byte_count:
+                return False
+        mapping = _create_mapping(_MIN_ROUNDED_BYTES)
+        np.frombuffer(mapping, np.uint8)[:: mmap.PAGESIZE] = 0
+        self._returned.append(mapping)
+        return True
 
     def limit_spare_bytes(self, max_byte_count: int) -> None:
         with self.lock:

@@ -13,6 +13,9 @@ SHARED_CURVATURE = 0.004
 which is singular if the group lacks a column. The leader subtracts it again."""
 _MIN_SAMPLE_SIZE = 500_000
 _MIN_SAMPLING_RATE = 0.25
+_FULL_SAMPLE_WORKER_COUNT = 8
+_MIN_SAMPLE_SHARE = 0.4
+"""More workers average out more noise, so their samples shrink, to no less than this share."""
 _ORDINARY_LEVERAGE = 1e5
 """Over the mean curvature. Rows up to this leverage do not limit the convergence check, and need no exact figure."""
 _MAX_LOST_LEVERAGE = 0.01
@@ -45,6 +48,7 @@ class LocalHessianSum:
         basis = model.frame.basis
         # Determinant weights stay usable with a few times dimension squared rows in each estimate.
         sample_size = max(_MIN_SAMPLE_SIZE, 4 * model.dimension**2)
+        sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / model.frame.worker_count))
         self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
         self.builder = HessianBuilder(
             basis.origins if model.is_precise else basis.centers,
@@ -52,7 +56,7 @@ class LocalHessianSum:
             model.transform if model.is_precise else None,
             model.solver.inverse_factor,
             self._leverage_limit,
-            max(_MIN_SAMPLING_RATE, sample_size / max(row_count, 1)) if is_sampled else 1.0,
+            sample_share * max(_MIN_SAMPLING_RATE, sample_size / max(row_count, 1)) if is_sampled else 1.0,
             row_count,
         )
         self._max_entry = np.inf if model.is_precise else _MAX_ENTRY

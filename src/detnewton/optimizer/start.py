@@ -114,7 +114,13 @@ def build_frame(
         basis = reference.basis if reference.transform is not None else replace(reference.basis, origins=basis.origins)
     else:
         reference = None
-    frame = Frame(basis=basis, penalty=penalty, group_shares=dict.fromkeys(groups, 0.0), mean_curvature=mean_curvature)
+    frame = Frame(
+        basis=basis,
+        penalty=penalty,
+        group_shares=dict.fromkeys(groups, 0.0),
+        mean_curvature=mean_curvature,
+        worker_count=len(responses.workers),
+    )
     method = get_method(state.settings)
     if method.always_pools:
         pooling_reason = "l1 is set" if state.settings.l1 else f"curvature is {state.settings.curvature}"

@@ -78,6 +78,8 @@ class Frame(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Each site's share of the sample weight; or only "", if all workers hold like samples."""
     mean_curvature: float
     """At the cold start. Without a reference blob, the reference is this multiple of the identity."""
+    worker_count: int = 1
+    """Of the starting round."""
 
     def get_group(self, site: str) -> str:
         return site if site in self.group_shares else min(self.group_shares)

@@ -129,6 +129,16 @@ class Allocator:
         list_splits = partial(self._list_movable_splits, projection)
         return self._apply_moves(plan_steals(self._workers, projection, byte_counts, get_readers, list_splits), {})
 
+    def shed_excess(self, projection: Projection) -> list[Move]:
+        """Before a request: where files have few readers, those that a lost worker has overloaded pass splits on."""
+        even_time = self._compute_even_time(projection.finish_times, projection)
+        late_workers = np.flatnonzero(projection.finish_times > even_time + 2 * REACTION_SECONDS).tolist()
+        if not (overloaded := [index for index in late_workers if self._workers[index].is_overloaded]):
+            return []
+        balancer = self._create_balancer(projection, _ReaderFilter(self._readers))
+        balancer.relieve_workers(overloaded, even_time + REACTION_SECONDS)
+        return self._apply_moves(balancer.owners, {})
+
     def commit_changes(self, now: float) -> list[Worker]:
         """Give each worker whose splits have changed its next allocation, and return those workers."""
         changes, self._changed_splits = self._changed_splits, {}
@@ -244,16 +254,15 @@ class Allocator:
         return float(finish_times @ speeds / speeds.sum()) if speeds.any() else 0.0
 
     def _list_movable_splits(self, projection: Projection, worker_index: int) -> list[int]:
-        """Return the splits that the worker will not have begun to read by the time that it learns of a move."""
+        """Return the splits that the worker will not have begun by the time that it learns of a move."""
         worker = self._workers[worker_index]
-        further_work = REACTION_SECONDS / (projection.least_slowness[worker_index] or 1.0)
+        further_work = worker.workload.has_report * REACTION_SECONDS / (projection.least_slowness[worker_index] or 1.0)
         count = worker.workload.count_started_splits(further_work, projection.compute_cost, projection.load_cost)
+        kept_splits = () if worker.is_overloaded else worker.resident_splits
         return [
             index
             for index in ([] if worker.has_answered else worker.splits[count:])
-            if self._owners.get(index) is worker
-            and index not in worker.failures
-            and index not in worker.resident_splits
+            if self._owners.get(index) is worker and index not in worker.failures and index not in kept_splits
         ]
 
     def _drain_worker(self, worker: Worker, projection: Projection, is_slow: np.ndarray) -> list[Move]:

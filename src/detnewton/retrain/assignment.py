@@ -22,6 +22,8 @@ _LARGE_ROW_GROUP_BYTES = 16 * 2**20
 _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.15
 """Of a worker's bytes to its fair share."""
+_MAX_CACHED_LOAD_RATIO = 1.35
+"""The same for splits that it has cached. Those that it stole in an earlier retrain must not be read again."""
 _MEMORY_PER_FILE_BYTE = 2.0
 _HASHED_SPLIT_COUNT = 256
 
@@ -158,7 +160,7 @@ class _Planner:
         holders, loads = self._pool.holders, [0.0] * len(self._shares)
         is_newest_cached = any(split.file.age == 0 and split in holders for split in splits)
         reserved = 0.0 if is_newest_cached else self._age_shares.get(0, 0.0)
-        rooms = (_MAX_LOAD_RATIO * self._shares - reserved).tolist()
+        rooms = (_MAX_CACHED_LOAD_RATIO * self._shares - reserved).tolist()
         reader_sets = {key: set(group.tolist()) for key, group in self._groups.items()} if holders else {}
         cached = [split for split in splits if split in holders]
         for split in sorted(cached, key=lambda split: (len(holders[split]), split.file.age)):

@@ -9,7 +9,8 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.allocator import Move
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.exclusion import ExclusionPolicy
-from detnewton.retrain.liveness import MAX_SLOWNESS, SplitStatus
+from detnewton.retrain.liveness import SplitStatus
+from detnewton.retrain.projection import MAX_SLOWNESS
 from detnewton.retrain.readers import Readers
 from detnewton.retrain.round import Round
 from detnewton.retrain.workers import Worker

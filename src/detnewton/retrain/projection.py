@@ -16,6 +16,8 @@ MIN_GAIN_SECONDS = 0.3
 
 _COMPUTE_TO_LOAD_RATIO = 0.1
 """Assumed in the round that measures the load cost, in which the two cannot be told apart."""
+_HESSIAN_TO_LOAD_RATIO = 0.4
+"""Assumed until the first report in a round with new Hessians."""
 _DEFAULT_LOAD_COST = 1e-9
 
 
@@ -52,9 +54,11 @@ class CostModel:
         self._is_load_cost_final = False
         self._has_measured = False
 
-    def start_request(self, is_repeated: bool) -> None:
+    def start_request(self, is_repeated: bool, has_hessian: bool) -> None:
         """Most workers answer a repeated request from their caches, which does not show the cost of computing."""
         self._is_load_cost_final = self._has_measured
+        if not is_repeated:
+            self._compute_cost = self._load_cost * (_HESSIAN_TO_LOAD_RATIO if has_hessian else _COMPUTE_TO_LOAD_RATIO)
         self._min_compute_cost = self._compute_cost if is_repeated else 1e-3 * self._load_cost
 
     def project_workers(self, workers: list[Worker]) -> Projection:

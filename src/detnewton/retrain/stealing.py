@@ -12,8 +12,6 @@ from detnewton.retrain.projection import MAX_SLOWNESS, MIN_GAIN_SECONDS, REACTIO
 from detnewton.retrain.workers import Worker
 
 _HORIZON_SECONDS = 2 * REACTION_SECONDS
-_MAX_GROWTH = 1.25
-"""Of a thief's bytes over its first allocation, since they take memory and time in every later round."""
 
 
 def plan_steals(
@@ -31,7 +29,7 @@ def plan_steals(
         return {}
     unit_cost, slowness = projection.compute_cost + projection.load_cost, np.maximum(projection.slowness, 1.0)
     loads = np.array([worker.workload.total[0] for worker in workers])
-    max_loads = _MAX_GROWTH * np.array([worker.first_byte_count for worker in workers])
+    max_loads = np.array([worker.max_byte_count for worker in workers])
     is_behind = owner_times > thief_times[is_thief].min() + MIN_GAIN_SECONDS
     heap = sorted((-owner_times[index], index) for index in np.flatnonzero(is_behind & ~is_thief).tolist())
     candidates = {owner: list_movable_splits(owner) for _, owner in heap}
@@ -48,7 +46,8 @@ def plan_steals(
                 thief = owners[split] = int(thieves[times.argmin()])
                 thief_times[thief], is_thief[thief] = times.min(), times.min() < _HORIZON_SECONDS
                 loads[[thief, owner]] += byte_count, -byte_count
-                saving = projection.least_slowness[owner] * unit_cost * byte_count
+                own_cost = projection.compute_cost if split in workers[owner].resident_splits else unit_cost
+                saving = projection.least_slowness[owner] * own_cost * byte_count
                 heapq.heappush(heap, (negative_time + saving, owner))
                 break
     return owners

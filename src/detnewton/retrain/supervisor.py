@@ -183,12 +183,14 @@ class RoundSupervisor:
             self.measurements.add_splits(is_absent & self._table.columns.is_active, now)
 
     def _send_request(self, current: Round, now: float) -> None:
-        self._costs.start_request(is_repeated=current.reopen_count > 0)
+        self._costs.start_request(current.reopen_count > 0, current.state.plan.is_hessian_new)
         self._liveness.start_request(current.reopen_count > 0, now)
         self.round_wait = RoundWait(self._timing, current.state.plan.is_awaited, now)
         for worker in self._readers.workers:
             worker.start_request(now)
         if not current.is_renewal:
+            moves = self.allocator.shed_excess(self._costs.project_workers(self._readers.workers))
+            self.reporter.record_moves(current, moves, now)
             self._send_allocations(current, now)
             self.reporter.record_statuses(self._rebalance_splits(current, now), now)
         request = current.collector.request

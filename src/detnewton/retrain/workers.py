@@ -12,6 +12,8 @@ from detnewton.retrain.messages import (
     WorkerProgress,
 )
 
+_MAX_GROWTH = 1.25
+"""Of a worker's bytes over its first allocation, since they take memory and time in every later round."""
 _MAX_UNREPORTED_SHARE = 0.125
 """Progress is reported in steps of a row group, which is assumed to be at most this share of an allocation."""
 
@@ -94,8 +96,8 @@ class Worker:
         self.has_answered = False
         self.slowness = 1.0
         """Its time for a given amount of work as a multiple of the median worker's, when it was last measured."""
-        self.first_byte_count = 0.0
-        """Of its first allocation that had splits."""
+        self.max_byte_count = 0.0
+        """It steals no splits beyond this, and gives up even loaded ones if it has had to take more."""
         self._byte_counts: list[float] = []
         self._allocation_byte_counts: list[float] = []
         self._idle_until = -math.inf
@@ -113,6 +115,10 @@ class Worker:
     def is_blocked(self) -> bool:
         """It cannot answer until a failed split loads or is taken from it."""
         return bool(self.failures) and not self.failures.keys().isdisjoint(self.splits)
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.workload.total[0] > self.max_byte_count
 
     @property
     def has_completed(self) -> bool:
@@ -133,7 +139,7 @@ class Worker:
         self.workload.splits_to_load.update(index for index in splits if index not in self.resident_splits)
         self.workload.set_splits(splits, byte_counts)
         self._allocation_byte_counts.append(self.workload.total[0])
-        self.first_byte_count = self.first_byte_count or self.workload.total[0]
+        self.max_byte_count = self.max_byte_count or _MAX_GROWTH * self.workload.total[0]
         self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
 
     def start_request(self, now: float) -> None:
@@ -159,7 +165,8 @@ class Worker:
         is_valid = 0 <= report.completed_share <= 1 + 1e-9 and report.busy_seconds >= 0
         if is_current and is_valid and not self.has_answered:
             workload, byte_count = self.workload, self._allocation_byte_counts[number - 1]
-            workload.done_bytes = min(report.completed_share * byte_count, workload.total[0])
+            # A move can restart its scan, which is no sign of a slow machine.
+            workload.done_bytes = max(workload.done_bytes, min(report.completed_share * byte_count, workload.total[0]))
             workload.busy_seconds, workload.has_report = min(report.busy_seconds, now - self._idle_until), True
 
     def record_answer(self, response_seconds: float) -> None:

@@ -73,8 +73,9 @@ async def _enqueue_retrain(
     before_submit: Callable[[], None] = lambda: None,
 ) -> str:
     retrain_id = retrain.spec.compute_id()
-    expired = None if retrain_id in term.queue.records else await rebuild_expired_record(term.log, retrain_id)
-    head_version = await term.read_head_version()
+    head_version, expired = await term.read_head_version(), None
+    if retrain_id not in term.queue.records:
+        expired = await rebuild_expired_record(term.log, retrain_id, is_head_current=True)
     before_submit()
     published = None
     if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:

@@ -42,6 +42,8 @@ class RetrainQueue:
     def __init__(self, control: ControlState, records: dict[str, RetrainRecord]) -> None:
         self.control = control
         self.records = records
+        self.submitted_inputs: dict[str, RetrainInput] = {}
+        """Of the unfinished retrains that this copy has queued, which can start without reading the store."""
         self._saved_control = encode_stored(control)
         self._writes: dict[str, bytes | None] = {}
         self._newly_finished: list[RetrainRecord] = []
@@ -131,7 +133,7 @@ class RetrainQueue:
         if record.id in control.finished_ids:
             control.finished_ids.remove(record.id)
         self._put_record(record)
-        self._writes[INPUT_PREFIX + record.id] = encoded_input
+        self._writes[INPUT_PREFIX + record.id], self.submitted_inputs[record.id] = encoded_input, retrain
         if is_runnable:
             self._append_runnable(record.id)
         else:
@@ -270,6 +272,7 @@ class RetrainQueue:
         self.control.finished_ids.append(record.id)
         self._put_record(record)
         self._writes[INPUT_PREFIX + record.id] = None
+        self.submitted_inputs.pop(record.id, None)
         while len(self.control.finished_ids) > RETAINED_RECORD_COUNT:
             expired_id = self.control.finished_ids.pop(0)
             del self.records[expired_id]

@@ -84,7 +84,8 @@ class RetrainRunner:
     async def run(self) -> None:
         """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued."""
         term, record = self._term, self.record
-        if (retrain := await read_input(term.store, record.id)) is None:
+        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(term.store, record.id)
+        if retrain is None:
             raise DetnewtonError(f"the store has no input for retrain {record.id}")
         async with run_in_background(self._watch_files(retrain)):
             deferred: Instruction | None = None
@@ -182,8 +183,11 @@ class RetrainRunner:
         """Start the machine, then read what it needs from the data root. It writes nothing, so it may be cancelled."""
         try:
             record = self.record
+            await self._term.read_head_version()
             resume, survey = await asyncio.gather(
-                self._term.log.load_resume_state(record.id, record.after_version, record.model, not record.publish),
+                self._term.log.load_resume_state(
+                    record.id, record.after_version, record.model, not record.publish, is_head_current=True
+                ),
                 self._survey_files(retrain),
             )
             while survey is None:

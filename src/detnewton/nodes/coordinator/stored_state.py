@@ -56,9 +56,11 @@ async def read_record(store: StoreReader, log: VersionLog, retrain_id: str) -> R
     return record if record.resolved_id is None else await read_record(store, log, record.resolved_id)
 
 
-async def rebuild_expired_record(log: VersionLog, retrain_id: str) -> RetrainRecord | None:
+async def rebuild_expired_record(
+    log: VersionLog, retrain_id: str, *, is_head_current: bool = False
+) -> RetrainRecord | None:
     """Rebuild a record from the retrain's last round, which the version log keeps indefinitely."""
-    entry = await log.read_outcome(retrain_id)
+    entry = await log.read_outcome(retrain_id, is_head_current=is_head_current)
     if entry is None or entry.outcome is None or (summary := entry.decode_summary()) is None:
         return None
     record = RetrainRecord(

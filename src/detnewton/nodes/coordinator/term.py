@@ -57,6 +57,7 @@ class Term:
         self._lock = asyncio.Lock()
         self._ended = asyncio.Event()
         self._end_reason = ""
+        self._is_head_confirmed = False
 
     def end(self, reason: str) -> None:
         self._end_reason = self._end_reason or reason
@@ -80,6 +81,10 @@ class Term:
             yield self.queue
 
     async def read_head_version(self) -> int:
+        """Bring the log's head up to date. Only this term saves versions, so only the first call reads the store."""
+        if not self._is_head_confirmed:
+            await self.log.confirm_head()
+            self._is_head_confirmed = True
         return await self.log.get_next_version() - 1
 
     async def save_changes(self) -> None:

@@ -67,13 +67,15 @@ class Worker:
         await run_in_daemon_thread(warm_up_kernels)
         while True:
             self._state_changed.clear()
-            work = self._session.run() if self._session else self._preload_window()
+            work = self._session.run() if self._session else self._prepare_next_retrain()
             await run_until_first_exit(work, self._state_changed.wait())
 
-    async def _preload_window(self) -> None:
+    async def _prepare_next_retrain(self) -> None:
         preload, backoff = self._preload, Backoff()
         while preload is not None and not await self._host.preload_window(preload):
             await asyncio.sleep(backoff.draw_delay())
+        if self._host.identity.shard is None:
+            await run_in_daemon_thread(self._host.pipeline.prepare_headroom)
         await self._state_changed.wait()
 
     def _notify_load_failure(self) -> None:

@@ -88,9 +88,10 @@ class VersionLog:
         oldest = max(newest - min(limit, MAX_PAGE_LENGTH) + 1, 1)
         return [await self._read_entry(version) for version in range(newest, oldest - 1, -1)]
 
-    async def read_outcome(self, retrain_id: str) -> Entry | None:
-        """Return the newest round of `retrain_id` that has an outcome."""
-        await self._follower.confirm_head()
+    async def read_outcome(self, retrain_id: str, *, is_head_current: bool = False) -> Entry | None:
+        """Return the newest round of `retrain_id` that has an outcome. `is_head_current` saves a store read."""
+        if not is_head_current:
+            await self._follower.confirm_head()
         version = await asyncio.to_thread(self._archive.index.read_final_version, retrain_id)
         return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
 
@@ -100,13 +101,19 @@ class VersionLog:
         return version if 1 <= version <= self._follower.head.version else None
 
     async def load_resume_state(
-        self, retrain_id: str, after_version: int = 0, model_name: str = DEFAULT_MODEL, is_candidate: bool = False
+        self,
+        retrain_id: str,
+        after_version: int = 0,
+        model_name: str = DEFAULT_MODEL,
+        is_candidate: bool = False,
+        *,
+        is_head_current: bool = False,
     ) -> ResumeState:
         """Return what the leader needs to start `retrain_id`, or to resume it from a round above `after_version`.
 
         A checkpoint that no replica can supply is omitted: the retrain recomputes what it held.
         """
-        latest = await self.confirm_head()
+        latest = self.get_channel(Channel.HEAD) if is_head_current else await self.confirm_head()
         published = self.get_channel(Channel.PUBLISHED, model_name)
         state = latest.get_state(model_name) if latest else ModelState()
         previous, current = state.published_checkpoint, state.get_checkpoint(is_candidate)
