@@ -26,6 +26,7 @@ from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSummary
+from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
 from detnewton.numerics.sampling import sample_rows
@@ -35,8 +36,6 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 
 _TASK_CELL_COUNT = 2**23
 _BATCH_CELL_COUNT = 2**19
-_ROW_BYTES = 64
-"""A row's label, weight, offset and cached margins."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -102,7 +101,7 @@ class SplitReader:
         with translate_read_errors(self._context):
             self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names), encoding)
         self._columns, self._mismatch = self._plan.indexes, self._plan.mismatch
-        self.row_byte_count = 4 * (self._feature_count + self._plan.wide_column_count) + _ROW_BYTES
+        self.row_byte_count = count_row_bytes(self._feature_count + self._plan.wide_column_count)
         """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
         self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(table.schema))
         # A file that was cut from another one holds out the rows that its source would.

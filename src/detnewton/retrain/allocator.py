@@ -13,6 +13,7 @@ import numpy as np
 
 from detnewton.formats.reports import MoveCause
 from detnewton.formats.splits import Split
+from detnewton.numerics.limits import count_row_bytes
 from detnewton.retrain.assignment import Pool, plan_assignment
 from detnewton.retrain.balancing import Balancer
 from detnewton.retrain.liveness import SILENCE_SECONDS
@@ -127,7 +128,8 @@ class Allocator:
                 return moves
         get_readers, byte_counts = _ReaderFilter(self._readers).get_readers, self._table.columns.byte_counts
         list_splits = partial(self._list_movable_splits, projection)
-        return self._apply_moves(plan_steals(self._workers, projection, byte_counts, get_readers, list_splits), {})
+        owners = plan_steals(self._workers, projection, byte_counts, self._count_free_bytes(), get_readers, list_splits)
+        return self._apply_moves(owners, {})
 
     def shed_excess(self, projection: Projection) -> list[Move]:
         """Before a request: where files have few readers, those that a lost worker has overloaded pass splits on."""
@@ -253,12 +255,25 @@ class Allocator:
         )
         return float(finish_times @ speeds / speeds.sum()) if speeds.any() else 0.0
 
+    def _count_free_bytes(self) -> np.ndarray:
+        """Return the bytes of further splits that fit in each worker's memory; infinity if it was given too many."""
+        columns, free_byte_counts = self._table.columns, np.full(len(self._workers), np.inf)
+        is_loaded = ~np.isnan(columns.training_weights)
+        rows_per_byte = columns.sizes[0, is_loaded].sum() / max(columns.byte_counts[is_loaded].sum(), 1.0)
+        for worker in self._workers if rows_per_byte else ():
+            if (inventory := worker.inventory) is not None and inventory.memory_limit > 0:
+                row_byte_count = count_row_bytes(len(inventory.feature_names))
+                capacity = inventory.memory_limit / (rows_per_byte * row_byte_count)
+                if capacity >= worker.first_byte_count:
+                    free_byte_counts[worker.index] = capacity - worker.workload.total[0]
+        return free_byte_counts
+
     def _list_movable_splits(self, projection: Projection, worker_index: int) -> list[int]:
         """Return the splits that the worker will not have begun by the time that it learns of a move."""
         worker = self._workers[worker_index]
         further_work = worker.workload.has_report * REACTION_SECONDS / (projection.least_slowness[worker_index] or 1.0)
         count = worker.workload.count_started_splits(further_work, projection.compute_cost, projection.load_cost)
-        kept_splits = () if worker.is_overloaded else worker.resident_splits
+        kept_splits = () if worker.is_overloaded and not worker.workload.has_report else worker.resident_splits
         return [
             index
             for index in ([] if worker.has_answered else worker.splits[count:])
@@ -295,6 +310,7 @@ class Allocator:
             byte_counts=np.maximum(self._table.columns.byte_counts, 1.0),
             compute_cost=projection.compute_cost,
             load_cost=projection.load_cost,
+            free_byte_counts=self._count_free_bytes(),
         )
 
     def _apply_moves(self, owners: dict[int, int], causes: dict[int, MoveCause]) -> list[Move]:

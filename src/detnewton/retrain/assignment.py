@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.retrain.balancing import Balancer
+from detnewton.retrain.balancing import Balancer, level_loads
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
@@ -23,7 +23,7 @@ _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.15
 """Of a worker's bytes to its fair share."""
 _MAX_CACHED_LOAD_RATIO = 1.35
-"""The same for splits that it has cached. Those that it stole in an earlier retrain must not be read again."""
+"""The same for cached splits, unless another reader is new. What a worker once stole is not to be read again."""
 _MEMORY_PER_FILE_BYTE = 2.0
 _HASHED_SPLIT_COUNT = 256
 
@@ -159,13 +159,21 @@ class _Planner:
         owners: dict[Split, int] = {}
         holders, loads = self._pool.holders, [0.0] * len(self._shares)
         is_newest_cached = any(split.file.age == 0 and split in holders for split in splits)
-        reserved = 0.0 if is_newest_cached else self._age_shares.get(0, 0.0)
-        rooms = (_MAX_CACHED_LOAD_RATIO * self._shares - reserved).tolist()
-        reader_sets = {key: set(group.tolist()) for key, group in self._groups.items()} if holders else {}
+        reserved = self._age_shares.get(0, np.zeros(len(loads))) * (not is_newest_cached)
         cached = [split for split in splits if split in holders]
+        cached_loads = np.zeros(len(loads))
+        for split in cached:
+            cached_loads[holders[split]] += split.byte_count
+        is_newcomer = cached_loads < (self._shares - reserved) / 2
+        rooms: dict[int, dict[int, float]] = {}
+        for key, group in self._groups.items() if cached else ():
+            ratio = _MAX_LOAD_RATIO if is_newcomer[group].any() else _MAX_CACHED_LOAD_RATIO
+            rooms[key] = dict(
+                zip(group.tolist(), (ratio * self._shares[group] - reserved[group]).tolist(), strict=True)
+            )
         for split in sorted(cached, key=lambda split: (len(holders[split]), split.file.age)):
-            readers = reader_sets[id(self._readers[split.file])]
-            options = [(rooms[worker] - loads[worker], worker) for worker in holders[split] if worker in readers]
+            readers = rooms[id(self._readers[split.file])]
+            options = [(readers[worker] - loads[worker], worker) for worker in holders[split] if worker in readers]
             if options and max(options)[0] >= split.byte_count:
                 owners[split] = max(options)[1]
                 loads[owners[split]] += split.byte_count
@@ -194,6 +202,7 @@ class _Planner:
         )
         balancer.relieve_workers(list(worker_splits), target_time=1.02)
         chosen = {index: worker for worker, indices in worker_splits.items() for index in indices} | balancer.owners
+        level_loads(chosen, groups, byte_counts, slowness, _MAX_LOAD_RATIO)
         owners.update((split, chosen[index]) for index, split in enumerate(splits))
         return np.bincount([chosen[index] for index in range(len(splits))], byte_counts, len(shares))
 

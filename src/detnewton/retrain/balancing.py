@@ -1,7 +1,7 @@
 """A local search that moves splits from the workers that would finish last to those that would finish first."""
 
 import heapq
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass, field
 
@@ -9,6 +9,8 @@ import numpy as np
 
 _MAX_COST_RATIO = 4.0
 """A move may cost the recipient at most this multiple of what it saves the owner, so cached splits stay."""
+_STREAMING_FACTOR = 5.0
+"""A split that does not fit in memory is read again in each of about this many rounds."""
 
 
 @dataclass
@@ -27,6 +29,8 @@ class Balancer:
     compute_cost: float
     load_cost: float
     """`compute_cost` and `load_cost` are the time for one byte at a slowness of 1."""
+    free_byte_counts: np.ndarray | None = None
+    """The bytes of further splits that fit in memory, if that is limited."""
     owners: dict[int, int] = field(default_factory=dict)
     """The result: the new owner of each split that was assigned or moved."""
     _stacks: dict[int, dict[tuple[int, bool], list[int]]] = field(default_factory=dict)
@@ -69,12 +73,16 @@ class Balancer:
         costs = np.full(len(readers), self.compute_cost + self.load_cost)
         for holder in self.get_holders(split):
             costs[readers == holder] = self.compute_cost
+        if self.free_byte_counts is not None:
+            costs[self.free_byte_counts[readers] < self.byte_counts[split]] = _STREAMING_FACTOR * self.load_cost
         times = self.finish_times[readers] + self.byte_counts[split] * self.slowness[readers] * costs
         best = times.argmin()
         return int(readers[best]), float(times[best])
 
     def _give_split(self, split: int, worker: int, finish_time: float) -> None:
         self._get_stacks(worker)[self._classify_split(split, worker)].append(split)
+        if self.free_byte_counts is not None:
+            self.free_byte_counts[worker] -= self.byte_counts[split]
         self.owners[split], self.finish_times[worker] = worker, finish_time
 
     def _get_stacks(self, worker: int) -> dict[tuple[int, bool], list[int]]:
@@ -87,3 +95,39 @@ class Balancer:
 
     def _classify_split(self, split: int, worker: int) -> tuple[int, bool]:
         return id(self.get_readers(split)), worker in self.get_holders(split)
+
+
+def level_loads(
+    owners: dict[int, int], groups: list[np.ndarray], byte_counts: np.ndarray, slowness: np.ndarray, target_time: float
+) -> None:
+    """Change `owners` along augmenting paths, which relieve a worker even if all the readers of its splits are full."""
+    splits: dict[int, list[int]] = defaultdict(list)
+    loads = np.zeros(len(slowness))
+    for split, worker in owners.items():
+        splits[worker].append(split)
+        loads[worker] += byte_counts[split]
+
+    def find_path(source: int) -> list[tuple[int, int]]:
+        """Return (split, recipient) pairs after which each of their workers has less time than `source` has now."""
+        rooms = (1 - 1e-2) * loads[source] * slowness[source] / slowness - loads
+        paths: dict[int, list[tuple[int, int]]] = {source: []}
+        queue, visited_groups = deque([source]), set()
+        while queue:
+            path = paths[worker := queue.popleft()]
+            excess = (byte_counts[path[-1][0]] if path else 0.0) - rooms[worker]
+            if excess <= 0:
+                return path
+            for split in splits[worker]:
+                if byte_counts[split] >= excess and id(groups[split]) not in visited_groups:
+                    visited_groups.add(id(groups[split]))
+                    for reader in (reader for reader in groups[split].tolist() if reader not in paths):
+                        paths[reader] = [*path, (split, reader)]
+                        queue.append(reader)
+        return []
+
+    while (times := loads * slowness).max() > target_time and (path := find_path(int(times.argmax()))):
+        for split, recipient in path:
+            splits[owners[split]].remove(split)
+            splits[recipient].append(split)
+            loads[[owners[split], recipient]] += -byte_counts[split], byte_counts[split]
+            owners[split] = recipient

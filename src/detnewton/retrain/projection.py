@@ -18,6 +18,8 @@ _COMPUTE_TO_LOAD_RATIO = 0.1
 """Assumed in the round that measures the load cost, in which the two cannot be told apart."""
 _HESSIAN_TO_LOAD_RATIO = 0.4
 """Assumed until the first report in a round with new Hessians."""
+_MAX_TAKEOVER_FACTOR = 4.0
+"""A split that moves after the first request may load this much more slowly, because it needs new pages."""
 _DEFAULT_LOAD_COST = 1e-9
 
 
@@ -81,7 +83,10 @@ class CostModel:
             self._update_costs(busy_seconds[is_measured], *estimate[:, is_measured])
         costs = np.array([self._compute_cost, self._load_cost])
         slowness = np.divide(busy_seconds, costs @ estimate, out=np.maximum(slowness, 1.0), where=is_measured)
-        least_slowness = np.divide(busy_seconds, costs @ (done + current), out=np.zeros(len(rows)), where=is_measured)
+        max_costs = costs * [1.0, _MAX_TAKEOVER_FACTOR if self._is_load_cost_final else 1.0]
+        least_slowness = np.divide(
+            busy_seconds, max_costs @ (done + current), out=np.zeros(len(rows)), where=is_measured
+        )
         for index in np.flatnonzero(is_measured).tolist():
             workers[index].slowness = float(least_slowness[index])
         remaining_work = np.maximum(costs @ (total - done), 0.0)

@@ -18,6 +18,7 @@ def plan_steals(
     workers: list[Worker],
     projection: Projection,
     byte_counts: np.ndarray,
+    free_byte_counts: np.ndarray,
     get_readers: Callable[[int], np.ndarray],
     list_movable_splits: Callable[[int], list[int]],
 ) -> dict[int, int]:
@@ -30,6 +31,7 @@ def plan_steals(
     unit_cost, slowness = projection.compute_cost + projection.load_cost, np.maximum(projection.slowness, 1.0)
     loads = np.array([worker.workload.total[0] for worker in workers])
     max_loads = np.array([worker.max_byte_count for worker in workers])
+    capacities = loads + free_byte_counts
     is_behind = owner_times > thief_times[is_thief].min() + MIN_GAIN_SECONDS
     heap = sorted((-owner_times[index], index) for index in np.flatnonzero(is_behind & ~is_thief).tolist())
     candidates = {owner: list_movable_splits(owner) for _, owner in heap}
@@ -40,14 +42,14 @@ def plan_steals(
             split = candidates[owner].pop()
             readers, byte_count = get_readers(split), byte_counts[split]
             readers = readers[is_thief[readers]]
-            thieves = readers[loads[readers] + byte_count <= np.maximum(max_loads[readers], loads[owner])]
+            limits = np.minimum(np.maximum(max_loads[readers], loads[owner]), capacities[readers])
+            thieves = readers[loads[readers] + byte_count <= limits]
             times = thief_times[thieves] + slowness[thieves] * unit_cost * byte_count
             if len(thieves) and times.min() + MIN_GAIN_SECONDS < -negative_time:
                 thief = owners[split] = int(thieves[times.argmin()])
                 thief_times[thief], is_thief[thief] = times.min(), times.min() < _HORIZON_SECONDS
                 loads[[thief, owner]] += byte_count, -byte_count
-                own_cost = projection.compute_cost if split in workers[owner].resident_splits else unit_cost
-                saving = projection.least_slowness[owner] * own_cost * byte_count
+                saving = projection.least_slowness[owner] * unit_cost * byte_count
                 heapq.heappush(heap, (negative_time + saving, owner))
                 break
     return owners

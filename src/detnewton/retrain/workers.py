@@ -96,8 +96,8 @@ class Worker:
         self.has_answered = False
         self.slowness = 1.0
         """Its time for a given amount of work as a multiple of the median worker's, when it was last measured."""
-        self.max_byte_count = 0.0
-        """It steals no splits beyond this, and gives up even loaded ones if it has had to take more."""
+        self.first_byte_count = 0.0
+        """Of its first allocation that had splits."""
         self._byte_counts: list[float] = []
         self._allocation_byte_counts: list[float] = []
         self._idle_until = -math.inf
@@ -115,6 +115,11 @@ class Worker:
     def is_blocked(self) -> bool:
         """It cannot answer until a failed split loads or is taken from it."""
         return bool(self.failures) and not self.failures.keys().isdisjoint(self.splits)
+
+    @property
+    def max_byte_count(self) -> float:
+        """It steals no splits beyond this, and gives up even loaded ones if it has had to take more."""
+        return _MAX_GROWTH * self.first_byte_count
 
     @property
     def is_overloaded(self) -> bool:
@@ -139,7 +144,7 @@ class Worker:
         self.workload.splits_to_load.update(index for index in splits if index not in self.resident_splits)
         self.workload.set_splits(splits, byte_counts)
         self._allocation_byte_counts.append(self.workload.total[0])
-        self.max_byte_count = self.max_byte_count or _MAX_GROWTH * self.workload.total[0]
+        self.first_byte_count = self.first_byte_count or self.workload.total[0]
         self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
 
     def start_request(self, now: float) -> None:
