@@ -134,7 +134,9 @@ class RowBlockBuilder:
         bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
         rows = self._sample_rows, self._click_rows, self._column_weights
         outputs = block.tiles, errors, self._statistics
-        call_kernel("store_columns", np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs)
+        arguments = np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs
+        for prototype in {values.itemsize: values for values in arrays}.values():
+            call_kernel("store_columns", *arguments, prototype)
         statistics = self._statistics[columns]
         if not statistics[:, Statistic.MAGNITUDE].max() <= MAX_MAGNITUDE:
             raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
@@ -148,7 +150,7 @@ class RowBlockBuilder:
         columns = sorted(self._errors)
         tile_count, _, tile_row_count = self._block.tiles.shape
         self._block.tiles[:, len(self._block.shifts) :] = 0
-        column_count = _round_up(len(columns), COLUMN_GROUP_SIZE)
+        column_count = round_up(len(columns), COLUMN_GROUP_SIZE)
         error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
@@ -191,10 +193,10 @@ def hash_values(values: np.ndarray, first_row: int) -> np.uint64:
 
 def _choose_tile_shape(row_count: int, feature_count: int) -> tuple[int, int, int]:
     """Return the shape of tiles of which two fit the L2 cache."""
-    column_count = _round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
+    column_count = round_up(max(feature_count, 1), COLUMN_GROUP_SIZE)
     tile_row_count = min(
-        _round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
-        _round_up(row_count, ROW_GROUP_SIZE),
+        round_up(_TILE_BYTES // (4 * column_count), ROW_GROUP_SIZE),
+        round_up(row_count, ROW_GROUP_SIZE),
         _MAX_TILE_ROW_COUNT,
     )
     return math.ceil(row_count / tile_row_count), column_count, tile_row_count
@@ -214,5 +216,5 @@ def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:
     return padded
 
 
-def _round_up(value: int, multiple: int) -> int:
+def round_up(value: int, multiple: int) -> int:
     return math.ceil(value / multiple) * multiple
