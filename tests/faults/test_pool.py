@@ -128,7 +128,6 @@ def test_answers_to_a_cancelled_attempt_do_not_count_in_the_next(tmp_path):
     assert result.history.rejection_counts["wrong_request"] > 0 == result.history.rejection_counts["malformed"]
 
 
-@pytest.mark.xfail(strict=True, reason="the convergence bound is 0 once a group has no rows")
 def test_splits_of_a_whole_site_move_in_the_middle_of_a_retrain(tmp_path):
     async def kill_site(trial):
         site_workers = [name for name, worker in trial.cluster.workers.items() if worker.site == "site-1"]
