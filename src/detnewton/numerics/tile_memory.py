@@ -1,4 +1,4 @@
-"""Memory for tiles that passes from evicted rows to new ones.
+"""Memory for tiles and read buffers that passes from evicted rows to new ones.
 
 A page fault on new memory costs more than decoding the page's cells, above all in a virtual machine that returns free
 pages to its host. See journal/loading.md.
@@ -16,6 +16,13 @@ import numpy as np
 
 _HUGE_PAGE_BYTES = 2 * 2**20
 _MIN_ROUNDED_BYTES = 16 * _HUGE_PAGE_BYTES
+
+
+def _create_mapping(byte_count: int) -> mmap.mmap:
+    mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return mapping
 
 
 class TileMemory:
@@ -49,12 +56,21 @@ class TileMemory:
                 self._release_bytes(byte_count - len(mapping))
                 mapping.resize(byte_count)
             else:
-                mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
-                with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
-                    mapping.madvise(mmap.MADV_HUGEPAGE)
+                mapping = _create_mapping(byte_count)
         cells = np.frombuffer(mapping, np.float32, cell_count)
         weakref.finalize(cells.base, self._returned.append, mapping)
         return cells.reshape(shape)
+
+    def grow_spare_bytes(self, max_byte_count: int) -> bool:
+        """Fault in one more mapping. Return False instead if the spare pages would exceed `max_byte_count`."""
+        with self.lock:
+            self._collect_mappings()
+            if self._spare_byte_count + _MIN_ROUNDED_BYTES > max_byte_count:
+                return False
+        mapping = _create_mapping(_MIN_ROUNDED_BYTES)
+        np.frombuffer(mapping, np.uint8)[:: mmap.PAGESIZE] = 0
+        self._returned.append(mapping)
+        return True
 
     def limit_spare_bytes(self, max_byte_count: int) -> None:
         with self.lock:

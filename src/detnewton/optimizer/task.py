@@ -69,6 +69,10 @@ class PendingPoint(msgspec.Struct, frozen=True, eq=False, array_like=True):
     is_start: bool
 
 
+VACANT_SHARE = 1e-30
+"""The share of a group whose splits have all moved to other sites. Earlier points still have sums under its name."""
+
+
 class Frame(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """What the starting round establishes about the objective."""
 
@@ -78,6 +82,8 @@ class Frame(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Each site's share of the sample weight; or only "", if all workers hold like samples."""
     mean_curvature: float
     """At the cold start. Without a reference blob, the reference is this multiple of the identity."""
+    worker_count: int = 1
+    """Of the starting round."""
 
     def get_group(self, site: str) -> str:
         return site if site in self.group_shares else min(self.group_shares)
