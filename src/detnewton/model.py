@@ -64,6 +64,8 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     standardize: bool = False
     window: int = 1
     half_life: float | None = None
+    older_snapshots: list[str] = []
+    """The window's other snapshots, newest first."""
     encoding: Encoding | None = None
     """How raw columns become `feature_names`. None if each feature is the numeric column of that name."""
     format_version: int = MODEL_FORMAT_VERSION

@@ -250,8 +250,9 @@ def test_window_skips_the_snapshots_that_are_empty_or_were_refused(tmp_path, sta
     assert run_retrain(6).state == "published"
     assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
-    paths[0] = write_hour(4)
+    paths.append(write_hour(4))
     assert run_retrain(6).state == "published"
+    assert client.get_model().older_snapshots == ["hour-4", "hour-1"]
     assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 

@@ -125,6 +125,7 @@ class ClosedRound:
             checkpoint.feature_names,
             version=version,
             snapshot=checkpoint.snapshots[0],
+            older_snapshots=checkpoint.snapshots[1:],
             coverage=self.frozen.coverage.compute_share(is_included),
             missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
             retrain_id=checkpoint.retrain_id,

@@ -128,7 +128,7 @@ class ProfileCollector:
 
     def _build_allocation(self, worker: Worker, pending_splits: set[int]) -> Allocation:
         indices = [index for index in self._requests[worker] if index in pending_splits]
-        worker.allocations.append(indices)
+        worker.add_profile_allocation(indices)
         return Allocation(
             retrain_id=self._assignment.retrain_id,
             epoch=self._assignment.epoch,

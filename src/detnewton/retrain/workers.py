@@ -147,6 +147,11 @@ class Worker:
         self.first_byte_count = self.first_byte_count or self.workload.total[0]
         self.silent_since = min(self.silent_since, now) if splits and not self.has_answered else math.inf
 
+    def add_profile_allocation(self, splits: list[int]) -> None:
+        """It takes an allocation number, but is no part of a round's workload."""
+        self.allocations.append(splits)
+        self._allocation_byte_counts.append(0.0)
+
     def start_request(self, now: float) -> None:
         if self.has_completed:
             self.silent_since = math.inf  # A late reply is no sign of a slow machine.

@@ -26,7 +26,7 @@ def update_refusals(model: ModelRecord, finished: RetrainRecord) -> None:
 def _is_snapshot_refused(finished: RetrainRecord) -> bool:
     """Return whether the cause lies in the retrain's newest snapshot, and not in older ones."""
     if finished.state == RetrainState.REJECTED and finished.gate:
-        return any(check.measure is GateMeasure.CLICK_RATE for check in finished.gate.failed_checks)
+        return any(check.measure is not GateMeasure.EXPECTED_LOG_LOSS for check in finished.gate.failed_checks)
     # The name of an older snapshot's shard or file starts with that snapshot's.
     depth, form = finished.snapshot.count("/") + 1, get_form(finished.snapshot)
     prefixes = ("/".join(name.split("/")[:depth]) for name in finished.shard_errors)

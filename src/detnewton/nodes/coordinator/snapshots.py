@@ -30,10 +30,6 @@ class FirstSnapshotAbsentError(IncompleteSnapshotError):
     """The snapshot has no file yet and no predecessor, so only a marker can show when it is complete."""
 
 
-class EmptySnapshotError(InputError):
-    """The snapshot has a marker but no data file."""
-
-
 @dataclass(frozen=True)
 class Snapshot:
     """Its entries have age 0."""
@@ -111,7 +107,7 @@ class SnapshotInspector:
                 raise
             files = {}
         if is_marked and not (files or manifest or config.shards):
-            raise EmptySnapshotError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
+            raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
         complete_files = files if is_marked else self._select_complete_files(name, files, manifest, bool(sent_manifest))
         shards = self._build_expectations(complete_files, manifest, not sent_manifest)
         return Snapshot(name, files, stored_manifest, shards)

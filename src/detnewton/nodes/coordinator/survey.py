@@ -18,7 +18,6 @@ from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSi
 from detnewton.nodes.coordinator.records import compute_content_digest
 from detnewton.nodes.coordinator.refusals import compute_refusal_digest
 from detnewton.nodes.coordinator.snapshots import (
-    EmptySnapshotError,
     IncompleteSnapshotError,
     Snapshot,
     SnapshotInspector,
@@ -94,10 +93,10 @@ def survey_window(
 def _find_older_snapshots(
     inspector: SnapshotInspector, spec: RetrainSpec, refusal_digests: Collection[str]
 ) -> list[Snapshot]:
-    """Return the window's other snapshots, or as many as there are. Skip incomplete, empty and refused ones."""
+    """Return the window's other snapshots, or as many as there are. Skip incomplete, invalid and refused ones."""
 
     def inspect_if_usable(name: str) -> Snapshot | None:
-        with suppress(IncompleteSnapshotError, EmptySnapshotError):
+        with suppress(IncompleteSnapshotError, InputError):
             snapshot = inspector.inspect_snapshot(name)
             content_digest = compute_content_digest([], _compute_snapshots_digest([snapshot]))
             if compute_refusal_digest(content_digest, spec.settings) not in refusal_digests:
