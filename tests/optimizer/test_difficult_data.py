@@ -1,5 +1,6 @@
 """The right optimum, or a clear error, on data that has broken other trainers."""
 
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -241,3 +242,14 @@ def test_a_sampled_hessian_never_misses_a_rare_feature():
     result = Driver().run_retrain(split_rows(features.astype(np.float32), labels, 1))
     assert result.model.converged
     assert result.updates[-1].state.setback_count == 0
+
+
+def test_duplicates_that_the_penalty_cannot_separate_are_named_with_a_remedy_that_works():
+    generator = np.random.default_rng(0)
+    features = generator.normal(size=(4000, 3))
+    labels = generator.random(4000) < 1 / (1 + np.exp(-features[:, 1]))
+    features[:, 1:] = 1e12 * features[:, 1:2]
+    shards = split_rows(features, labels, 4)
+    failure = Driver().run_retrain(shards, max_rounds=15).updates[-1].failure
+    assert re.search("column 'x000[12]' equals a combination of other columns .* set standardize", failure)
+    assert Driver().run_retrain(shards, standardize=True).model.converged

@@ -51,6 +51,11 @@ def find_failure(state: OptimizerState, model: CurvatureModel, objective: float 
         reason = f"not converged after max_rounds = {settings.max_rounds}"
     if state.moments is None or state.accepted is None or not state.feature_names:
         return reason
+    if state.dependent_column is not None:
+        return (
+            f"{reason}: column {state.dependent_column!r} equals a combination of other columns to within rounding, "
+            f"and at its scale l2 = {settings.l2} cannot decide between them; remove it, or set standardize"
+        )
     if state.setback_count and not state.pooling_reason:
         return f"{reason}: the workers' Hessians do not support the steps; use curvature 'auto'"
     if is_stalled or state.setback_count:

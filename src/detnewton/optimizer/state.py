@@ -90,6 +90,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Where it was pooled, if no split was absent."""
     movement_rate: float = 0.0
     """The largest change of a margin over the last step, divided by the root of its curvature."""
+    dependent_column: str | None = None
+    """One that the others reproduce to within rounding, on all rows."""
     max_length: float = 1.0
     """The trust region: the multiple of the next step around which the line search looks."""
     gap_estimates: list[float] = []

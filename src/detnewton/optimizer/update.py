@@ -102,7 +102,8 @@ class _RoundUpdate:
         if update := self._accept_points(self._state.points[-1:]):
             return update
         self._discard_speculation()
-        return self._await_slow_splits() or self._abandon_warm_start() or self._take_step(was_rejected)
+        update = self._await_slow_splits() or self._confirm_dependence() or self._abandon_warm_start()
+        return update or self._take_step(was_rejected)
 
     def _update_state(self, **changes: object) -> None:
         self._state = replace(self._state, **changes)
@@ -184,11 +185,22 @@ class _RoundUpdate:
         column = precision.find_dependent_column(self._model)
         self._is_beyond_precision = column is not None
         is_whole = self._task.kind is RoundKind.POOLED and not self._responses.inputs.absent_splits
-        if column is not None and is_whole and self._state.settings.l2 == 0:
+        if column is None or not is_whole:
+            return
+        self._update_state(dependent_column=self._state.feature_names[column])
+        if self._state.settings.l2 == 0:
             raise InputError(
-                f"column {self._state.feature_names[column]!r} is a linear combination of other columns, so the "
+                f"column {self._state.dependent_column!r} is a linear combination of other columns, so the "
                 "optimum is not unique with l2 = 0: set l2 above 0, or remove the column"
             )
+
+    def _confirm_dependence(self) -> Update | None:
+        """Without a penalty, a step along a dependent column is unbounded. Only all rows show whether it is one."""
+        if not (self._is_beyond_precision and self._state.settings.l2 == 0 and self._method.may_pool):
+            return None
+        origin = self._state.points[-1]
+        self._state = planning.plan_awaited_round(self._state, origin.coefficients, "a column may be dependent")
+        return self._stay_at(origin)
 
     def _adopt_hessians(self) -> None:
         if means := self._responses.average_hessians(self._frame):
