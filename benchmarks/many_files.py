@@ -57,11 +57,11 @@ def measure_retrain(directory, file_count, worker_count):
     first, *later = (record["seconds"] for record in records if record["kind"] != "renewal")
     plan_seconds = datetime.fromisoformat(records[0]["time"]).timestamp() - start_time
     plan_seconds -= first["gather"] + first["combine"] + first["commit"]
-    index_bytes = sum(path.stat().st_size for path in (directory / "state" / "replicas").glob("*-0/**/*.sqlite*"))
+    index_bytes = sum(path.stat().st_size for path in (directory / "state" / "replicas").glob("*-0/history/versions/*"))
     print(
         f"{file_count} files: {seconds:.2f} s in all, plan {plan_seconds:.2f} s, round 1 {first['gather']:.2f} s, "
         f"later rounds {np.median([stages['gather'] + stages['combine'] for stages in later]):.2f} s; "
-        f"bytes: etcd {stored_bytes}, a round's contributions {contribution_bytes}, version index {index_bytes}"
+        f"bytes: etcd {stored_bytes}, a round's contributions {contribution_bytes}, entries {index_bytes}"
     )
 
 

@@ -37,11 +37,6 @@ def complete_sums(state: OptimizerState, frame: Frame, responses: Responses) -> 
     return points
 
 
-def sum_group_terms(frame: Frame, responses: Responses, index: int) -> dict[str, np.ndarray]:
-    terms = responses.stack_terms(frame, index)
-    return {group: add_terms(terms[mask]) for group, mask in responses.find_groups(frame).items()}
-
-
 def build_candidate(
     state: OptimizerState, frame: Frame, responses: Responses, index: int
 ) -> tuple[Point, SecantPair | None]:
@@ -50,14 +45,14 @@ def build_candidate(
     point = Point(
         coefficients=task.candidates[index],
         round_number=state.round_count + 1,
-        sums=sum_group_terms(frame, responses, index),
+        sums=responses.sum_group_terms(frame, index),
         missing_splits=sorted(responses.inputs.absent_splits),
         is_start=task.base is None,
     )
     if task.base is None or np.array_equal(point.coefficients, task.base):
         return point, None
     step = frame.basis.subtract_points(point.coefficients, task.base)
-    base_sums, changes = sum_group_terms(frame, responses, len(task.candidates)), {}
+    base_sums, changes = responses.sum_group_terms(frame, len(task.candidates)), {}
     for group, sums in point.sums.items():
         changes[group] = (sums - base_sums[group])[Term.MOVEMENT :]
         linear_term = compute_dot(base_sums[group][Term.GRADIENT :], step)

@@ -2,6 +2,7 @@
 
 import math
 from collections import defaultdict
+from functools import cached_property
 
 import msgspec
 import numpy as np
@@ -47,30 +48,57 @@ class Responses:
         self.workers = [contribution.worker for contribution in self._contributions]
         self.sites = np.array([response.site for response in self._responses], object)
         self.weights = np.array([contribution.terms[Term.WEIGHT] for contribution in self._contributions])
+        self._group_sums: dict[tuple[int, tuple[str, ...]], dict[str, np.ndarray]] = {}
+
+    @cached_property
+    def _terms(self) -> np.ndarray:
+        """By reporter, point of the task and `Term`."""
+        shape = len(self.task.points), Term.GRADIENT + self.task.dimension
+        terms = np.array([item.terms[: shape[0] * shape[1]] for item in self._contributions]).reshape(-1, *shape)
+        terms.flags.writeable = False
+        return terms
+
+    @cached_property
+    def _moments(self) -> list[ColumnMoments]:
+        return [decode_moments(item.moments) for item in self._contributions if len(item.moments)]
+
+    @cached_property
+    def _site_masks(self) -> dict[str, np.ndarray]:
+        return {site: self.sites == site for site in sorted(set(self.sites))}
 
     def list_moments(self) -> list[ColumnMoments]:
-        return [decode_moments(item.moments) for item in self._contributions if len(item.moments)]
+        return list(self._moments)
 
     def sum_site_weights(self) -> dict[str, float]:
         """Return each site's weight, the absent splits' included."""
         weights = defaultdict(float, self.inputs.absent_weights)
-        for site in set(self.sites):
-            weights[site] += math.fsum(self.weights[self.sites == site])
+        for site, mask in self._site_masks.items():
+            weights[site] += math.fsum(self.weights[mask].tolist())
         return {site: weight for site, weight in sorted(weights.items()) if weight > 0}
 
     def find_groups(self, frame: Frame) -> dict[str, np.ndarray]:
         """Return a mask of the reporters for each group that has any."""
-        groups = np.array([frame.get_group(site) for site in self.sites], object)
-        return {group: groups == group for group in sorted(set(groups))}
+        masks: dict[str, np.ndarray] = {}
+        for site, mask in self._site_masks.items():
+            group = frame.get_group(site)
+            masks[group] = masks.get(group, mask) | mask
+        return dict(sorted(masks.items()))
 
     def stack_terms(self, frame: Frame, index: int) -> np.ndarray:
         """Return the reporters' terms at `task.points[index]`."""
-        width = Term.GRADIENT + self.task.dimension
-        terms = np.array([item.terms[index * width : (index + 1) * width] for item in self._contributions])
+        terms = self._terms[:, index]
         if self.task.frame is None:
-            own_origins = np.array([choose_origins(moments) for moments in self.list_moments()])
+            terms, own_origins = terms.copy(), np.array([choose_origins(moments) for moments in self._moments])
             terms[:, Term.GRADIENT : -1] += terms[:, -1:] * (own_origins - frame.basis.origins)
         return terms
+
+    def sum_group_terms(self, frame: Frame, index: int) -> dict[str, np.ndarray]:
+        """Return each group's terms at `task.points[index]`. Every candidate asks for those of the base."""
+        key = index, tuple(frame.group_shares)
+        if key not in self._group_sums or self.task.frame is None:
+            terms = self.stack_terms(frame, index)
+            self._group_sums[key] = {group: add_terms(terms[mask]) for group, mask in self.find_groups(frame).items()}
+        return self._group_sums[key]
 
     def collect_owed_terms(self, frame: Frame) -> list[dict[str, list[np.ndarray]]]:
         """Return, for each pending point and group, the terms of the reporters that owed it."""
@@ -110,4 +138,4 @@ class Responses:
         width = self.task.score_bins.statistic_count
         scores = np.array([item.scores.reshape(-1, width)[selected] for item in self._contributions], float)
         scores[:, :, 1:] *= self.task.held_out_unit or self.weights[:, None, None]
-        return {site: scores[self.sites == site].sum(axis=0).ravel() for site in sorted(set(self.sites))}
+        return {site: scores[mask].sum(axis=0).ravel() for site, mask in self._site_masks.items()}

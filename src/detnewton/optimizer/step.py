@@ -134,7 +134,7 @@ def _average_local_steps(
     task, mask = responses.task, responses.find_groups(model.frame)[group]
     assert task.frame is not None
     weights = compute_weights(responses.weights[mask], responses.stack_log_determinants()[mask], exponent)
-    differences = responses.stack_terms(task.frame, candidate) - responses.stack_terms(task.frame, len(task.candidates))
-    change = average_rows(weights / responses.weights[mask], differences[mask, Term.GRADIENT :])
+    terms, base_terms = (responses.stack_terms(task.frame, index)[mask] for index in (candidate, len(task.candidates)))
+    change = average_rows(weights / responses.weights[mask], (terms - base_terms)[:, Term.GRADIENT :])
     target = task.targets[group][candidate] + task.frame.group_shares[group] * change
     return average_rows(weights, responses.stack_steps(candidate)[mask]), model.transform @ target
