@@ -39,6 +39,18 @@ class SlowMachines(Faults):
         return self._slowness if worker in self._workers else (1.0, 1.0)
 
 
+class UnevenMachines(Faults):
+    """Sound machines: each has its own speed, which also changes every 0.5 s."""
+
+    def __init__(self, seed):
+        self._seed = seed
+
+    def get_slowness(self, worker, now):
+        keys = f"{self._seed}-{worker}", f"{self._seed}-{worker}-{int(2 * now)}"
+        slowness = math.prod(random.Random(key).uniform(0.5, 1.5) for key in keys)
+        return slowness, slowness
+
+
 class _Outage(Faults):
     """It lasts from `start` to `end`. With `round_number`, `start` counts from that round's request."""
 

@@ -106,3 +106,16 @@ def test_a_doubled_pool_is_used_although_the_old_workers_have_everything_cached(
     owners = plan_pool(files, 16, cached=cached)
     assert sum_bytes(owners, 16).max() <= 1.2 * 2 * GIGABYTE
     assert all(cached[split] == worker for split, worker in owners.items() if worker < 8)
+
+
+@pytest.mark.parametrize("hour", range(3))
+def test_few_files_with_two_readers_are_spread_evenly(hour):
+    files = create_files([GIGABYTE] * 96, hour, is_splittable=False)
+    readers = {file: np.array([index // 4, (index // 4 + 1 + index % 4) % 24]) for index, file in enumerate(files)}
+    assert sum_bytes(plan_pool(files, 24, readers=readers), 24).max() == 4 * GIGABYTE
+
+
+def test_a_worker_keeps_the_splits_that_it_stole():
+    files = create_files([GIGABYTE] * 80, is_splittable=False)
+    cached = {split: 0 if index < 25 else 1 + index % 3 for index, split in enumerate(plan_pool(files, 4))}
+    assert plan_pool(files, 4, cached=cached) == cached

@@ -7,6 +7,7 @@ from functools import cache
 import pytest
 
 from detnewton.formats.reports import MoveCause, RetrainState, WorkerState
+from detnewton.numerics.limits import count_row_bytes
 from detnewton.retrain.instructions import Allocate
 from detnewton.retrain.messages import RejectionReason, SplitFailure
 from tests.retrain.datasets import assert_optimal, create_pool, generate_large_hour
@@ -17,6 +18,7 @@ from tests.retrain.faults import (
     LoadFailures,
     RandomStragglers,
     SlowMachines,
+    UnevenMachines,
     UnreachableWorkers,
     make_unusual,
 )
@@ -78,6 +80,23 @@ def test_one_faulty_machine_costs_no_data_and_little_time(reader_count, limit, c
     assert result.seconds <= limit * undisturbed.seconds
     assert cause in {move.cause for move in result.moves if move.worker == VICTIM}
     assert sum(summary.moved_split_count for summary in result.summaries) == sum(m.split_count for m in result.moves)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_machines_of_varying_speed_load_each_split_about_once(seed):
+    result = run_warm(UnevenMachines(seed))
+    assert_complete(result)
+    assert sum(result.count_read_bytes().values()) <= 1.01 * 24 * FULL_SHARE_BYTES
+    assert {move.round_number for move in result.moves} == {1}
+    assert not any(summary.reopen_count for summary in result.summaries)
+
+
+def test_a_fast_worker_steals_no_more_than_its_memory_holds():
+    limit = round(1.1 * 3200 * count_row_bytes(6))
+    pool = [replace(worker, memory_limit=limit) for worker in create_pool(HOURS[1])]
+    fast_machine = SlowMachines([VICTIM], disk=0.4, cpu=0.4)
+    assert run_warm(fast_machine).count_read_bytes()[VICTIM] > 1.2 * FULL_SHARE_BYTES
+    assert run_warm(fast_machine, workers=pool).count_read_bytes()[VICTIM] <= 1.1 * FULL_SHARE_BYTES
 
 
 def test_slow_workers_with_unusual_data_cost_little_time():
