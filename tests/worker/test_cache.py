@@ -9,6 +9,7 @@ import pytest
 
 from detnewton.data.cache import SplitCache
 from detnewton.formats.settings import DataSettings
+from detnewton.numerics.tile_memory import TileMemory
 from detnewton.retrain.messages import WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
@@ -115,3 +116,26 @@ async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_p
         lambda: [failure for failure in leader.collect_reports("failures").values() if failure.is_input_error]
     )
     assert "its rows changed" in failures[0].message and not leader.get_answers()
+
+
+@pytest.mark.parametrize(("memory_limit", "has_headroom"), [(10**9, True), (17 * 10**6, False)])
+async def test_idle_worker_faults_in_spare_pages_within_its_limit(
+    start_worker, tmp_path, monkeypatch, memory_limit, has_headroom
+):
+    results, grow_spare_bytes = [], TileMemory.grow_spare_bytes
+
+    def record_growth(memory, max_byte_count):
+        results.append(grow_spare_bytes(memory, max_byte_count))
+        return results[-1]
+
+    monkeypatch.setattr("detnewton.numerics.tile_memory._MIN_ROUNDED_BYTES", 2 * 2**20)
+    monkeypatch.setattr("detnewton.data.pipeline.is_memory_scarce", lambda: False)
+    path = write_columns(tmp_path / "hour" / "part.parquet", build_columns(80_000, 38))
+    leader = start_worker(memory_limit=memory_limit)
+    await run_retrain(leader, ["hour"], [path])
+    monkeypatch.setattr(TileMemory, "grow_spare_bytes", record_growth)
+
+    leader.worker.handle_assignment(None)
+
+    await wait_until_async(lambda: False in results)
+    assert results == [True] * has_headroom + [False]
