@@ -7,9 +7,11 @@ from tests.differential.comparison import compare_problem
 from tests.differential.problems import generate_problem
 
 ABSENCE_SCHEDULES = [name for name in SCHEDULES if name != "none"]
+RUNAWAY_SEED = 10690
+"""Without a penalty, the curvature along a separating column underflows."""
 
 
-@pytest.mark.parametrize("seed", range(50))
+@pytest.mark.parametrize("seed", [*range(50), RUNAWAY_SEED])
 def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(seed):
     """The benchmark also reports round counts, which exceed their limit on a few problems (docs/performance.md)."""
     problem = generate_problem(seed)

@@ -107,7 +107,7 @@ def test_one_error_lists_every_column_and_its_options_work(tmp_path, suffix):
 
 def test_warm_start_gate_and_window_follow_a_changing_vocabulary(tmp_path):
     hours = [[build_frame(0, 20_000, ["news", "old", "sport"])], [build_frame(1, 20_000, ["a", "news", "sport"])]]
-    hours[0][0].loc[:999, ["site", "label"]] = [(f"rare-{index}", index % 4 > 0) for index in range(1000)]
+    hours[0][0].loc[:999, ["site", "label"]] = [(f"rare-{index}", index % 2 > 0) for index in range(1000)]
     for index, frames in enumerate(hours):
         write_frames(tmp_path / "data" / f"hour-{index}", frames)
     with run_cluster(tmp_path, "--workers", 2) as cluster:

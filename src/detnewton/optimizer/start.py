@@ -20,7 +20,7 @@ from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import OptimizerState, Plan
 from detnewton.optimizer.task import VACANT_SHARE, Frame
 
-_MAX_COEFFICIENT = 1e60
+MAX_COEFFICIENT = 1e60
 """With the largest cell and weight, the loss of such a model is still finite."""
 _MAX_BASIS_RATIO = 10.0
 """A reference is carried while no column has moved by this many deviations, or changed its scale by this factor."""
@@ -176,7 +176,7 @@ def _convert_model(model: Model | None, feature_names: list[str]) -> np.ndarray 
         return None
     by_name = dict(zip(model.feature_names, model.coefficients, strict=True))
     point = np.array([*(by_name.get(name, 0.0) for name in feature_names), model.intercept])
-    return point if np.abs(point).max() < _MAX_COEFFICIENT else None
+    return point if np.abs(point).max() < MAX_COEFFICIENT else None
 
 
 def _fits_basis(reference: Reference, basis: Basis) -> bool:

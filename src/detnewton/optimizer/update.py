@@ -286,6 +286,11 @@ class _RoundUpdate:
         pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
+        if not np.abs(step * np.append(self._frame.basis.scales, 1.0)).max() < start.MAX_COEFFICIENT:
+            # The curvature along a separating direction has underflowed.
+            self._update_state(max_length=0.0)
+            self._decide(changes_basis=False)
+            return self._stay_at(point)
         outlook = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
         has_moved = not np.array_equal(point.coefficients, self._task.points[-1])
         defers_average = outlook.best_length < 1 and has_moved and not self._state.has_deferred_average
