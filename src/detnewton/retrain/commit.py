@@ -45,6 +45,7 @@ class ClosedRound:
     split_errors: dict[int, str]
     shard_errors: dict[str, str]
     worker_count: int
+    has_shared_files: bool
     timings: dict[str, float]
     rejection_counts: dict[str, int]
     read_byte_counts: dict[str, int]
@@ -108,7 +109,7 @@ class ClosedRound:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
         report, baseline = evaluate_gate(
-            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline
+            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline, self.has_shared_files
         )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
         if report and report.violations and update.state.settings.gate:
@@ -124,6 +125,7 @@ class ClosedRound:
             checkpoint.feature_names,
             version=version,
             snapshot=checkpoint.snapshots[0],
+            older_snapshots=checkpoint.snapshots[1:],
             coverage=self.frozen.coverage.compute_share(is_included),
             missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
             retrain_id=checkpoint.retrain_id,
