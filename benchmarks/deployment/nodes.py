@@ -60,11 +60,11 @@ def measure_usage():
 
 def instrument_workers(plan, host):
     """Print each assignment, allocation, request and answer. After a retrain, evict the other hours' files."""
-    from detnewton.nodes.worker.service import Worker
+    from detnewton.nodes.worker.service import WorkerService
     from tests.network_faults.faulty_worker import ReplyFaults, install_reply_filter
 
-    handle_assignment, handle_allocation = Worker.handle_assignment, Worker.handle_allocation
-    handle_request = Worker.handle_request
+    handle_assignment, handle_allocation = WorkerService.handle_assignment, WorkerService.handle_allocation
+    handle_request = WorkerService.handle_request
     faults = ReplyFaults(DELAY_PROBABILITY, delay_seconds=DELAY_SECONDS, seed=plan.seed)
     snapshot = None
 
@@ -96,8 +96,8 @@ def instrument_workers(plan, host):
         print_worker_event("answer", round=submission.tag.round_number, delay_seconds=delays[0], **measure_usage())
         return delays
 
-    Worker.handle_assignment, Worker.handle_allocation = record_assignment, record_allocation
-    Worker.handle_request = record_request
+    WorkerService.handle_assignment, WorkerService.handle_allocation = record_assignment, record_allocation
+    WorkerService.handle_request = record_request
     install_reply_filter(record_answer)
 
 

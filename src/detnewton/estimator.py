@@ -22,7 +22,7 @@ from detnewton.numerics.blas_threads import borrow_blas_threads
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows, build_split_rows
-from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.in_memory import InMemorySplit, InMemoryWorkers
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.start import create_state
 from detnewton.optimizer.state import OptimizerState
@@ -47,7 +47,7 @@ def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarra
 
 def _build_splits(
     features: Any, labels: np.ndarray, weights: np.ndarray, split_count: int, thread_count: int
-) -> list[Split]:
+) -> list[InMemorySplit]:
     """Assign the rows round-robin, so that sorted input still gives splits with one distribution."""
     step = split_count * math.ceil(len(labels) / split_count / math.ceil(len(labels) / split_count / _CHUNK_ROW_COUNT))
     starts = range(0, len(labels), step)
@@ -58,7 +58,7 @@ def _build_splits(
         return build_split_rows(values, labels[rows], weights[rows])
 
     chunks = list(map_in_threads(build_chunk, selections, min(thread_count, len(starts))))
-    return [Split("default", chunks[index::split_count]) for index in range(split_count)]
+    return [InMemorySplit("default", chunks[index::split_count]) for index in range(split_count)]
 
 
 def _run_rounds(state: OptimizerState, workers: InMemoryWorkers) -> tuple[Update, list[RoundOverview]]:

@@ -7,7 +7,7 @@ from detnewton.config.consensus import ConsensusConfig, ReplicaConfig
 from detnewton.errors import InputError
 from detnewton.storage.consensus.service import open_consensus
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
-from detnewton.storage.consensus.store import Entry, Put
+from detnewton.storage.consensus.store import Put, StoreEntry
 
 SINGLE_REPLICA = ConsensusConfig((ReplicaConfig("a", "http://127.0.0.1:1"),))
 
@@ -20,7 +20,7 @@ async def test_entries_and_revisions_survive_reopening(tmp_path):
     async with open_sqlite_store(tmp_path) as store:
         revision = await store.transact([], [Put("key", b"value")])
     async with open_sqlite_store(tmp_path) as store:
-        assert await store.get("key") == Entry("key", b"value", revision)
+        assert await store.get("key") == StoreEntry("key", b"value", revision)
         assert await store.transact([], [Put("key", b"value")]) > revision
 
 

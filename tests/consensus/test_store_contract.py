@@ -10,7 +10,14 @@ import pytest
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
-from detnewton.storage.consensus.store import MAX_TRANSACTION_BYTES, Delete, Entry, Put, RevisionEquals, ValueEquals
+from detnewton.storage.consensus.store import (
+    MAX_TRANSACTION_BYTES,
+    Delete,
+    Put,
+    RevisionEquals,
+    StoreEntry,
+    ValueEquals,
+)
 from tests.consensus.replica_set import ReplicaSet
 
 # These tests check results, not availability, so a loaded machine must not cause elections or timeouts.
@@ -47,7 +54,7 @@ def key():
 async def test_written_value_is_read_back_with_its_revision(store, key, value):
     assert await store.get(key) is None
     revision = await store.transact([], [Put(key, value)])
-    assert await store.get(key) == await store.get(key, allow_stale=True) == Entry(key, value, revision)
+    assert await store.get(key) == await store.get(key, allow_stale=True) == StoreEntry(key, value, revision)
     assert await store.transact([ValueEquals(key, value)], [Delete(key)]) > revision
     assert await store.get_many([key, key + "absent"]) == [None, None]
 
@@ -64,10 +71,13 @@ async def test_transaction_applies_all_operations_or_none(store, key):
         ValueEquals(second, b""),
     ]:
         assert await store.transact([*true_conditions, false_condition], operations) is None
-    assert await store.get_many([first, second]) == [Entry(first, b"old", revision), None]
+    assert await store.get_many([first, second]) == [StoreEntry(first, b"old", revision), None]
     assert await store.transact(true_conditions, []) >= revision
     revision = await store.transact(true_conditions, operations)
-    assert await store.get_many([first, second]) == [Entry(first, b"new", revision), Entry(second, b"new", revision)]
+    assert await store.get_many([first, second]) == [
+        StoreEntry(first, b"new", revision),
+        StoreEntry(second, b"new", revision),
+    ]
 
 
 async def test_one_of_concurrent_conditional_writes_wins(store, key):

@@ -22,7 +22,7 @@ from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
-from detnewton.nodes.worker.service import Worker
+from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.retrain.messages import (
     Allocation,
@@ -226,7 +226,7 @@ class Network(contextlib.AsyncExitStack):
 
     def start_worker(self, name, data_directory, replica_urls, relay_urls=(), shard=None):
         credentials = self.issue_worker_credentials(name, shard)
-        worker = Worker(Storage(DataLocation(str(data_directory)), credentials.identity, "_SUCCESS"), 10**9, 1)
+        worker = WorkerService(Storage(DataLocation(str(data_directory)), credentials.identity, "_SUCCESS"), 10**9, 1)
         self.start_task(worker.run())
         worker.stop = self.connect_uplink(worker.uplink, credentials, replica_urls, relay_urls)
         return worker

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from detnewton.observability.metrics import CoordinatorMetrics, ReplicaState
+from detnewton.observability.metrics import CoordinatorMetrics, ReplicaReadings
 from tests.support.http import send_request
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
@@ -22,7 +22,7 @@ def parse_samples(text):
 
 def test_unknown_values_export_no_sample_and_site_names_stay_text():
     site = 'a"} 1\ndetnewton_leader 1'
-    state = ReplicaState(is_leader=False, is_ready=False, worker_counts={site: 7})
+    state = ReplicaReadings(is_leader=False, is_ready=False, worker_counts={site: 7})
     samples = parse_samples(CoordinatorMetrics().render_text(state).decode())
     assert samples["detnewton_connected_workers", site] == 7
     assert samples["detnewton_leader",] == samples["detnewton_rejections_total", "non_finite"] == 0

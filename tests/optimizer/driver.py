@@ -11,7 +11,7 @@ from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 from detnewton.numerics.split_rows import build_split_rows, limit_blas_threads
-from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.in_memory import InMemorySplit, InMemoryWorkers
 from detnewton.optimizer.model_builder import build_model
 from detnewton.optimizer.replay import verify_step
 from detnewton.optimizer.request import build_task
@@ -74,7 +74,7 @@ class Driver:
         """`find_absent(round_number)` returns the indices of the shards that miss a round unless it is awaited."""
         self._sites = [str(shard.site) for shard in shards]
         self._splits = self._map_items(lambda s: build_split_rows(s.features, s.labels, s.weights, s.offsets), shards)
-        splits = [Split(site, [rows]) for site, rows in zip(self._sites, self._splits, strict=True)]
+        splits = [InMemorySplit(site, [rows]) for site, rows in zip(self._sites, self._splits, strict=True)]
         self._workers = InMemoryWorkers(splits, self._thread_count)
         names = [f"x{index:04}" for index in range(shards[0].features.shape[1])]
         has_offsets = any(shard.offsets is not None and shard.offsets.any() for shard in shards)

@@ -8,7 +8,7 @@ from scipy.special import expit
 
 from benchmarks.verification import estimate_model_gap
 from detnewton.data.synthetic_spec import Layout
-from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.in_memory import InMemorySplit, InMemoryWorkers
 from tests.optimizer.datasets import assert_optimal, generate_hour
 from tests.optimizer.driver import Driver, Shard
 
@@ -75,7 +75,7 @@ class RelocatingDriver(Driver):
     def _run_round(self, state, reference, absent):
         if state.round_count + 1 == self._first_round:
             sites = [site.replace("site-1", "site-0") for site in self._sites]
-            splits = [Split(site, [rows]) for site, rows in zip(sites, self._splits, strict=True)]
+            splits = [InMemorySplit(site, [rows]) for site, rows in zip(sites, self._splits, strict=True)]
             self._workers = InMemoryWorkers(splits, 1)
         return super()._run_round(state, reference, absent)
 

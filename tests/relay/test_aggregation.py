@@ -4,7 +4,7 @@ import random
 import numpy as np
 import pytest
 
-from detnewton.nodes.relay.aggregation import Answer, RoundAggregator, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
 from detnewton.retrain.messages import Rejection, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
 
@@ -18,7 +18,7 @@ def get_splits(worker):
 
 def build_answer(worker, value=1.0, site="east"):
     hessian = None if value is None else np.full(3, value, np.float32)
-    return Answer(build_contribution(worker), hessian, site, get_splits(worker))
+    return WorkerAnswer(build_contribution(worker), hessian, site, get_splits(worker))
 
 
 def create_aggregator(awaited_workers=(), request=REQUEST):

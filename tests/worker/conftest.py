@@ -8,7 +8,7 @@ import pytest
 from detnewton.data.listing import DataLocation
 from detnewton.data.loading import SplitReader
 from detnewton.nodes.worker.inventory import Storage
-from detnewton.nodes.worker.service import Worker
+from detnewton.nodes.worker.service import WorkerService
 from detnewton.retrain.messages import WorkerIdentity
 from tests.worker.leader import ScriptedLeader
 
@@ -54,7 +54,7 @@ async def start_worker(tmp_path):
 
     def start(shard=None, memory_limit=10**9, preload=None):
         storage = Storage(DataLocation(str(tmp_path)), WorkerIdentity("worker", "site", shard), "_SUCCESS")
-        worker = Worker(storage, memory_limit, thread_count=2, preload=preload)
+        worker = WorkerService(storage, memory_limit, thread_count=2, preload=preload)
         tasks.append(asyncio.create_task(worker.run()))
         return ScriptedLeader(worker)
 

@@ -7,19 +7,19 @@ from dataclasses import dataclass
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 
-from detnewton.client.endpoint import Response
+from detnewton.client.endpoint import HttpResponse
 from detnewton.client.failover import ReplicaPool
 from detnewton.model import Model
 
 
 @dataclass(frozen=True)
-class _Observation:
+class _CachedModel:
     model: Model
     committed_at: float
     """On this machine's monotonic clock."""
 
 
-class Channel:
+class ChannelReader:
     """`published` or `latest`. No call returns a version below one that an earlier call returned."""
 
     def __init__(self, pool: ReplicaPool, name: str, model_query: Mapping[str, object]) -> None:
@@ -27,7 +27,7 @@ class Channel:
         self._query = model_query
         self._path = f"/v1/models/{name}"
         self._lock = threading.Lock()
-        self._newest: _Observation | None = None
+        self._newest: _CachedModel | None = None
 
     def get_seen_version(self) -> int:
         return self._newest.model.version if self._newest else 0
@@ -52,15 +52,15 @@ class Channel:
         response = self._pool.read(self._path, query, wait_seconds=wait_seconds)
         return None if response.status == HTTPStatus.NO_CONTENT else self._record_response(response)
 
-    def _record_response(self, response: Response) -> Model:
-        observation = _Observation(response.decode(Model), time.monotonic() - _compute_age_seconds(response))
+    def _record_response(self, response: HttpResponse) -> Model:
+        observation = _CachedModel(response.decode(Model), time.monotonic() - _compute_age_seconds(response))
         with self._lock:
             if self._newest is None or observation.model.version > self._newest.model.version:
                 self._newest = observation
             return self._newest.model
 
 
-def _compute_age_seconds(response: Response) -> float:
+def _compute_age_seconds(response: HttpResponse) -> float:
     """Both times come from the cluster, so the result does not depend on this machine's clock."""
     now = response.headers["Date"]
     age = parsedate_to_datetime(now) - parsedate_to_datetime(response.headers.get("Last-Modified", now))

@@ -9,7 +9,7 @@ from typing import Literal
 from urllib.parse import quote
 
 from detnewton import api
-from detnewton.client.channel import Channel
+from detnewton.client.channel import ChannelReader
 from detnewton.client.endpoint import Endpoint
 from detnewton.client.errors import UnavailableError
 from detnewton.client.failover import ReplicaPool
@@ -48,7 +48,7 @@ class Client:
         endpoints = [Endpoint(url, token, ca_path) for url in ([urls] if isinstance(urls, str) else urls)]
         self._pool = ReplicaPool(endpoints, timeout_seconds, request_timeout_seconds)
         self._model_field = {} if model == DEFAULT_MODEL else {"model": model}
-        self._channels = {name: Channel(self._pool, name, self._model_field) for name in ("published", "latest")}
+        self._channels = {name: ChannelReader(self._pool, name, self._model_field) for name in ("published", "latest")}
 
     def get_model(self, version: int | ChannelName = "published") -> Model:
         """Return the model in service, the newest round's model or one version; `NotFoundError` if there is none."""
@@ -150,7 +150,7 @@ class Client:
         response = self._pool.write("POST", "/v1/workers/forget", api.ForgetRequest(workers, site))
         return response.decode(api.WorkerList).workers
 
-    def _get_channel(self, name: str) -> Channel:
+    def _get_channel(self, name: str) -> ChannelReader:
         if name not in self._channels:
             raise InputError(f"the channel must be 'published' or 'latest', got {name!r}")
         return self._channels[name]

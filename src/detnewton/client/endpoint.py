@@ -24,7 +24,7 @@ MAX_IDLE_SECONDS = 5.0
 
 
 @dataclass(frozen=True)
-class Response:
+class HttpResponse:
     status: int
     headers: http.client.HTTPMessage
     body: bytes
@@ -70,7 +70,7 @@ class Endpoint:
 
     def send_request(
         self, method: str, target: str, body: bytes | None, *, connect_seconds: float, response_seconds: float
-    ) -> Response:
+    ) -> HttpResponse:
         """Raise `OSError` or `http.client.HTTPException` unless a complete response arrives within the timeouts."""
         if connection := self._take_idle_connection():
             # The replica may have closed it, for example in a restart.
@@ -102,7 +102,7 @@ class Endpoint:
         target: str,
         body: bytes | None,
         response_seconds: float,
-    ) -> Response:
+    ) -> HttpResponse:
         try:
             if connection.sock is None:
                 connection.connect()
@@ -115,7 +115,7 @@ class Endpoint:
             raise
         if not response.will_close:
             self._idle_connections.append(_IdleConnection(connection, os.getpid(), time.monotonic() + MAX_IDLE_SECONDS))
-        return Response(response.status, response.headers, response_body)
+        return HttpResponse(response.status, response.headers, response_body)
 
 
 def _close_connections(idle_connections: list[_IdleConnection]) -> None:

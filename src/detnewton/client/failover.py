@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 import msgspec
 
 from detnewton.api import Health
-from detnewton.client.endpoint import Endpoint, Response
+from detnewton.client.endpoint import Endpoint, HttpResponse
 from detnewton.client.errors import NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
 
@@ -43,13 +43,13 @@ class ReplicaPool:
         query: Mapping[str, object] | None = None,
         *,
         wait_seconds: float = 0.0,
-        is_stale: Callable[[Response], bool] = lambda response: False,
-    ) -> Response:
+        is_stale: Callable[[HttpResponse], bool] = lambda response: False,
+    ) -> HttpResponse:
         """GET `path`, as a long poll if `wait_seconds` is positive. `is_stale` rejects a replica's answer."""
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         wait_deadline = time.monotonic() + wait_seconds
 
-        def send_read(endpoint: Endpoint) -> Response:
+        def send_read(endpoint: Endpoint) -> HttpResponse:
             remaining_seconds = max(0.0, wait_deadline - time.monotonic())
             if wait_seconds:
                 parameters["wait"] = f"{remaining_seconds:.3f}"
@@ -58,12 +58,12 @@ class ReplicaPool:
 
         return self._fail_over(send_read, is_stale, wait_seconds + self._timeout_seconds)
 
-    def write(self, method: str, path: str, body: object = None) -> Response:
+    def write(self, method: str, path: str, body: object = None) -> HttpResponse:
         """Every attempt carries the revision that the first one read, so a delayed copy cannot undo a later change."""
         encoded_body = None if body is None else msgspec.json.encode(body)
         revision = None
 
-        def send_write(endpoint: Endpoint) -> Response:
+        def send_write(endpoint: Endpoint) -> HttpResponse:
             nonlocal revision
             # A paused replica accepts connections. Probing it first also avoids the long write timeout.
             probe = self._send_request(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
@@ -78,14 +78,14 @@ class ReplicaPool:
 
     def _send_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
-    ) -> Response:
+    ) -> HttpResponse:
         return endpoint.send_request(
             method, target, body, connect_seconds=self._request_timeout_seconds, response_seconds=response_seconds
         )
 
     def _fail_over(
-        self, send: Callable[[Endpoint], Response], is_stale: Callable[[Response], bool], timeout_seconds: float
-    ) -> Response:
+        self, send: Callable[[Endpoint], HttpResponse], is_stale: Callable[[HttpResponse], bool], timeout_seconds: float
+    ) -> HttpResponse:
         """Try every replica at least once, and repeat until `timeout_seconds` have passed."""
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds = FIRST_BACKOFF_SECONDS
@@ -113,7 +113,7 @@ class ReplicaPool:
             backoff_seconds = min(backoff_seconds * BACKOFF_GROWTH, MAX_BACKOFF_SECONDS)
 
 
-def _check_status(response: Response) -> Response:
+def _check_status(response: HttpResponse) -> HttpResponse:
     if response.status in (HTTPStatus.OK, HTTPStatus.NO_CONTENT):
         return response
     raise ERROR_TYPES.get(response.status, DetnewtonError)(response.describe_error())

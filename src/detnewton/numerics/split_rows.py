@@ -21,7 +21,7 @@ _SLICE_ROW_COUNT = 32_768
 _CACHE_BYTES_PER_ROW = 32
 
 
-class Evaluation(NamedTuple):
+class SliceSums(NamedTuple):
     """Sums over a slice's training rows at one point, weighted by sample weight."""
 
     loss: float
@@ -38,9 +38,9 @@ class RowSlice:
     def __init__(self, block: RowBlock) -> None:
         self.block = block
         self.weight_sum = float(block.weights.sum())
-        self._evaluations: dict[bytes, Evaluation] = {}
+        self._evaluations: dict[bytes, SliceSums] = {}
 
-    def evaluate_points(self, points: list[np.ndarray]) -> list[Evaluation]:
+    def evaluate_points(self, points: list[np.ndarray]) -> list[SliceSums]:
         keys = [point.tobytes() for point in points]
         known = {key: self._evaluations[key] for key in keys if key in self._evaluations}
         if new_points := {key: point for key, point in zip(keys, points, strict=True) if key not in known}:
@@ -62,7 +62,7 @@ class SplitRows:
         self.byte_count = sum(array.nbytes for array in arrays) + _CACHE_BYTES_PER_ROW * self.row_count
 
 
-def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[Evaluation]:
+def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:
     _, column_count, tile_row_count = block.tiles.shape
     features, errors = slice(len(block.units)), slice(column_count, column_count + len(block.error_columns))
     shifted_columns = np.append(np.flatnonzero(block.shifts), len(block.units))
@@ -81,7 +81,7 @@ def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[Evaluatio
     sums = pair_sums.reshape(-1, pair_sums.shape[2])[: len(points)]
     sums[:, block.error_columns] += sums[:, errors]
     return [
-        Evaluation(row[-1], row[-2], row[features] * block.units, row_margins.copy())
+        SliceSums(row[-1], row[-2], row[features] * block.units, row_margins.copy())
         for row, row_margins in zip(sums, margins.reshape(-1, margins.shape[2]), strict=False)
     ]
 

@@ -1,6 +1,6 @@
 """A coordinator replica's Prometheus metrics.
 
-Counters and histograms count what this process did. Gauges are computed at each scrape from a `ReplicaState`, so a
+Counters and histograms count what this process did. Gauges are computed at each scrape from a `ReplicaReadings`, so a
 former leader exports no stale values. Labels never hold shard or worker names, whose number is unbounded.
 """
 
@@ -30,7 +30,7 @@ class ModelMetrics:
 
 
 @dataclass(frozen=True, kw_only=True)
-class ReplicaState:
+class ReplicaReadings:
     """What a replica knows at the time of a scrape. A value of None exports no sample."""
 
     is_leader: bool
@@ -58,7 +58,7 @@ class ReplicaState:
     disk_size_bytes: int | None = None
 
 
-def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | None]]:
+def _list_gauge_values(state: ReplicaReadings) -> Iterator[tuple[str, str, float | None]]:
     yield "leader", "1 if this replica leads.", state.is_leader
     yield "ready", "1 if this replica has confirmed that it is current.", state.is_ready
     yield "replicas", "Configured replicas.", state.replica_count
@@ -94,7 +94,7 @@ def _list_gauge_values(state: ReplicaState) -> Iterator[tuple[str, str, float | 
 
 @dataclass(frozen=True)
 class _StateCollector:
-    state: ReplicaState
+    state: ReplicaReadings
 
     def collect(self) -> Iterator[GaugeMetricFamily]:
         for name, description, value in _list_gauge_values(self.state):
@@ -185,6 +185,6 @@ class CoordinatorMetrics:
         """`route` is the pattern, such as `/v1/models/{version}`, never the request's own path."""
         self._requests.labels(route, status_code).inc()
 
-    def render_text(self, state: ReplicaState) -> bytes:
+    def render_text(self, state: ReplicaReadings) -> bytes:
         """Return the body of `GET /metrics`, of type `METRICS_CONTENT_TYPE`."""
         return generate_latest(self._registry) + generate_latest(_StateCollector(state))

@@ -16,7 +16,7 @@ from detnewton.optimizer.missing_splits import estimate_value, sum_terms
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.state import Certificate, Point
-from detnewton.optimizer.task import VACANT_SHARE, Curvature, Frame, Term
+from detnewton.optimizer.task import VACANT_SHARE, CurvatureField, Frame, Term
 
 GAP_TOLERANCE = 1e-8
 _MAX_MARGIN_CHANGE = 0.7
@@ -29,7 +29,7 @@ def build_certificate(responses: Responses, requested: CurvatureModel, pooled: C
     assert responses.task.hessian_point is not None and (pooled is not None) == (
         responses.task.kind is RoundKind.POOLED
     )
-    floors, masks = curvatures[:, Curvature.FLOOR], responses.find_groups(frame)
+    floors, masks = curvatures[:, CurvatureField.FLOOR], responses.find_groups(frame)
     if pooled is not None:
         floors = np.full_like(floors, floors.min())  # The sum does not show whose Hessian holds which curvature.
     floor_weight = min(
@@ -37,8 +37,8 @@ def build_certificate(responses: Responses, requested: CurvatureModel, pooled: C
         for group, share in frame.group_shares.items()
         if share > VACANT_SHARE
     )
-    lost_weight = compute_dot(responses.weights, curvatures[:, Curvature.LOST_LEVERAGE])
-    leverage = float(curvatures[:, Curvature.LEVERAGE].max())
+    lost_weight = compute_dot(responses.weights, curvatures[:, CurvatureField.LOST_LEVERAGE])
+    leverage = float(curvatures[:, CurvatureField.LEVERAGE].max())
     if pooled is None:
         floor_weight -= SHARED_CURVATURE * compute_dot(responses.weights, 1 - floors)
     else:

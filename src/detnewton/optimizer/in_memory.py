@@ -17,7 +17,7 @@ from detnewton.optimizer.task import Contribution
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 
 
-class Split(NamedTuple):
+class InMemorySplit(NamedTuple):
     site: str
     chunks: list[SplitRows]
 
@@ -25,7 +25,7 @@ class Split(NamedTuple):
 class InMemoryWorkers:
     """One worker for each split, for one retrain. The results do not depend on `thread_count`."""
 
-    def __init__(self, splits: list[Split], thread_count: int) -> None:
+    def __init__(self, splits: list[InMemorySplit], thread_count: int) -> None:
         self._splits = splits
         self._concurrent_count = min(thread_count, len(splits))
         threads_per_worker = min(math.ceil(thread_count / len(splits)), max(len(split.chunks) for split in splits))

@@ -29,7 +29,7 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     moments: np.ndarray
     """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
     curvature: np.ndarray
-    """`Curvature` values, if the task asks for a new Hessian."""
+    """`CurvatureField` values, if the task asks for a new Hessian."""
     steps: np.ndarray
     """In a determinantal round, its local Newton step at each candidate, then the log-determinant of its estimate."""
     scores: np.ndarray
@@ -50,7 +50,7 @@ class Term(enum.IntEnum):
     """The first of `dimension` entries."""
 
 
-class Curvature(enum.IntEnum):
+class CurvatureField(enum.IntEnum):
     FLOOR = 0
     """The rows that it used have at least this multiple of the mean Hessian that it sends, if it is asked for one in a
     pooled round, and otherwise of its group's reference."""
@@ -167,7 +167,7 @@ class ContributionLayout:
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
-            (len(Curvature) * task.is_hessian_new, 8),
+            (len(CurvatureField) * task.is_hessian_new, 8),
             ((len(task.candidates) * task.dimension + 1) * (task.kind is RoundKind.DETERMINANTAL), 8),
             (scored_count * task.score_bins.statistic_count * (task.score_center is not None), 4),
         ]

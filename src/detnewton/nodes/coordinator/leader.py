@@ -19,7 +19,7 @@ from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.coordinator.schedule import run_schedules
 from detnewton.nodes.coordinator.stored_state import read_queue
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term, TermEndedError
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm, TermEndedError
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
@@ -63,7 +63,7 @@ class Leader:
         metrics: CoordinatorMetrics,
     ) -> None:
         self.hub = Hub(verifier, self)
-        self.term: Term | None = None
+        self.term: LeaderTerm | None = None
         self.expected_workers: ExpectedWorkers | None = None
         """Of the current or last term."""
         self.term_starts = ChangeNotifier()
@@ -144,7 +144,7 @@ class Leader:
         store = self._consensus.store
         queue, workers = await asyncio.gather(read_queue(store), read_expected_workers(store))
         self.expected_workers = ExpectedWorkers(self.hub, store, leadership.fence, workers)
-        term = self.term = Term(leadership, store, log, queue, self._metrics)
+        term = self.term = LeaderTerm(leadership, store, log, queue, self._metrics)
         self.term_starts.notify_waiters()
         try:
             await run_until_first_exit(
@@ -167,7 +167,7 @@ class Leader:
             await asyncio.sleep(HEALTH_POLL_SECONDS)
         raise TermEndedError(self._history.problem)
 
-    async def _run_queue(self, term: Term) -> None:
+    async def _run_queue(self, term: LeaderTerm) -> None:
         while True:
             changed = term.changes.get_next_change()
             async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
@@ -179,7 +179,7 @@ class Leader:
             self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
             await changed.wait()
 
-    async def _run_retrain(self, term: Term, record: RetrainRecord) -> None:
+    async def _run_retrain(self, term: LeaderTerm, record: RetrainRecord) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
         try:
             self._runner = RetrainRunner(term, self._config, record, self.hub, self._clear_commit_problem)
@@ -198,7 +198,7 @@ class Leader:
         self._commit_problem = ""
 
 
-async def _fail_retrain(term: Term, record: RetrainRecord, error: Exception) -> None:
+async def _fail_retrain(term: LeaderTerm, record: RetrainRecord, error: Exception) -> None:
     reason = str(error) if isinstance(error, DetnewtonError) else f"internal error: {error!r}"
     outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
     if not outcome.is_input_error:

@@ -19,7 +19,7 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.stored_state import read_input, read_record, rebuild_expired_record
 from detnewton.nodes.coordinator.survey import Survey, survey_window
-from detnewton.nodes.coordinator.term import Term
+from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.archive.entry import Channel, Entry
 
 SNAPSHOT_POLL_SECONDS = 0.5
@@ -32,7 +32,7 @@ def attach_survey(retrain: RetrainInput, survey: Survey) -> RetrainInput:
     )
 
 
-async def _survey_retrain(term: Term, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
+async def _survey_retrain(term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
     """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`."""
     digests = list(term.queue.control.get_model(retrain.spec.model).refusal_digests.values())
     survey = term.last_survey = await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker, digests)
@@ -40,7 +40,7 @@ async def _survey_retrain(term: Term, config: SnapshotSettings, retrain: Retrain
 
 
 async def submit_retrain(
-    term: Term,
+    term: LeaderTerm,
     config: SnapshotSettings,
     retrain: RetrainInput,
     *,
@@ -68,7 +68,7 @@ async def submit_retrain(
 
 
 async def _enqueue_retrain(
-    term: Term,
+    term: LeaderTerm,
     retrain: RetrainInput,
     waiting_reason: str = "",
     before_submit: Callable[[], None] = lambda: None,
@@ -85,7 +85,7 @@ async def _enqueue_retrain(
     return term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
 
 
-async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None:
+async def resolve_waiting_retrains(term: LeaderTerm, config: SnapshotSettings) -> None:
     """Queue each waiting retrain as soon as its snapshot is complete. Runs until the term ends."""
     while True:
         changed = term.changes.get_next_change()
@@ -99,7 +99,7 @@ async def resolve_waiting_retrains(term: Term, config: SnapshotSettings) -> None
                 await _resolve_retrain(term, config, waiting_id, retrain)
 
 
-async def _resolve_retrain(term: Term, config: SnapshotSettings, waiting_id: str, retrain: RetrainInput) -> None:
+async def _resolve_retrain(term: LeaderTerm, config: SnapshotSettings, waiting_id: str, retrain: RetrainInput) -> None:
     problem = None
     try:
         retrain = await _survey_retrain(term, config, retrain)
@@ -120,7 +120,7 @@ async def _resolve_retrain(term: Term, config: SnapshotSettings, waiting_id: str
         await term.save_changes()
 
 
-async def replace_retrain(term: Term, record: RetrainRecord, retrain: RetrainInput) -> None:
+async def replace_retrain(term: LeaderTerm, record: RetrainRecord, retrain: RetrainInput) -> None:
     """Queue `retrain` for the active retrain `record`, whose files have changed. The old id becomes an alias."""
     async with term.lock_queue() as queue:
         if not term.is_active(record):
@@ -136,7 +136,7 @@ async def replace_retrain(term: Term, record: RetrainRecord, retrain: RetrainInp
         await term.save_changes()
 
 
-async def cancel_retrain(term: Term, retrain_id: str, revision: int | None) -> RetrainRecord:
+async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None) -> RetrainRecord:
     async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         if record.state == RetrainState.FAILED:
@@ -148,7 +148,7 @@ async def cancel_retrain(term: Term, retrain_id: str, revision: int | None) -> R
         return queue.records[record.id]
 
 
-async def override_gate(term: Term, retrain_id: str, revision: int | None) -> Entry:
+async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None) -> Entry:
     """Publish a rejected retrain's model. Repeating the call returns the same version."""
     async with term.lock_queue():
         record = await read_record(term.store, term.log, retrain_id)
@@ -163,7 +163,7 @@ async def override_gate(term: Term, retrain_id: str, revision: int | None) -> En
         return await _republish_entry(term, entry, revision)
 
 
-async def promote_candidate(term: Term, version: int, revision: int | None) -> Entry:
+async def promote_candidate(term: LeaderTerm, version: int, revision: int | None) -> Entry:
     """Publish a candidate. Repeating the call returns the same version."""
     async with term.lock_queue():
         entry = await _read_converged_entry(term, version)
@@ -174,7 +174,7 @@ async def promote_candidate(term: Term, version: int, revision: int | None) -> E
         return await _republish_entry(term, entry, revision)
 
 
-async def revert_model(term: Term, version: int, revision: int | None) -> Entry:
+async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> Entry:
     """Publish `version` again, unless a copy of it is in service."""
     async with term.lock_queue() as queue:
         entry = await _read_converged_entry(term, version)
@@ -187,7 +187,7 @@ async def revert_model(term: Term, version: int, revision: int | None) -> Entry:
         return await _republish_entry(term, entry, revision)
 
 
-async def _read_converged_entry(term: Term, version: int) -> Entry:
+async def _read_converged_entry(term: LeaderTerm, version: int) -> Entry:
     entry = await term.log.read_version(version)
     if entry is None:
         raise ApiError(ErrorCode.NOT_FOUND, f"version {version} does not exist")
@@ -196,7 +196,7 @@ async def _read_converged_entry(term: Term, version: int) -> Entry:
     return entry
 
 
-async def _republish_entry(term: Term, entry: Entry, revision: int | None) -> Entry:
+async def _republish_entry(term: LeaderTerm, entry: Entry, revision: int | None) -> Entry:
     control = term.queue.control
     if revision is not None:
         change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
@@ -211,7 +211,9 @@ async def _republish_entry(term: Term, entry: Entry, revision: int | None) -> En
     return await term.save_republication(entry.version, source)
 
 
-async def set_schedule(term: Term, model_name: str, settings: ScheduleSettings | None, revision: int | None) -> None:
+async def set_schedule(
+    term: LeaderTerm, model_name: str, settings: ScheduleSettings | None, revision: int | None
+) -> None:
     """Store `settings` as the model's schedule; None returns to the configured one."""
     async with term.lock_queue() as queue:
         queue.check_model_count(model_name)
@@ -226,7 +228,7 @@ async def set_schedule(term: Term, model_name: str, settings: ScheduleSettings |
         await term.save_changes()
 
 
-async def preload_snapshot(term: Term, snapshot: str) -> None:
+async def preload_snapshot(term: LeaderTerm, snapshot: str) -> None:
     async with term.lock_queue() as queue:
         queue.control.schedule.preloaded_snapshot = snapshot
         await term.save_changes()

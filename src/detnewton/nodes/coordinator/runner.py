@@ -15,7 +15,7 @@ from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.survey import Survey, survey_window
-from detnewton.nodes.coordinator.term import Term
+from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.transport.hub import Hub
 from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction
 from detnewton.retrain.machine import RetrainMachine
@@ -38,7 +38,7 @@ RENEWAL_YIELD_SECONDS = 1.0
 
 class RetrainRunner:
     def __init__(
-        self, term: Term, config: DeploymentConfig, record: RetrainRecord, hub: Hub, on_commit: Callable[[], None]
+        self, term: LeaderTerm, config: DeploymentConfig, record: RetrainRecord, hub: Hub, on_commit: Callable[[], None]
     ) -> None:
         self.record = record
         self._term = term

@@ -23,7 +23,7 @@ from detnewton.nodes.coordinator.discovery import find_newest_snapshot
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import create_location
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.storage.archive.entry import Channel
 
 logger = logging.getLogger(__name__)
@@ -63,7 +63,7 @@ def has_ordered_names(pattern: str) -> bool:
     return re.match(r"[^%]*%[YyFs]", pattern) is not None
 
 
-async def run_schedules(term: Term, config: DeploymentConfig) -> None:
+async def run_schedules(term: LeaderTerm, config: DeploymentConfig) -> None:
     """Run every model's schedule in its own task, so that none waits for another's files, until the term ends."""
     tasks: dict[str, asyncio.Task[None]] = {}
     try:
@@ -78,7 +78,7 @@ async def run_schedules(term: Term, config: DeploymentConfig) -> None:
 
 
 class Scheduler:
-    def __init__(self, term: Term, config: DeploymentConfig, model_name: str) -> None:
+    def __init__(self, term: LeaderTerm, config: DeploymentConfig, model_name: str) -> None:
         self._term = term
         self._config = config
         self._location = create_location(config.snapshots)

@@ -34,7 +34,7 @@ UNAVAILABLE_ERRORS = (StoreError, HistoryUnavailableError, CommitRejectedError, 
 """Failures of the replica or of the cluster, as opposed to those of one retrain or one request."""
 
 
-class Term:
+class LeaderTerm:
     """Change the queue only inside `lock_queue`, and call one of the `save_*` methods before leaving it.
 
     A failed write may still be applied later, so it ends the term. The next term has a new fence, which excludes the

@@ -28,7 +28,7 @@ SplitSet = frozenset[int]
 """The split indices of an allocation. A worker and its standby have equal sets."""
 
 
-class Answer(NamedTuple):
+class WorkerAnswer(NamedTuple):
     contribution: Contribution
     hessian: np.ndarray | None
     site: str
@@ -36,7 +36,7 @@ class Answer(NamedTuple):
     """None unless the contribution names the worker's newest allocation."""
 
 
-def combine_answers(tag: RoundTag, answers: list[Answer]) -> Submission:
+def combine_answers(tag: RoundTag, answers: list[WorkerAnswer]) -> Submission:
     """Return one submission for `answers`. Hessians are added in float64, in the order of the workers' names."""
     answers = sorted(answers, key=lambda answer: answer.contribution.worker)
     hessians = [answer.hessian for answer in answers if answer.hessian is not None]
@@ -52,14 +52,14 @@ class _Batch:
     """The answers that will form one submission, and the workers whose answers could still join them."""
 
     def __init__(self, *, is_sum: bool, start_time: float) -> None:
-        self.answers: dict[SplitSet | str | None, Answer] = {}
+        self.answers: dict[SplitSet | str | None, WorkerAnswer] = {}
         self.awaited_workers: dict[SplitSet, set[str]] = {}
         self._is_sum = is_sum
         self._start_time = self._earliest_flush_time = start_time
         self._quiet_deadline = self._delay_deadline = math.inf
         self._byte_count = 0
 
-    def add_answer(self, answer: Answer, now: float) -> None:
+    def add_answer(self, answer: WorkerAnswer, now: float) -> None:
         """In a sum, `answer` replaces one for the same splits."""
         self.answers[answer.splits if self._is_sum else answer.contribution.worker] = answer
         self._byte_count += _count_bytes(answer.contribution)
@@ -71,7 +71,7 @@ class _Batch:
         self._quiet_deadline = now + quiet_seconds
         self._delay_deadline = min(self._delay_deadline, now + delay_seconds)
 
-    def resubmit_answer(self, answer: Answer, now: float) -> None:
+    def resubmit_answer(self, answer: WorkerAnswer, now: float) -> None:
         self.add_answer(answer, now)
         self._delay_deadline = self._earliest_flush_time = now + _RESUBMISSION_DELAY_SECONDS
 
@@ -82,7 +82,7 @@ class _Batch:
             return self._earliest_flush_time
         return min(self._quiet_deadline, self._delay_deadline)
 
-    def take_answers(self) -> list[Answer]:
+    def take_answers(self) -> list[WorkerAnswer]:
         answers, self.answers = list(self.answers.values()), {}
         self._byte_count, self._delay_deadline = 0, math.inf
         return answers
@@ -102,12 +102,12 @@ class RoundAggregator:
         self._start_time = now
         self._plain_batch = _Batch(is_sum=False, start_time=now)
         self._sums: dict[str, _Batch] = defaultdict(lambda: _Batch(is_sum=True, start_time=now))
-        self._single_answers: list[Answer] = []
+        self._single_answers: list[WorkerAnswer] = []
         self._awaited: dict[str, tuple[_Batch, SplitSet]] = {}
         self._answered_splits: set[SplitSet] = set()
-        self._summable_answers: dict[str, Answer] = {}
+        self._summable_answers: dict[str, WorkerAnswer] = {}
         # In order of arrival. Only the first is in a sum; the others are its standbys.
-        self._candidates: dict[SplitSet, list[Answer]] = {}
+        self._candidates: dict[SplitSet, list[WorkerAnswer]] = {}
 
     def set_awaited_splits(self, worker: str, site: str, splits: SplitSet) -> None:
         """Let batches wait for `worker`, unless `splits` is empty or answered."""
@@ -121,7 +121,7 @@ class RoundAggregator:
             batch.awaited_workers.setdefault(splits, set()).add(worker)
             self._awaited[worker] = (batch, splits)
 
-    def add_answer(self, answer: Answer, now: float) -> RejectionReason | None:
+    def add_answer(self, answer: WorkerAnswer, now: float) -> RejectionReason | None:
         """Accept `answer` for forwarding, or return the reason why not."""
         if reason := self._validate_answer(answer):
             return reason
@@ -163,7 +163,7 @@ class RoundAggregator:
             return self._start_time
         return min(batch.get_flush_time() for batch in (self._plain_batch, *self._sums.values()))
 
-    def take_due_groups(self, now: float) -> list[list[Answer]]:
+    def take_due_groups(self, now: float) -> list[list[WorkerAnswer]]:
         """Remove and return the answers of each submission that is due."""
         batches = (self._plain_batch, *self._sums.values())
         groups = [batch.take_answers() for batch in batches if batch.get_flush_time() <= now]
@@ -171,7 +171,7 @@ class RoundAggregator:
         self._single_answers.clear()
         return groups
 
-    def _validate_answer(self, answer: Answer) -> RejectionReason | None:
+    def _validate_answer(self, answer: WorkerAnswer) -> RejectionReason | None:
         if _count_bytes(answer.contribution) > compute_contribution_limit(self._dimension):
             return RejectionReason.OVERSIZED
         if answer.hessian is None:

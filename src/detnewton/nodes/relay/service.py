@@ -11,7 +11,7 @@ import msgspec
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import Answer, RoundAggregator, SplitSet, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator, SplitSet, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
 from detnewton.nodes.transport.frames import Preload, WorkerLeft
@@ -68,7 +68,7 @@ class Relay:
         self._aggregator: RoundAggregator | None = None
         self._flush_timer: asyncio.TimerHandle | None = None
         self._flush_time = math.inf
-        self._due_sums: asyncio.Queue[tuple[RoundAggregator, list[Answer]]] = asyncio.Queue()
+        self._due_sums: asyncio.Queue[tuple[RoundAggregator, list[WorkerAnswer]]] = asyncio.Queue()
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
@@ -168,7 +168,7 @@ class Relay:
         else:
             state = self._workers[worker]
             splits = state.splits if contribution.allocation_number == state.allocation_number else None
-            answer = Answer(contribution, submission.hessian, state.site, splits)
+            answer = WorkerAnswer(contribution, submission.hessian, state.site, splits)
             reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:

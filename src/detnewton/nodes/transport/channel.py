@@ -50,7 +50,7 @@ class FrameError(Exception):
         self.reason = reason
 
 
-class Channel(Generic[MessageT]):
+class MessageChannel(Generic[MessageT]):
     def __init__(
         self,
         websocket: web.WebSocketResponse | ClientWebSocketResponse,

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import aiohttp
 
 from detnewton.nodes.transport.backoff import Backoff
-from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, Channel, FrameError, Heartbeat
+from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import CONNECT_PATH, MAX_DOWNSTREAM_BYTES, PROTOCOL_VERSION, DownstreamMessage
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import WorkerIdentity
@@ -30,14 +30,14 @@ _REFUSAL_CAUSES = {
 
 async def open_channel(
     session: aiohttp.ClientSession, url: str, query: dict[str, str], heartbeat: Heartbeat
-) -> Channel[DownstreamMessage]:
+) -> MessageChannel[DownstreamMessage]:
     """Connect to the hub at `url`. Raise `aiohttp.ClientError` or `OSError` on failure."""
     async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
         websocket = await session.ws_connect(
             url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=MAX_FRAME_BYTES
         )
     # aiohttp has no public way to close a client WebSocket without waiting for the peer.
-    return Channel(websocket, websocket._writer.transport, DownstreamMessage, heartbeat)
+    return MessageChannel(websocket, websocket._writer.transport, DownstreamMessage, heartbeat)
 
 
 class Dialer:

@@ -39,7 +39,7 @@ class RequestCleared(msgspec.Struct, frozen=True, tag=True):
     """The round is closed; the assignment stays."""
 
 
-class Reference(msgspec.Struct, frozen=True, tag=True):
+class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
     """The blob that a request names, for a client that is not known to hold it. See `needs_reference` for the order."""
 
     blob: bytes
@@ -83,7 +83,7 @@ DownstreamMessage = (
     | Allocation
     | RoundRequest
     | RequestCleared
-    | Reference
+    | ReferenceBlob
     | Preload
     | Rejection
     | WorkerReplaced

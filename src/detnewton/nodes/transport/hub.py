@@ -11,13 +11,13 @@ import msgspec
 from aiohttp import web
 
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, Channel, FrameError, Heartbeat
+from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import (
     CONNECT_PATH,
     PROTOCOL_VERSION,
     AssignmentCleared,
     Preload,
-    Reference,
+    ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
     RequestCleared,
@@ -172,7 +172,7 @@ class Hub:
         digest, is_needed = request.reference_digest, needs_reference(request)
         if digest is not None and (self._reference is None or self._reference[0] != digest):
             if reference_blob is not None:
-                self._reference = (digest, encode_value(Reference(reference_blob)))
+                self._reference = (digest, encode_value(ReferenceBlob(reference_blob)))
             elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
         self._request, self._requested_digest, self._request_needs_reference = encode_value(request), digest, is_needed
@@ -184,7 +184,7 @@ class Hub:
         """Store and deliver a blob that arrived after its request. It never displaces the current request's."""
         if self._requested_digest not in (None, digest):
             return
-        self._reference = (digest, encode_value(Reference(blob)))
+        self._reference = (digest, encode_value(ReferenceBlob(blob)))
         for connection in self._registry.connections:
             self._send_reference(connection)
 
@@ -212,7 +212,7 @@ class Hub:
     def _send_reference(self, connection: Connection) -> None:
         if self._reference and self._requested_digest == self._reference[0] != connection.reference_digest:
             connection.reference_digest, data = self._reference
-            connection.channel.send(data, Reference)
+            connection.channel.send(data, ReferenceBlob)
 
     def _record_refusal(self, reason: RejectionReason, cause: str, count: int = 1) -> None:
         """Count every refusal, but limit the log's rate: a refused client retries indefinitely."""
@@ -264,7 +264,7 @@ class Hub:
         if request.transport is None:
             return websocket
         connection = Connection(
-            Channel(websocket, request.transport, UpstreamMessage, self._heartbeat),
+            MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat),
             client=identity.name if identity else claims.name,
             is_relay=identity is None,
             reference_digest=request.query.get("reference"),

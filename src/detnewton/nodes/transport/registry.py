@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.transport.channel import Channel
+from detnewton.nodes.transport.channel import MessageChannel
 from detnewton.nodes.transport.frames import UpstreamMessage, WorkerJoined, WorkerReplaced
 from detnewton.retrain.messages import Rejection, WorkerIdentity
 
@@ -22,7 +22,7 @@ class ConnectedWorker(msgspec.Struct, frozen=True):
 
 @dataclass(eq=False)
 class Connection:
-    channel: Channel[UpstreamMessage]
+    channel: MessageChannel[UpstreamMessage]
     client: str
     """The worker's or the relay's name."""
     is_relay: bool

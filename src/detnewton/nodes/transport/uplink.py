@@ -7,12 +7,12 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.nodes.transport.channel import Channel
+from detnewton.nodes.transport.channel import MessageChannel
 from detnewton.nodes.transport.frames import (
     AssignmentCleared,
     DownstreamMessage,
     Preload,
-    Reference,
+    ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
     RequestCleared,
@@ -33,7 +33,7 @@ class Link:
     """An open connection to one hub, and that hub's current state."""
 
     url: str
-    channel: Channel[DownstreamMessage]
+    channel: MessageChannel[DownstreamMessage]
     assignment: Assignment | None = None
     request: RoundRequest | None = None
     allocations: dict[str, Allocation] = field(default_factory=dict)
@@ -124,7 +124,7 @@ class Uplink:
                     link.request = message
                 case RequestCleared():
                     link.request = None
-                case Reference():
+                case ReferenceBlob():
                     self._store_reference(link, message.blob)
                 case Preload():
                     self._select_link()  # An assignment that precedes the hint must not cancel it.

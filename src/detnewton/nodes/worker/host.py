@@ -28,7 +28,7 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
-class Answer:
+class ScanResult:
     tag: RoundTag
     version: int
     """Of the pipeline's allocation that it covers."""
@@ -52,7 +52,7 @@ class SplitHost:
         self._listing = Listing()
         self._step = self._create_step()
         self._step_lock = threading.Lock()
-        self._answer: Answer | None = None
+        self._answer: ScanResult | None = None
         self._hessian_source = 0
         """Stands for the round and the allocated splits at the start of the last scan."""
 
@@ -97,7 +97,7 @@ class SplitHost:
         )
         return list(dict.fromkeys(splits))
 
-    async def evaluate_request(self, assignment: Assignment, request: RoundRequest, blob: bytes | None) -> Answer:
+    async def evaluate_request(self, assignment: Assignment, request: RoundRequest, blob: bytes | None) -> ScanResult:
         """Scan the allocated splits; raise `ScanAbortedError` if the scan is stopped."""
         previous, version = self._answer, self.pipeline.version
         if previous is not None and (previous.tag, previous.version) == (request.tag, version):
@@ -120,7 +120,7 @@ class SplitHost:
         request: RoundRequest,
         blob: bytes | None,
         half_life: float | None,
-    ) -> Answer:
+    ) -> ScanResult:
         def weigh_rows(index: int, split: Split, rows: SplitRows) -> WeightedRows:
             return WeightedRows(index, rows, compute_decay(split.file.age, half_life))
 
@@ -132,7 +132,7 @@ class SplitHost:
         except Exception as error:
             traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
             raise
-        return Answer(request.tag, scan.version, *result)
+        return ScanResult(request.tag, scan.version, *result)
 
     def _create_step(self) -> WorkerStep:
         return WorkerStep(self.identity.name, self.identity.site, self.pipeline.thread_count)

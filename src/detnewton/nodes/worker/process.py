@@ -16,7 +16,7 @@ from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.runtime import run_until_signal
 from detnewton.nodes.worker.inventory import Storage
-from detnewton.nodes.worker.service import Worker
+from detnewton.nodes.worker.service import WorkerService
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
 
@@ -44,7 +44,7 @@ def run_worker(
     ordered_relay_urls = random.Random(identity.name).sample(list(relay_urls), len(relay_urls))
 
     async def serve_leader() -> None:
-        worker = Worker(Storage(location, identity, marker), memory_limit, thread_count, preload)
+        worker = WorkerService(Storage(location, identity, marker), memory_limit, thread_count, preload)
         urls = [*replica_urls, *relay_urls]
         async with (
             create_session(credentials.token, credentials.ca_certificate_path, urls) as session,

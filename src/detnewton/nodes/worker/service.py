@@ -18,7 +18,7 @@ from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundR
 logger = logging.getLogger(__name__)
 
 
-class Worker:
+class WorkerService:
     """Create it on the event loop. Every message passes through `uplink.send_message`."""
 
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:

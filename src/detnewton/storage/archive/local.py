@@ -13,7 +13,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.files import Buffer
 from detnewton.storage.archive.index import VersionIndex
-from detnewton.storage.archive.wire import Inventory, ReplicaState
+from detnewton.storage.archive.wire import BlobInventory, ReplicaState
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +45,7 @@ class LocalArchive:
             catch_up_id=self.catch_up_id,
         )
 
-    async def take_inventory(self, process_id: str) -> Inventory:
+    async def take_inventory(self, process_id: str) -> BlobInventory:
         """List the blobs for a recovering replica, after changing the token: see `replication`.
 
         The token changes once for each `process_id`, so that a replica that keeps retrying cannot block commits.
@@ -53,7 +53,7 @@ class LocalArchive:
         if process_id not in self._recovering_process_ids:
             self._recovering_process_ids.append(process_id)
             self.inventory_token = uuid.uuid4().hex
-        return Inventory(self.catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests))
+        return BlobInventory(self.catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests))
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""

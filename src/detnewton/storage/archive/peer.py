@@ -55,8 +55,8 @@ class PeerArchive:
     async def fetch_state(self) -> wire.ReplicaState:
         return await self._fetch_value("GET", "/state", wire.ReplicaState)
 
-    async def fetch_inventory(self, process_id: str) -> wire.Inventory:
-        return await self._fetch_value("POST", f"/inventory/{process_id}", wire.Inventory)
+    async def fetch_inventory(self, process_id: str) -> wire.BlobInventory:
+        return await self._fetch_value("POST", f"/inventory/{process_id}", wire.BlobInventory)
 
     async def fetch_page(self, first_version: int) -> list[EncodedEntry]:
         """Return committed entries from `first_version` on; none if the peer has not indexed that version."""

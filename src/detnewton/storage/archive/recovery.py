@@ -8,7 +8,7 @@ from detnewton.config.consensus import compute_majority
 from detnewton.storage.archive.archive import Archive
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.peer import PeerArchive
-from detnewton.storage.archive.wire import Inventory
+from detnewton.storage.archive.wire import BlobInventory
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
 _DOWNLOAD_COUNT = 16
@@ -50,10 +50,12 @@ async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
     archive.local.catch_up_id = archive.local.process_id
 
 
-async def _fetch_inventories(archive: Archive, is_forced: bool, failures: list[str]) -> dict[PeerArchive, Inventory]:
+async def _fetch_inventories(
+    archive: Archive, is_forced: bool, failures: list[str]
+) -> dict[PeerArchive, BlobInventory]:
     """Wait for enough peers, and briefly for the others, in case one of the first fails or has a corrupt file."""
     peers = {start_task(peer.fetch_inventory(archive.local.process_id)): peer for peer in archive.peers}
-    inventories: dict[PeerArchive, Inventory] = {}
+    inventories: dict[PeerArchive, BlobInventory] = {}
     pending = set(peers)
     try:
         while pending:

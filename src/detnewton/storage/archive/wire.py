@@ -30,7 +30,7 @@ class ReplicaState(msgspec.Struct, frozen=True, kw_only=True):
     """Identifies the process once it has caught up. While this is None, the replica's disk may be old or empty."""
 
 
-class Inventory(msgspec.Struct, frozen=True):
+class BlobInventory(msgspec.Struct, frozen=True):
     catch_up_id: str | None
     """As in `ReplicaState`, before the blobs were listed."""
     digests: set[Digest]

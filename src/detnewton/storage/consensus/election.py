@@ -21,10 +21,10 @@ from detnewton.storage.consensus.lease import RENEWALS_PER_LEASE, LeaseRenewer, 
 from detnewton.storage.consensus.store import (
     RESERVED_PREFIX,
     Condition,
-    Entry,
     Put,
     RevisionEquals,
     Store,
+    StoreEntry,
     StoreError,
     ValueEquals,
 )
@@ -35,7 +35,7 @@ LEADER_KEY = f"{RESERVED_PREFIX}leader"
 _RETRY_INTERVAL = 0.02
 
 
-class Leader(msgspec.Struct, frozen=True):
+class LeaderRecord(msgspec.Struct, frozen=True):
     name: str
     epoch: int
     has_resigned: bool = False
@@ -70,13 +70,13 @@ class Election:
         self._timeouts = timeouts
         self._detection = detection
         self._renewal_interval = timeouts.leader_lease / RENEWALS_PER_LEASE
-        self._entry: Entry | None = None
+        self._entry: StoreEntry | None = None
         self._entry_time = time.monotonic()
         self._changes = ChangeNotifier()
         self._resignation_time = -math.inf
 
     @property
-    def leader(self) -> Leader | None:
+    def leader(self) -> LeaderRecord | None:
         """The last leader seen, which may have failed since."""
         leader = _decode_leader(self._entry)
         return None if leader is None or leader.has_resigned else leader
@@ -91,7 +91,7 @@ class Election:
         """Whether a leader has renewed its lease within the last half of a lease period."""
         return self.leader is not None and self.silence_seconds < self._timeouts.leader_lease / 2
 
-    async def read_leader(self) -> Leader | None:
+    async def read_leader(self) -> LeaderRecord | None:
         """Raises `StoreUnavailableError` if the result cannot be confirmed."""
         previous = self._entry
         entry = await self._store.get(LEADER_KEY)
@@ -123,17 +123,17 @@ class Election:
                 leadership.lost.set()
                 await self._resign_leadership(leader, leadership.fence)
 
-    def _observe_entry(self, entry: Entry | None) -> None:
+    def _observe_entry(self, entry: StoreEntry | None) -> None:
         if entry and (self._entry is None or entry.revision > self._entry.revision):
             self._entry, self._entry_time = entry, time.monotonic()
             self._changes.notify_waiters()
 
-    async def _win_election(self) -> Leader:
+    async def _win_election(self) -> LeaderRecord:
         await self._read_leader_with_retries()
         while True:
             condition = await self._wait_for_vacancy()
             # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
-            leader = Leader(self._name, max(_get_epoch(self._entry) + 1, time.time_ns() // 10**6))
+            leader = LeaderRecord(self._name, max(_get_epoch(self._entry) + 1, time.time_ns() // 10**6))
             value = msgspec.json.encode(leader)
             try:
                 revision = await self._store.transact([condition], [Put(LEADER_KEY, value)])
@@ -141,7 +141,7 @@ class Election:
                 await asyncio.sleep(_RETRY_INTERVAL)
                 continue
             if revision:
-                self._observe_entry(Entry(LEADER_KEY, value, revision))
+                self._observe_entry(StoreEntry(LEADER_KEY, value, revision))
                 return leader
             await self._read_leader_with_retries()
 
@@ -166,13 +166,13 @@ class Election:
                 return condition
         return ValueEquals(LEADER_KEY, self._entry.value) if self._entry else RevisionEquals(LEADER_KEY, 0)
 
-    async def _wait_for_refusal(self, entry: Entry, name: str, detection: FailureDetection) -> Condition | None:
+    async def _wait_for_refusal(self, entry: StoreEntry, name: str, detection: FailureDetection) -> Condition | None:
         """A refused connection shows that the leader has exited, so a renewal that commits late must not count."""
         while not await detection.is_refusing_connections(name):
             await asyncio.sleep(self._renewal_interval)
         return ValueEquals(LEADER_KEY, entry.value)
 
-    async def _wait_for_expiry(self, entry: Entry, silence_start: float) -> Condition | None:
+    async def _wait_for_expiry(self, entry: StoreEntry, silence_start: float) -> Condition | None:
         """Return None if the leader renews its lease, or has been replaced.
 
         While etcd itself elects, a live leader cannot renew, and the last renewal of a dead one commits late. So only
@@ -203,20 +203,20 @@ class Election:
             await self._changes.get_next_change().wait()
         leadership.lost.set()
 
-    async def _resign_leadership(self, leader: Leader, fence: ValueEquals) -> None:
+    async def _resign_leadership(self, leader: LeaderRecord, fence: ValueEquals) -> None:
         """If the write fails, the lease expires instead."""
         self._resignation_time = time.monotonic()
-        value = msgspec.json.encode(Leader(leader.name, leader.epoch, has_resigned=True))
+        value = msgspec.json.encode(LeaderRecord(leader.name, leader.epoch, has_resigned=True))
         with suppress(StoreError, TimeoutError):
             async with asyncio.timeout(self._timeouts.raft_election):
                 if revision := await self._store.transact([fence], [Put(LEADER_KEY, value)]):
-                    self._observe_entry(Entry(LEADER_KEY, value, revision))
+                    self._observe_entry(StoreEntry(LEADER_KEY, value, revision))
 
 
-def _decode_leader(entry: Entry | None) -> Leader | None:
-    return msgspec.json.decode(entry.value, type=Leader) if entry else None
+def _decode_leader(entry: StoreEntry | None) -> LeaderRecord | None:
+    return msgspec.json.decode(entry.value, type=LeaderRecord) if entry else None
 
 
-def _get_epoch(entry: Entry | None) -> int:
+def _get_epoch(entry: StoreEntry | None) -> int:
     leader = _decode_leader(entry)
     return leader.epoch if leader else 0

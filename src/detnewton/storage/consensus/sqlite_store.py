@@ -13,11 +13,11 @@ from detnewton.errors import InputError
 from detnewton.storage.consensus.directory import DATABASE_NAME, lock_directory
 from detnewton.storage.consensus.store import (
     Condition,
-    Entry,
     Operation,
     Put,
     RevisionEquals,
     Store,
+    StoreEntry,
     StoreUnavailableError,
     UnknownOutcomeError,
     get_key_bounds,
@@ -45,7 +45,7 @@ class SqliteStore(Store):
         self._watchers: dict[asyncio.Event, str] = {}
         self._reads = ReadCoalescer(self._fetch_entries, retry_interval=None)
 
-    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[Entry | None]:
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[StoreEntry | None]:
         return list(await self._reads.read_shared(tuple(keys)))
 
     async def get_range(
@@ -56,12 +56,12 @@ class SqliteStore(Store):
         limit: int | None = None,
         reverse: bool = False,
         allow_stale: bool = False,
-    ) -> list[Entry]:
+    ) -> list[StoreEntry]:
         order = "DESC" if reverse else "ASC"
         query = f"SELECT key, value, revision FROM entries WHERE key >= ? AND key < ? ORDER BY key {order} LIMIT ?"
         parameters = (*get_key_bounds(prefix, after, reverse), -1 if limit is None else limit)
         rows = await self._run_read(lambda: self._connection.execute(query, parameters).fetchall())
-        return [Entry(key.decode(), value, revision) for key, value, revision in rows]
+        return [StoreEntry(key.decode(), value, revision) for key, value, revision in rows]
 
     async def watch_prefix(self, prefix: str) -> AsyncGenerator[None, None]:
         changed = asyncio.Event()
@@ -90,7 +90,7 @@ class SqliteStore(Store):
             if any(operation.key.startswith(prefix) for operation in operations):
                 changed.set()
 
-    async def _fetch_entries(self, keys: tuple[str, ...]) -> list[Entry | None]:
+    async def _fetch_entries(self, keys: tuple[str, ...]) -> list[StoreEntry | None]:
         return await self._run_read(lambda: [self._select_entry(key) for key in keys])
 
     async def _run_read(self, function: Callable[[], T]) -> T:
@@ -99,10 +99,10 @@ class SqliteStore(Store):
         except sqlite3.Error as error:
             raise StoreUnavailableError(f"SQLite read failed: {error}") from error
 
-    def _select_entry(self, key: str) -> Entry | None:
+    def _select_entry(self, key: str) -> StoreEntry | None:
         query = "SELECT value, revision FROM entries WHERE key = ?"
         rows = self._connection.execute(query, (key.encode(),)).fetchall()
-        return Entry(key, *rows[0]) if rows else None
+        return StoreEntry(key, *rows[0]) if rows else None
 
     def _check_condition(self, condition: Condition) -> bool:
         entry = self._select_entry(condition.key)

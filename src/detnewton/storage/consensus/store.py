@@ -33,7 +33,7 @@ class UnknownOutcomeError(StoreError):
 
 
 @dataclass(frozen=True, slots=True)
-class Entry:
+class StoreEntry:
     key: str
     value: bytes
     revision: int
@@ -81,7 +81,7 @@ class StoreReader(ABC):
     """
 
     @abstractmethod
-    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[Entry | None]:
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[StoreEntry | None]:
         """Read `keys` at one revision. Concurrent calls with equal `keys` share requests."""
 
     @abstractmethod
@@ -93,13 +93,13 @@ class StoreReader(ABC):
         limit: int | None = None,
         reverse: bool = False,
         allow_stale: bool = False,
-    ) -> list[Entry]:
+    ) -> list[StoreEntry]:
         """Read up to `limit` entries under `prefix` at one revision, ordered by key (descending with `reverse`).
 
         `after` is a full key. The result starts with the key that follows it in the requested order.
         """
 
-    async def get(self, key: str, *, allow_stale: bool = False) -> Entry | None:
+    async def get(self, key: str, *, allow_stale: bool = False) -> StoreEntry | None:
         return (await self.get_many([key], allow_stale=allow_stale))[0]
 
 

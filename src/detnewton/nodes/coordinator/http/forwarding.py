@@ -11,11 +11,11 @@ from detnewton.api import ErrorCode
 from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, Term
+from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.security.http import describe_request_error
-from detnewton.storage.consensus.election import Leader
+from detnewton.storage.consensus.election import LeaderRecord
 
-WriteHandler = Callable[[Call, Term], Awaitable[web.Response]]
+WriteHandler = Callable[[Call, LeaderTerm], Awaitable[web.Response]]
 
 EPOCH_HEADER = "X-Detnewton-Leader-Epoch"
 """Marks a forwarded request. One that lay in a paused leader's socket is refused by any later term."""
@@ -65,7 +65,7 @@ async def _try_write(call: Call, handler: WriteHandler) -> web.Response:
     return await run_until_first_exit(_forward_request(call, leader), _raise_when_replaced(call, leader))
 
 
-async def _forward_request(call: Call, leader: Leader) -> web.Response:
+async def _forward_request(call: Call, leader: LeaderRecord) -> web.Response:
     request, url = call.request, call.replica.consensus.peer_urls[leader.name]
     headers = {hdrs.AUTHORIZATION: request.headers[hdrs.AUTHORIZATION], EPOCH_HEADER: str(leader.epoch)}
     try:
@@ -81,7 +81,7 @@ async def _forward_request(call: Call, leader: Leader) -> web.Response:
     return create_json_response(body, response.status)
 
 
-async def _raise_when_replaced(call: Call, leader: Leader) -> web.Response:
+async def _raise_when_replaced(call: Call, leader: LeaderRecord) -> web.Response:
     while call.replica.consensus.election.leader == leader:
         await asyncio.sleep(RETRY_SECONDS)
     raise _LeaderUnavailableError(f"{leader.name} is no longer the leader")

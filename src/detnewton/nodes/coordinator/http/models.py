@@ -15,7 +15,7 @@ from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
-from detnewton.nodes.coordinator.term import Term
+from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
 
@@ -85,9 +85,9 @@ async def list_versions(call: Call) -> web.Response:
     return create_json_response(VersionList([await describe_version(log, entry) for entry in entries[: query.limit]]))
 
 
-async def revert_model(call: Call, term: Term) -> web.Response:
+async def revert_model(call: Call, term: LeaderTerm) -> web.Response:
     return create_model_response(await operations.revert_model(term, call.body.version, call.query.revision))
 
 
-async def promote_candidate(call: Call, term: Term) -> web.Response:
+async def promote_candidate(call: Call, term: LeaderTerm) -> web.Response:
     return create_model_response(await operations.promote_candidate(term, call.body.version, call.query.revision))

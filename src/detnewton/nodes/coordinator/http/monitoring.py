@@ -12,15 +12,15 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.records import ControlState
 from detnewton.nodes.coordinator.status import read_cluster_status, read_cluster_view
-from detnewton.nodes.coordinator.term import Term
-from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaState
+from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
 
 
 async def get_status(call: Call) -> web.Response:
     return create_json_response(await read_cluster_status(call.replica))
 
 
-async def forget_workers(call: Call, _term: Term) -> web.Response:
+async def forget_workers(call: Call, _term: LeaderTerm) -> web.Response:
     assert call.replica.leader.expected_workers is not None
     return create_json_response(WorkerList(await call.replica.leader.expected_workers.forget_workers(call.body)))
 
@@ -61,7 +61,7 @@ async def get_metrics(call: Call) -> web.Response:
         for name, entry in stored.published.items()
     ]
     rounds = stored.latest_record.rounds if stored.latest_record else []
-    state = ReplicaState(
+    state = ReplicaReadings(
         is_leader=view.health.is_leader,
         is_ready=view.health.is_ready,
         replica_count=len(replica.config.coordinators),

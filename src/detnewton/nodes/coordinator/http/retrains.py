@@ -17,14 +17,14 @@ from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.schedule import describe_schedule
 from detnewton.nodes.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
 from detnewton.nodes.coordinator.stored_state import read_control
-from detnewton.nodes.coordinator.term import Term
+from detnewton.nodes.coordinator.term import LeaderTerm
 
 PROGRESS_POLL_SECONDS = 0.5
 """A long poll wakes at once for a stored change. The leader's live reason is checked at this interval."""
 MAX_ROW_COUNT = 2**53
 
 
-async def create_retrain(call: Call, term: Term) -> web.Response:
+async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     body: RetrainRequest = call.body
     validate_name("snapshot", body.snapshot)
     _validate_manifest(body.manifest or [])
@@ -73,12 +73,12 @@ async def list_retrains(call: Call) -> web.Response:
     )
 
 
-async def cancel_retrain(call: Call, term: Term) -> web.Response:
+async def cancel_retrain(call: Call, term: LeaderTerm) -> web.Response:
     record = await operations.cancel_retrain(term, call.get_retrain_id(), call.query.revision)
     return create_json_response(describe_retrain(call.replica, record, None))
 
 
-async def override_gate(call: Call, term: Term) -> web.Response:
+async def override_gate(call: Call, term: LeaderTerm) -> web.Response:
     return create_model_response(await operations.override_gate(term, call.get_retrain_id(), call.query.revision))
 
 
@@ -93,7 +93,7 @@ async def _create_schedule_response(call: Call, model_name: str) -> web.Response
     return create_json_response(describe_schedule(configured, control.get_schedule(model_name), time.time()))
 
 
-async def set_schedule(call: Call, term: Term) -> web.Response:
+async def set_schedule(call: Call, term: LeaderTerm) -> web.Response:
     try:
         call.replica.config.snapshots.validate_schedule(call.body)
     except ValueError as error:
@@ -102,12 +102,12 @@ async def set_schedule(call: Call, term: Term) -> web.Response:
     return await get_schedule(call)
 
 
-async def reset_schedule(call: Call, term: Term) -> web.Response:
+async def reset_schedule(call: Call, term: LeaderTerm) -> web.Response:
     await operations.set_schedule(term, call.query.model, None, call.query.revision)
     return await get_schedule(call)
 
 
-async def preload_snapshot(call: Call, term: Term) -> web.Response:
+async def preload_snapshot(call: Call, term: LeaderTerm) -> web.Response:
     validate_name("snapshot", call.body.snapshot)
     await operations.preload_snapshot(term, call.body.snapshot)
     return await _create_schedule_response(call, DEFAULT_MODEL)

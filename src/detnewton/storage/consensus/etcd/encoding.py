@@ -4,7 +4,14 @@ import zlib
 from typing import Any
 
 from detnewton.storage.consensus.etcd.gateway import KeyValue
-from detnewton.storage.consensus.store import Condition, Entry, Operation, Put, RevisionEquals, StoreUnavailableError
+from detnewton.storage.consensus.store import (
+    Condition,
+    Operation,
+    Put,
+    RevisionEquals,
+    StoreEntry,
+    StoreUnavailableError,
+)
 
 FORMAT_VERSION = 1
 _CHECKSUM_SIZE = 4
@@ -23,7 +30,7 @@ def encode_value(key: str, value: bytes) -> bytes:
     return _compute_checksum(key.encode(), payload) + payload
 
 
-def decode_entry(item: KeyValue) -> Entry:
+def decode_entry(item: KeyValue) -> StoreEntry:
     checksum, payload = item.value[:_CHECKSUM_SIZE], item.value[_CHECKSUM_SIZE:]
     if checksum != _compute_checksum(item.key, payload):
         raise CorruptValueError(f"the value of key {item.key!r} in etcd's database does not match its checksum")
@@ -31,7 +38,7 @@ def decode_entry(item: KeyValue) -> Entry:
         raise StoreUnavailableError(
             f"key {item.key!r} has format version {payload[0]}; this release reads {FORMAT_VERSION}"
         )
-    return Entry(item.key.decode(), payload[1:], item.mod_revision)
+    return StoreEntry(item.key.decode(), payload[1:], item.mod_revision)
 
 
 def encode_condition(condition: Condition) -> dict[str, Any]:

@@ -30,9 +30,9 @@ from detnewton.storage.consensus.store import (
     RESERVED_PREFIX,
     Condition,
     Delete,
-    Entry,
     Operation,
     Store,
+    StoreEntry,
     StoreUnavailableError,
     UnknownOutcomeError,
     get_key_bounds,
@@ -75,7 +75,7 @@ class EtcdStore(Store):
         """Raises `CorruptValueError` if any local value is corrupt."""
         await self._read_pages(*get_key_bounds(""), limit=None, reverse=False)
 
-    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[Entry | None]:
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[StoreEntry | None]:
         self._check_ready()
         async with self._limit_read():
             if allow_stale:
@@ -93,7 +93,7 @@ class EtcdStore(Store):
         limit: int | None = None,
         reverse: bool = False,
         allow_stale: bool = False,
-    ) -> list[Entry]:
+    ) -> list[StoreEntry]:
         self._check_ready()
         if not allow_stale:
             await self.confirm_quorum()
@@ -166,8 +166,8 @@ class EtcdStore(Store):
         self._raft_term = response.header.raft_term
         return response
 
-    async def _read_pages(self, start: bytes, end: bytes, limit: int | None, reverse: bool) -> list[Entry]:
-        entries: list[Entry] = []
+    async def _read_pages(self, start: bytes, end: bytes, limit: int | None, reverse: bool) -> list[StoreEntry]:
+        entries: list[StoreEntry] = []
         request: dict[str, Any] = {"serializable": True, "sort_order": "DESCEND" if reverse else "NONE"}
         while start < end and len(entries) != limit:
             page_size = _PAGE_SIZE if limit is None else min(_PAGE_SIZE, limit - len(entries))
@@ -181,7 +181,7 @@ class EtcdStore(Store):
             start, end = (start, page.kvs[-1].key) if reverse else (page.kvs[-1].key + b"\0", end)
         return entries
 
-    def _decode_entry(self, item: KeyValue) -> Entry:
+    def _decode_entry(self, item: KeyValue) -> StoreEntry:
         try:
             return decode_entry(item)
         except CorruptValueError as error:

@@ -6,7 +6,7 @@ import time
 from detnewton.storage.consensus.etcd.gateway import Member, MemberList
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, parse_cluster_version
-from detnewton.storage.consensus.recovery.messages import Admission, AdmissionRequest, Phase
+from detnewton.storage.consensus.recovery.messages import AdmissionRequest, LearnerAdmission, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 
 _RESERVATION_SECONDS = 1.0
@@ -22,7 +22,7 @@ class Admissions:
         self._lock = asyncio.Lock()
         self._admission_times: dict[str, float] = {}
 
-    async def admit_learner(self, request: AdmissionRequest) -> Admission:
+    async def admit_learner(self, request: AdmissionRequest) -> LearnerAdmission:
         """Remove the caller's former member, which is stopped, and add a learner with a new identifier."""
         name = request.caller.name
         if not await self._peers.follow_move(request.caller):
@@ -44,7 +44,7 @@ class Admissions:
         # A founder that has never started has no name. etcd matches the other members by URL.
         peer_urls = {member.name or f"{member.member_id:x}": member.peer_urls[0] for member in members}
         peer_urls[name] = peer_urls.pop(f"{learner.member_id:x}")
-        return Admission(self._peers.caller.name, learner.member_id, peer_urls)
+        return LearnerAdmission(self._peers.caller.name, learner.member_id, peer_urls)
 
     async def promote_learner(self, member_id: int) -> None:
         async with self._lock:

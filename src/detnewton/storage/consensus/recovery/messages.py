@@ -61,7 +61,7 @@ class AdmissionRequest(msgspec.Struct, frozen=True):
     etcd_version: int
 
 
-class Admission(msgspec.Struct, frozen=True):
+class LearnerAdmission(msgspec.Struct, frozen=True):
     sponsor: str
     member_id: int
     peer_urls: dict[str, str]

@@ -12,13 +12,13 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess
 from detnewton.storage.consensus.etcd.store import EtcdStore
-from detnewton.storage.consensus.recovery.messages import Admission, Phase, PromotionRequest
+from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Found, Resume, must_stop_for_restart
 from detnewton.storage.consensus.recovery.state import MemberState
 from detnewton.storage.consensus.store import StoreUnavailableError
 
-Start = Found | Resume | Admission
+Start = Found | Resume | LearnerAdmission
 
 _POLL_INTERVAL = 0.005
 _LEARNER_TIMEOUT_FACTOR = 6
@@ -47,7 +47,7 @@ class MemberRunner:
 
     async def run_member(self, start: Start) -> NoReturn:
         """Raises, with the member stopped, when it fails or its log is needed for a restart of the cluster."""
-        if isinstance(start, Admission):
+        if isinstance(start, LearnerAdmission):
             self._state.update_report(phase=Phase.LEARNING, disk=None)
         else:
             self._state.update_report(phase=Phase.STARTING)
@@ -68,7 +68,9 @@ class MemberRunner:
             await self._process.stop_gracefully(self._timeouts.raft_election)
 
     async def _run_process(self, start: Start, initial_cluster: InitialCluster | None) -> NoReturn:
-        self._state.set_problem("catching up as a learner" if isinstance(start, Admission) else "waiting for a quorum")
+        self._state.set_problem(
+            "catching up as a learner" if isinstance(start, LearnerAdmission) else "waiting for a quorum"
+        )
         async with self._member.run_process(initial_cluster) as process:
             self._process = process
             try:
@@ -92,17 +94,17 @@ class MemberRunner:
     def _get_initial_cluster(self, start: Start) -> InitialCluster | None:
         if isinstance(start, Resume):
             return None
-        if isinstance(start, Admission):
+        if isinstance(start, LearnerAdmission):
             return InitialCluster(start.peer_urls)
         token = hashlib.sha256("".join(sorted(start.founders.values())).encode()).hexdigest()
         return InitialCluster({replica.name: str(replica.etcd_peer_url) for replica in self._config.replicas}, token)
 
     async def _start_and_monitor(self, start: Start, is_first_process: bool) -> NoReturn:
-        factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, Admission) else 1
+        factor = _LEARNER_TIMEOUT_FACTOR if isinstance(start, LearnerAdmission) else 1
         timeout_seconds = factor * self._timeouts.unresponsive_member
         try:
             async with asyncio.timeout(timeout_seconds):
-                if isinstance(start, Admission):
+                if isinstance(start, LearnerAdmission):
                     if is_first_process:
                         await wait_for_first(self._wait_until_serving(), self._detect_stalled_learner())
                     await self._request_promotion(start)
@@ -133,7 +135,7 @@ class MemberRunner:
         await asyncio.sleep(self._timeouts.raft_election)
         raise _StalledLearnerError
 
-    async def _request_promotion(self, admission: Admission) -> None:
+    async def _request_promotion(self, admission: LearnerAdmission) -> None:
         request = PromotionRequest(admission.member_id)
         sponsors = itertools.cycle([admission.sponsor, *self._peers.urls])
         while (await self._wait_until_serving()).is_learner:

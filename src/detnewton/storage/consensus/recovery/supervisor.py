@@ -17,7 +17,7 @@ from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.etcd.versions import find_cluster_conflict
 from detnewton.storage.consensus.etcd.wal import read_log_state
-from detnewton.storage.consensus.recovery.messages import Admission, AdmissionRequest, Disk, Phase
+from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Found, Plan, Rejoin, Resume, Wait, plan_start
 from detnewton.storage.consensus.recovery.runner import MemberRunner, Start
@@ -133,12 +133,14 @@ class Supervisor:
         reports = await self._peers.collect_reports() | {name: self.state.report}
         return plan_start(name, self._names, reports, self._peers.incompatible_names)
 
-    async def _request_admission(self, sponsor: str) -> Admission | None:
+    async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as a founder.
         self.state.begin_incarnation(Phase.WAITING)
         request = AdmissionRequest(self._peers.caller, self._member.peer_url, await self._member.read_version())
         try:
-            return await self._peers.call_peer(sponsor, "admission", request, Admission, 2 * self._timeouts.write)
+            return await self._peers.call_peer(
+                sponsor, "admission", request, LearnerAdmission, 2 * self._timeouts.write
+            )
         except PeerError as error:
             self.state.set_problem(f"waiting to rejoin: {error}")
             return None
