@@ -54,7 +54,7 @@ def compare_runs(name, own_runs, peer_runs, dataset, l2, l1, scales=1.0):
 def compare_with_spark(location, dataset, directory, arguments):
     table, python = directory / "vectors", arguments.peer_python
     call_peer(python, "write", location, "--output-directory", table)
-    # MLlib standardizes with the sample variance. Its objective is the yardstick.
+    # MLlib standardizes with the sample variance. Its objective is the reference.
     scales, ratio = dataset.features.std(axis=0, ddof=1), len(dataset.labels) / (len(dataset.labels) - 1)
     for l2, l1 in SPARK_PENALTIES:
         print(f"standardized, l2 {l2:g}, l1 {l1:g}")

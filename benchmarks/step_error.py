@@ -14,7 +14,7 @@ from detnewton.numerics.weights import compute_weights
 def measure_step_errors(worker_counts, seed, feature_count=10, row_count=5000, sample_size=200):
     """Return the relative errors, in the Hessian's norm, of the plain mean and of the determinant-weighted mean.
 
-    Each worker keeps each row by an independent coin toss and divides by the expected sample size.
+    Each worker keeps each row by an independent Bernoulli trial and divides by the expected sample size.
     """
     generator = np.random.default_rng(seed)
     rows = generator.normal(size=(row_count, feature_count)) * np.sqrt(generator.exponential(size=(row_count, 1)))

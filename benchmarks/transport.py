@@ -137,7 +137,7 @@ class Gatherer:
             self.is_complete.set()
 
     async def time_phase(self):
-        """Return wall and CPU milliseconds until every worker has been heard."""
+        """Return wall and CPU milliseconds until every worker has answered."""
         start_time, start_cpu_time = time.perf_counter(), time.process_time()
         await self.is_complete.wait()
         result = 1000 * (time.perf_counter() - start_time), 1000 * (time.process_time() - start_cpu_time)

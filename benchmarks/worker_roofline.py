@@ -90,7 +90,7 @@ def read_peak_megabytes():
 
 
 def throttle_direct_reads(mebibytes_per_second):
-    """Emulate a disk that serves one request at a time, and earns no credit while it is idle."""
+    """Emulate a disk that serves one request at a time, and allows no burst after an idle period."""
     read_buffer, lock, end_times = direct_io._DirectInput.read_buffer, threading.Lock(), [0.0]
 
     def read_slowly(source, byte_count):

@@ -18,7 +18,7 @@ from detnewton.api import RoundOverview
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, TrainingSettings
 from detnewton.model import Model
-from detnewton.numerics.blas_threads import borrow_blas_threads
+from detnewton.numerics.blas_threads import limit_blas_threads
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows, build_split_rows
@@ -141,7 +141,7 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         names = list(getattr(self, "feature_names_in_", (f"x{index}" for index in range(self.n_features_in_))))
         initial_model = getattr(self, "model_", None) if self.warm_start else None
         state = create_state(settings, names, initial_model=initial_model, published_model=None, previous=None)
-        with borrow_blas_threads() as thread_count:
+        with limit_blas_threads() as thread_count:
             splits = _build_splits(features, labels, weights, self._choose_worker_count(len(labels)), thread_count)
             try:
                 update, rounds = _run_rounds(state, InMemoryWorkers(splits, thread_count))

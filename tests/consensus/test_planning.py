@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
-from detnewton.storage.consensus.recovery.planning import Found, Rejoin, Resume, plan_start
+from detnewton.storage.consensus.recovery.planning import Bootstrap, Rejoin, Resume, plan_start
 from tests.consensus.recovery_model import DAMAGED_STATES, INTACT_STATES, find_violations
 
 BASIC_LABELS = ["current", "lagging", "current and continuous", "lagging and continuous", "old"]
@@ -58,19 +58,19 @@ def test_forced_recovery_does_not_start_beside_another_release():
     assert "replica c runs an incompatible release" in plan_start("a", "abc", reports, {"c"}).reason
 
 
-def test_founders_need_adjacent_etcd_releases():
+def test_initial_members_need_adjacent_etcd_releases():
     reports = {name: build_report(name, "abc", None, etcd_version=5) for name in "abc"}
     reports["a"] = replace(reports["a"], etcd_version=4)
-    assert isinstance(plan_start("a", "abc", reports), Found)
+    assert isinstance(plan_start("a", "abc", reports), Bootstrap)
     reports["c"] = replace(reports["c"], etcd_version=6)
     assert "etcd 3.4 cannot run with etcd 3.6 of replica c" in plan_start("a", "abc", reports).reason
 
 
-def test_only_the_named_incarnation_becomes_a_founder():
+def test_only_the_named_incarnation_becomes_an_initial_member():
     founders = {"a": "a1", "b": "b1", "c": "c1"}
     reports = build_reports(a=None, b=None, c=None)
-    assert plan_start("a", "abc", reports) == Found(founders)
+    assert plan_start("a", "abc", reports) == Bootstrap(founders)
     reports["a"] = Report("a", "a1", Phase.VOTING, has_quorum=True, founders=founders)
-    assert plan_start("b", "abc", reports) == Found(founders)
+    assert plan_start("b", "abc", reports) == Bootstrap(founders)
     reports["b"] = Report("b", "b2", Phase.WAITING, Disk(None))
     assert plan_start("b", "abc", reports) == Rejoin(["a"])

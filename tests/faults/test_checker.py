@@ -8,7 +8,7 @@ from tests.faults.harness.trial import run_trial
 BROKEN_BUILDS = [
     (defects.remove_duplicate_check, scenarios.repeat_submissions, "P1", "more than once"),
     (defects.remove_tag_check, scenarios.repeat_submissions, "P1", "did not send with the tag"),
-    (defects.remove_fence, scenarios.resume_old_leader_before_successor_commits, "P1", "deposed leader"),
+    (defects.remove_fence, scenarios.resume_old_leader_before_successor_commits, "P1", "stale leader"),
     (defects.acknowledge_before_majority, scenarios.lose_leader_disk_after_isolated_commit, "P2", "is lost"),
     (defects.commit_at_89_percent, scenarios.stop_worker_of_11_percent, "P3", "committed at coverage 0.89"),
     (defects.serve_stale_reads, scenarios.isolate_follower, "P4", "started after version"),

@@ -150,7 +150,7 @@ def test_waiting_reader_whose_packets_are_dropped_fails_over_and_knows_its_model
     run_passing_trial(tmp_path, drop_reader_packets)
 
 
-def test_leader_that_loses_its_workers_hands_over(tmp_path):
+def test_leader_that_loses_its_workers_resigns(tmp_path):
     async def cut_leader_off_from_workers(trial):
         trial.start_retrains()
         await trial.wait_for_retrains()

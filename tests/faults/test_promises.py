@@ -23,7 +23,7 @@ def test_p2_version_is_saved_only_on_a_majority(tmp_path):
     assert result.findings.counts["leader changes"] >= 1
 
 
-def test_p2_deposed_leader_saves_nothing(tmp_path):
+def test_p2_stale_leader_saves_nothing(tmp_path):
     result = run_passing_trial(tmp_path, scenarios.resume_old_leader_before_successor_commits)
     assert result.findings.counts["leader changes"] >= 1
 

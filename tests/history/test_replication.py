@@ -36,8 +36,8 @@ def test_catch_up_ends_exactly_when_no_minority_of_old_disks_can_hide_a_version(
     holder_sets = [set(holders) for holders in itertools.combinations(range(replica_count), majority)]
     for states in itertools.product(["absent", "recovering", "caught up"], repeat=replica_count - 1):
         copied = {index: state == "caught up" for index, state in enumerate(states, 1) if state != "absent"}
-        suspects = [0, *(index for index, is_caught_up in copied.items() if not is_caught_up)]
-        old_disk_sets = itertools.combinations(suspects, min(len(suspects), majority - 1))
+        candidates = [0, *(index for index, is_caught_up in copied.items() if not is_caught_up)]
+        old_disk_sets = itertools.combinations(candidates, min(len(candidates), majority - 1))
         is_safe = all(holders & {0, *copied} - set(old) for old in old_disk_sets for holders in holder_sets)
         assert has_every_version(replica_count, copied.values()) == is_safe, states
 

@@ -239,7 +239,7 @@ def test_sampled_hessian_keeps_the_total_curvature_and_estimates_the_rest():
     assert 1e-4 < np.abs(hessian - expected).max() / expected.max() < 0.03
 
 
-def test_coin_tosses_are_independent_across_rows_and_seeds():
+def test_sampling_is_independent_across_rows_and_seeds():
     first, second = (sample_rows(0, 400_000, 0.25, seed) for seed in (1, 2))
     assert_allclose([first.mean(), second.mean()], 0.25, atol=0.003)
     assert_allclose([(first & second).mean(), (first[1:] & first[:-1]).mean()], 0.0625, atol=0.002)

@@ -50,7 +50,7 @@ def hide_two_responses(record):
     return replace_responses(record, others, first.splits + second.splits)
 
 
-def claim_anothers_splits(record):
+def claim_foreign_splits(record):
     first, second, *others = record.inputs.responses
     return replace_responses(record, [replace(first, splits=first.splits + second.splits), *others])
 
@@ -67,7 +67,7 @@ def replace_model(**changes):
 ALTERATIONS = [
     ("P1: a worker is counted twice", count_worker_twice),
     ("P1: a split is counted twice", count_split_twice),
-    ("P1: .* is not of its splits", claim_anothers_splits),
+    ("P1: .* is not of its splits", claim_foreign_splits),
     ("P1: the covered and the absent", lambda record: replace_responses(record, record.inputs.responses[1:])),
     ("P1: .* another tag", lambda r: replace(r, response_tags=[replace(r.request.tag, epoch=0), *r.response_tags[1:]])),
     ("P3: coverage 0.83", hide_two_responses),

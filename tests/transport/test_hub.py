@@ -75,7 +75,7 @@ async def test_reference_is_sent_once_across_rounds_reconnections_and_leaders(ne
     assert (first.hub.get_byte_counts()[0] + second.hub.get_byte_counts()[0]) // BLOB_BYTES == 1
 
 
-async def test_reference_displaced_by_a_stale_leader_is_requested_again(network):
+async def test_reference_replaced_by_a_stale_leader_is_requested_again(network):
     current, stale = await network.start_replica(), await network.start_replica()
     worker = network.start_scripted_worker("w", [current.url, stale.url])
     current.hub.set_assignment(build_assignment(epoch=2))
@@ -111,7 +111,7 @@ async def test_stalled_worker_blocks_no_other_and_skips_superseded_requests(netw
     assert replica.hub.get_byte_counts()[0] < 1.5 * round_count * len(task)
 
 
-async def test_stale_epoch_does_not_displace_a_newer_leader(network):
+async def test_stale_epoch_does_not_replace_a_newer_leader(network):
     current, stale = await network.start_replica(), await network.start_replica()
     worker = network.start_scripted_worker("w", [stale.url, current.url], stale_epoch_timeout_seconds=3600)
     current.hub.set_assignment(build_assignment(epoch=5))

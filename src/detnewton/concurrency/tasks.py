@@ -90,7 +90,7 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float | None) ->
 
 
 def start_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
-    """Start a task that nobody is obliged to await. An exception other than `DetnewtonError` is logged by the loop."""
+    """Start a task that need not be awaited. An exception other than `DetnewtonError` is logged by the loop."""
     task = asyncio.create_task(coroutine)
     _running_tasks.add(task)
     task.add_done_callback(_release_task)

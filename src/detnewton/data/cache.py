@@ -47,7 +47,7 @@ class CachedSplit:
     summary: SplitSummary | None = None
     """Set once every chunk has been loaded."""
     has_exact_features: bool = False
-    is_lenient: bool = False
+    allows_other_columns: bool = False
     """It was requested as part of an older snapshot, whose columns may differ."""
 
 
@@ -73,16 +73,16 @@ class SplitCache:
         """Return the cached split, or a new one with no chunk."""
         key = SplitKey(get_file_key(file), split.part, split.part_count, columns)
         cached = self._splits.get(key)
-        if cached is None or (split.file.age == 0 and cached.is_lenient and not cached.has_exact_features):
+        if cached is None or (split.file.age == 0 and cached.allows_other_columns and not cached.has_exact_features):
             cached = self._splits[key] = CachedSplit(key)
-        cached.is_lenient |= split.file.age > 0
+        cached.allows_other_columns |= split.file.age > 0
         return cached
 
     def list_keys(self) -> list[SplitKey]:
         return [key for key, cached in self._splits.items() if cached.chunks or cached.summary]
 
     def forget_split(self, cached: CachedSplit) -> None:
-        """Make `get_split` start afresh, because the file's content changed under its key."""
+        """Make `get_split` return a new split, because the file's content changed under its key."""
         if self._splits.get(cached.key) is cached:
             del self._splits[cached.key]
 
@@ -94,13 +94,13 @@ class SplitCache:
         self._expired = [cached for key, cached in reversed(others.items()) if key.file not in window]
         self._idle = [cached for key, cached in reversed(others.items()) if key.file in window]
 
-    def make_room(self, byte_count: int) -> bool:
+    def evict_to_fit(self, byte_count: int) -> bool:
         """Evict unallocated splits, and return whether `byte_count` more bytes are within the limit."""
-        while not self.has_room(byte_count) and (splits := self._expired or self._idle):
+        while not self.has_capacity(byte_count) and (splits := self._expired or self._idle):
             self._evict_last(splits)
-        return self.has_room(byte_count)
+        return self.has_capacity(byte_count)
 
-    def has_room(self, byte_count: int) -> bool:
+    def has_capacity(self, byte_count: int) -> bool:
         return self.used_byte_count + byte_count <= self.memory_limit
 
     def reserve_bytes(self, byte_count: int) -> None:

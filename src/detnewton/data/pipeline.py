@@ -1,4 +1,4 @@
-"""Loads the allocated splits in background threads, and hands their chunks to one scan at a time.
+"""Loads the allocated splits in background threads, and passes their chunks to one scan at a time.
 
 A scan takes whichever chunk is ready, so reading overlaps with computing and a stalled read holds up only its own
 split. If memory is full, a load evicts a chunk that the current scan has finished with. Each scan thus starts with a
@@ -310,7 +310,7 @@ class SplitPipeline:
         reader = SplitReader(file, split, *cached.key.columns)
         cached.has_exact_features = reader.has_exact_features
         chunk_count = 0
-        # Half of the limit leaves room to load one chunk while another is evaluated.
+        # Half of the limit leaves memory to load one chunk while another is evaluated.
         for index, span in enumerate(reader.read_chunks(self.memory_limit // 2)):
             chunk_count += 1
             with self._condition:
@@ -332,8 +332,8 @@ class SplitPipeline:
         if not reader.file.is_local:  # Many such loads run at once, each with a response and its decoded columns.
             byte_count += max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, self.memory_limit // 2 - byte_count), 0)
         with self._condition:
-            make_room = partial(self._make_room, cached, byte_count)
-            while not self._condition.wait_for(make_room, _DEADLOCK_TIMEOUT_SECONDS):
+            evict_to_fit = partial(self._evict_to_fit, cached, byte_count)
+            while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
                 if self._is_deadlocked():
                     logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, reader.file.path)
                     break
@@ -354,14 +354,14 @@ class SplitPipeline:
                     self._publish_chunk(cached, index, *chunk)
                     del chunk
 
-    def _make_room(self, cached: CachedSplit, byte_count: int) -> bool:
+    def _evict_to_fit(self, cached: CachedSplit, byte_count: int) -> bool:
         self._get_owner(cached)
-        has_room = self._cache.make_room(byte_count)
-        while not has_room and self._evictable:
+        has_capacity = self._cache.evict_to_fit(byte_count)
+        while not has_capacity and self._evictable:
             evicted, index = self._evictable.pop()
             evicted.chunks.pop(index)
-            has_room = self._cache.has_room(byte_count)
-        return has_room
+            has_capacity = self._cache.has_capacity(byte_count)
+        return has_capacity
 
     def _is_deadlocked(self) -> bool:
         """Return whether nothing will free memory, which a stalled read may hold. A load then exceeds the limit."""

@@ -18,7 +18,7 @@ class _SharedLimit:
         self._limiter: Any = None
 
     @contextlib.contextmanager
-    def borrow_blas_threads(self) -> Iterator[int]:
+    def limit_blas_threads(self) -> Iterator[int]:
         """Make BLAS single-threaded inside the block, and yield the thread count that it had."""
         with self._lock:
             if self._caller_count == 0:
@@ -39,4 +39,4 @@ def _find_libraries() -> Any:
     return ThreadpoolController().select(user_api="blas")
 
 
-borrow_blas_threads = _SharedLimit().borrow_blas_threads
+limit_blas_threads = _SharedLimit().limit_blas_threads

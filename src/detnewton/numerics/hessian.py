@@ -77,12 +77,12 @@ class HessianBuilder:
         shares = factors[all_rows] / unit
         sum_products = self._sum_float32_products if self._transform is None else self._sum_float64_products
         matrix, bounds = sum_products(block, all_rows, np.sqrt(shares))
-        suspects = all_rows[~(bounds <= self._leverage_limit * shares)]
-        panels = self._gather_panels(block, suspects, np.ones(len(suspects)))
+        candidate_rows = all_rows[~(bounds <= self._leverage_limit * shares)]
+        panels = self._gather_panels(block, candidate_rows, np.ones(len(candidate_rows)))
         leverages = np.hstack([np.zeros(0), *(np.square(self._whitening @ panel).sum(axis=0) for panel in panels)])
         is_high = leverages > self._leverage_limit
         matrix *= unit
-        return SliceHessian(matrix, inflation, leverages[is_high], factors[suspects[is_high]])
+        return SliceHessian(matrix, inflation, leverages[is_high], factors[candidate_rows[is_high]])
 
     def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> float:
         """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest. Return their inflation.

@@ -23,8 +23,8 @@ _MAX_COLD_SPREAD = 1.15
 _BACKTRACKING_LENGTHS = (1.0, 0.25, 0.06, 0.015, 0.004, 0.001)
 
 
-class Outlook(NamedTuple):
-    """The leader's view at the newest point."""
+class StepEstimate(NamedTuple):
+    """The quadratic model at the newest point, its step, and the predicted decrease."""
 
     quadratic: QuadraticModel
     loss_gradient: np.ndarray
@@ -55,7 +55,7 @@ def compute_change(frame: Frame, point: np.ndarray, value: Value, other: np.ndar
 
 def assess_step(
     quadratic: QuadraticModel, point: np.ndarray, value: Value, step: np.ndarray, is_averaged: bool
-) -> Outlook:
+) -> StepEstimate:
     model, penalty = quadratic.model, quadratic.model.frame.penalty
     gradient, objective = value.gradient + penalty.l2 * point, compute_objective(model.frame, point, value)
     decrement = compute_dot(gradient, step) + compute_dot(penalty.l1, np.abs(point) - np.abs(point - step))
@@ -66,7 +66,7 @@ def assess_step(
         best_length = decrement / max(compute_dot(move, quadratic.solver.matrix @ move), 1e-300)
         decrement = compute_dot(basis_gradient, quadratic.solver.solve(basis_gradient))
     gap_estimate = abs(decrement) / (2 * max(objective, MIN_OBJECTIVE))
-    return Outlook(quadratic, value.gradient, objective, step, gap_estimate, min(1.0, max(0.0, best_length) / 0.8))
+    return StepEstimate(quadratic, value.gradient, objective, step, gap_estimate, min(1.0, max(0.0, best_length) / 0.8))
 
 
 def resize_region(state: OptimizerState, selected_index: int | None) -> float:
@@ -76,25 +76,27 @@ def resize_region(state: OptimizerState, selected_index: int | None) -> float:
     return min(1.0, length * max([1.0, *state.gap_estimates[-1:]]))
 
 
-def choose_lengths(outlook: Outlook, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:
+def choose_lengths(estimate: StepEstimate, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:
     """Return the multiples of the step to evaluate. The Hessian belongs to the first."""
     if was_rejected:
         factors: tuple[float, ...] = _BACKTRACKING_LENGTHS
-    elif outlook.gap_estimate > LONG_STEP_GAP and max_length == 1:
+    elif estimate.gap_estimate > LONG_STEP_GAP and max_length == 1:
         factors = _LONG_LENGTHS
     else:
         factors = _SLOW_LENGTHS if is_slow or max_length < 1 else (1.0,)
     # Beyond an estimated gap of 1, the quadratic model predicts a negative objective.
-    return [factor * min(max_length, outlook.best_length) / max(1.0, outlook.gap_estimate) for factor in factors]
+    return [factor * min(max_length, estimate.best_length) / max(1.0, estimate.gap_estimate) for factor in factors]
 
 
-def bend_cold_step(outlook: Outlook, lengths: list[float], click_rate: float) -> tuple[list[float], list[float]]:
+def correct_cold_step(
+    estimate: StepEstimate, lengths: list[float], click_rate: float
+) -> tuple[list[float], list[float]]:
     """Return the lengths and intercept shifts for a step that starts from equal margins.
 
     Spreading the margins raises the mean probability of the rarer class exponentially, which the quadratic model
     misses. So the spread is limited, and the intercept falls by half its variance.
     """
-    variance = 2 * outlook.gap_estimate * outlook.objective / outlook.quadratic.model.frame.mean_curvature
+    variance = 2 * estimate.gap_estimate * estimate.objective / estimate.quadratic.model.frame.mean_curvature
     skew = 1 - 2 * click_rate
     excess = max(1.0, lengths[0] * abs(skew) * math.sqrt(variance) / _MAX_COLD_SPREAD)
     lengths = [length / excess for length in lengths]

@@ -9,7 +9,13 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
-from detnewton.optimizer.line_search import LONG_STEP_GAP, Outlook, bend_cold_step, choose_lengths, resize_region
+from detnewton.optimizer.line_search import (
+    LONG_STEP_GAP,
+    StepEstimate,
+    choose_lengths,
+    correct_cold_step,
+    resize_region,
+)
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_SETBACK_COUNT
@@ -52,45 +58,45 @@ def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) ->
 
 
 def plan_step(
-    state: OptimizerState, outlook: Outlook, responses: Responses, was_rejected: bool, needs_hessian: bool
+    state: OptimizerState, estimate: StepEstimate, responses: Responses, was_rejected: bool, needs_hessian: bool
 ) -> tuple[OptimizerState, float]:
     """Return the state with its next plan, and the intercept shift of the first candidate."""
-    model, point = outlook.quadratic.model, state.points[-1]
+    model, point = estimate.quadratic.model, state.points[-1]
     is_newton = state.newton_point is not None and np.array_equal(state.newton_point, point.coefficients)
     if was_rejected:
         state = replace(state, max_length=resize_region(state, None) if is_newton and any(state.plan.lengths) else 1.0)
-    estimates = [*state.gap_estimates, outlook.gap_estimate]
+    estimates = [*state.gap_estimates, estimate.gap_estimate]
     state = replace(state, gap_estimates=estimates)
-    if outlook.gap_estimate > 1 and model.reference is not None and not is_newton:
+    if estimate.gap_estimate > 1 and model.reference is not None and not is_newton:
         # The model predicts a negative objective, so its curvature is wrong or its gradient is only an estimate.
         state, was_rejected = replace(state, awaits_all=True), True
     if setback := "the step did not lower the objective" if was_rejected else _find_setback(state, responses):
         state = _record_setback(state, setback)
-    has_reference, is_long = model.reference is not None, outlook.gap_estimate > LONG_STEP_GAP
+    has_reference, is_long = model.reference is not None, estimate.gap_estimate > LONG_STEP_GAP
     state = _require_pooling(state, has_reference, is_long)
     is_slow = len(estimates) > 1 and estimates[-1] > estimates[-2] / _MIN_CONTRACTION and not _is_settling(state)
-    lengths = choose_lengths(outlook, state.max_length, is_slow and bool(state.pooling_reason), was_rejected)
+    lengths = choose_lengths(estimate, state.max_length, is_slow and bool(state.pooling_reason), was_rejected)
     if not get_method(state.settings).uses_reference:
-        is_hessian_new = outlook.gap_estimate < GAP_TOLERANCE
+        is_hessian_new = estimate.gap_estimate < GAP_TOLERANCE
     else:
-        is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, outlook, is_slow)
-        is_unchanged = responses.task.frame is None and outlook.gap_estimate < GAP_TOLERANCE
-        if not has_reference or is_unchanged or outlook.best_length == 0 or (was_rejected and not is_newton):
+        is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, estimate, is_slow)
+        is_unchanged = responses.task.frame is None and estimate.gap_estimate < GAP_TOLERANCE
+        if not has_reference or is_unchanged or estimate.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
             is_hessian_new = True
     if _is_solved_without_absent_splits(state):
         lengths = [0.0]
     shifts = [0.0] * len(lengths)
     if state.moments is not None and not point.coefficients[:-1].any():
-        lengths, shifts = bend_cold_step(outlook, lengths, compute_click_rate(state.moments))
+        lengths, shifts = correct_cold_step(estimate, lengths, compute_click_rate(state.moments))
     candidates = [
-        apply_step(model.frame, point.coefficients, outlook.step, length, shift)
+        apply_step(model.frame, point.coefficients, estimate.step, length, shift)
         for length, shift in zip(lengths, shifts, strict=True)
     ]
     if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
         state = replace(state, max_length=0.0)
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
-    targets = _predict_targets(outlook, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
+    targets = _predict_targets(estimate, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
 
@@ -140,17 +146,17 @@ def _require_pooling(state: OptimizerState, has_reference: bool, is_long: bool) 
     return replace(state, pooling_reason="the sites differ, and no earlier Hessian is near enough")
 
 
-def _needs_hessian(state: OptimizerState, outlook: Outlook, is_slow: bool) -> bool:
-    point, gap_estimate = state.points[-1], outlook.gap_estimate
+def _needs_hessian(state: OptimizerState, estimate: StepEstimate, is_slow: bool) -> bool:
+    point, gap_estimate = state.points[-1], estimate.gap_estimate
     if state.setback_count >= EXACT_SETBACK_COUNT or (is_slow and state.pooling_reason) or state.certificate is None:
         return True
     terms = sum_terms(point)
-    movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * gap_estimate * outlook.objective)
+    movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * gap_estimate * estimate.objective)
     if state.pooled_round_count > 1 and gap_estimate**2 > GAP_TOLERANCE * state.gap_estimates[-2:][0]:
         return True  # At the rate of the last Newton step, the next point will need another.
     if gap_estimate > _STALE_HESSIAN_GAP or movement > _MAX_MOVEMENT:
         return True
-    floor = compute_floor(outlook.quadratic.model.frame, point, terms[Term.WEIGHT])
+    floor = compute_floor(estimate.quadratic.model.frame, point, terms[Term.WEIGHT])
     return floor < _MIN_FLOOR / 2 or (point.is_complete and gap_estimate < floor * GAP_TOLERANCE / 10)
 
 
@@ -187,15 +193,17 @@ def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
     return senders
 
 
-def _predict_targets(outlook: Outlook, point: np.ndarray, candidates: list[np.ndarray]) -> dict[str, list[np.ndarray]]:
-    model, frame = outlook.quadratic.model, outlook.quadratic.model.frame
+def _predict_targets(
+    estimate: StepEstimate, point: np.ndarray, candidates: list[np.ndarray]
+) -> dict[str, list[np.ndarray]]:
+    model, frame = estimate.quadratic.model, estimate.quadratic.model.frame
     targets: dict[str, list[np.ndarray]] = {group: [] for group in frame.group_shares}
     for candidate in candidates:
         move = model.convert_step(frame.basis.subtract_points(candidate, point))
-        changes = {g: share * outlook.quadratic.hessians[g] @ move for g, share in frame.group_shares.items()}
+        changes = {g: share * estimate.quadratic.hessians[g] @ move for g, share in frame.group_shares.items()}
         for group, group_targets in targets.items():
             other_change = sum((change for g, change in changes.items() if g != group), np.zeros_like(move))
             group_targets.append(
-                outlook.loss_gradient + frame.penalty.l2 * candidate + model.restore_gradient(other_change)
+                estimate.loss_gradient + frame.penalty.l2 * candidate + model.restore_gradient(other_change)
             )
     return targets

@@ -291,9 +291,9 @@ class _RoundUpdate:
             self._update_state(max_length=0.0)
             self._decide(changes_basis=False)
             return self._stay_at(point)
-        outlook = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
+        estimate = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
         has_moved = not np.array_equal(point.coefficients, self._task.points[-1])
-        defers_average = outlook.best_length < 1 and has_moved and not self._state.has_deferred_average
+        defers_average = estimate.best_length < 1 and has_moved and not self._state.has_deferred_average
         if defers_average:
             # The average is mostly noise. After this shorter step, the next one will not be.
             self._decide(exponents={}, corrects_secant=False)
@@ -301,10 +301,10 @@ class _RoundUpdate:
                 compute_step(quadratic, point.coefficients, value.gradient, None, self._decision),
                 None,
             )
-            outlook = line_search.assess_step(quadratic, point.coefficients, value, step, False)
+            estimate = line_search.assess_step(quadratic, point.coefficients, value, step, False)
         self._update_state(has_deferred_average=defers_average)
-        self._gap_estimate = outlook.gap_estimate
-        self._state, shift = planning.plan_step(self._state, outlook, self._responses, was_rejected, changes_basis)
+        self._gap_estimate = estimate.gap_estimate
+        self._state, shift = planning.plan_step(self._state, estimate, self._responses, was_rejected, changes_basis)
         self._decide(length=self._state.plan.lengths[0], intercept_shift=shift)
         self._step = step if self._decision.length else self._step
         if changes_basis:

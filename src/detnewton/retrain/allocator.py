@@ -106,7 +106,7 @@ class Allocator:
     def update_owners(self, projection: Projection, now: float) -> list[Move]:
         """Find an owner for each split that has none, or whose owner is lost, is silent or has failed to read it."""
         self._refresh_stale_workers()
-        causes = self._find_stranded_splits(now)
+        causes = self._find_unserved_splits(now)
         if not (self._unowned or causes):
             return []
         filter_readers = _ReaderFilter(self._readers)
@@ -131,14 +131,14 @@ class Allocator:
         owners = plan_steals(self._workers, projection, byte_counts, self._count_free_bytes(), get_readers, list_splits)
         return self._apply_moves(owners, {})
 
-    def shed_excess(self, projection: Projection) -> list[Move]:
+    def offload_excess(self, projection: Projection) -> list[Move]:
         """Before a request: where files have few readers, those that a lost worker has overloaded pass splits on."""
         even_time = self._compute_even_time(projection.finish_times, projection)
         late_workers = np.flatnonzero(projection.finish_times > even_time + 2 * REACTION_SECONDS).tolist()
         if not (overloaded := [index for index in late_workers if self._workers[index].is_overloaded]):
             return []
         balancer = self._create_balancer(projection, _ReaderFilter(self._readers))
-        balancer.relieve_workers(overloaded, even_time + REACTION_SECONDS)
+        balancer.offload_workers(overloaded, even_time + REACTION_SECONDS)
         return self._apply_moves(balancer.owners, {})
 
     def commit_changes(self, now: float) -> list[Worker]:
@@ -221,7 +221,7 @@ class Allocator:
         )
         self._unowned.difference_update(*allocations)
 
-    def _find_stranded_splits(self, now: float) -> dict[int, MoveCause]:
+    def _find_unserved_splits(self, now: float) -> dict[int, MoveCause]:
         causes: dict[int, MoveCause] = {}
         is_outage_by_group: dict[int, bool] = {}
         for worker in self._workers:
@@ -297,7 +297,7 @@ class Allocator:
             balancer.assign_split(index)
         balancer.finish_times[[self._owners[index].index for index in splits if index in self._owners]] = 0.0
         even_time = self._compute_even_time(balancer.finish_times, projection)
-        balancer.relieve_workers(set(balancer.owners.values()), even_time + REACTION_SECONDS)
+        balancer.offload_workers(set(balancer.owners.values()), even_time + REACTION_SECONDS)
         return balancer
 
     def _create_balancer(self, projection: Projection, filter_readers: "_ReaderFilter") -> Balancer:

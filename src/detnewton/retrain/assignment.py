@@ -9,7 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.retrain.balancing import Balancer, level_loads
+from detnewton.retrain.balancing import Balancer, equalize_loads
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
@@ -164,15 +164,15 @@ class _Planner:
         cached_loads = np.zeros(len(loads))
         for split in cached:
             cached_loads[holders[split]] += split.byte_count
-        is_newcomer = cached_loads < (self._shares - reserved) / 2
-        rooms: dict[int, dict[int, float]] = {}
+        is_mostly_uncached = cached_loads < (self._shares - reserved) / 2
+        free_capacities: dict[int, dict[int, float]] = {}
         for key, group in self._groups.items() if cached else ():
-            ratio = _MAX_LOAD_RATIO if is_newcomer[group].any() else _MAX_CACHED_LOAD_RATIO
-            rooms[key] = dict(
+            ratio = _MAX_LOAD_RATIO if is_mostly_uncached[group].any() else _MAX_CACHED_LOAD_RATIO
+            free_capacities[key] = dict(
                 zip(group.tolist(), (ratio * self._shares[group] - reserved[group]).tolist(), strict=True)
             )
         for split in sorted(cached, key=lambda split: (len(holders[split]), split.file.age)):
-            readers = rooms[id(self._readers[split.file])]
+            readers = free_capacities[id(self._readers[split.file])]
             options = [(readers[worker] - loads[worker], worker) for worker in holders[split] if worker in readers]
             if options and max(options)[0] >= split.byte_count:
                 owners[split] = max(options)[1]
@@ -183,26 +183,26 @@ class _Planner:
         """Weighted rendezvous hashing with the load bounded by `shares`, then a local search. Return the loads."""
         byte_counts = np.array([max(split.byte_count, 1.0) for split in splits])
         groups = [self._readers[split.file] for split in splits]
-        slowness, rooms = 1 / np.maximum(shares, 1e-9), shares * (1 + 1e-9)
+        slowness, free_capacities = 1 / np.maximum(shares, 1e-9), shares * (1 + 1e-9)
         worker_splits = defaultdict(list)
         for index, distances in enumerate(self._compute_distances(splits, slowness)):
             readers, byte_count = groups[index], byte_counts[index]
             worker = readers[distances[readers].argmin()]
-            if rooms[worker] < byte_count:
-                options = readers[rooms[readers] >= byte_count]
+            if free_capacities[worker] < byte_count:
+                options = readers[free_capacities[readers] >= byte_count]
                 if len(options):
                     worker = options[distances[options].argmin()]
                 else:
-                    worker = readers[((byte_count - rooms[readers]) * slowness[readers]).argmin()]
-            rooms[worker] -= byte_count
+                    worker = readers[((byte_count - free_capacities[readers]) * slowness[readers]).argmin()]
+            free_capacities[worker] -= byte_count
             worker_splits[int(worker)].append(index)
-        ratios = (shares - rooms) * slowness
+        ratios = (shares - free_capacities) * slowness
         balancer = Balancer(
             ratios, slowness, groups.__getitem__, lambda _: (), worker_splits.__getitem__, byte_counts, 0, 1
         )
-        balancer.relieve_workers(list(worker_splits), target_time=1.02)
+        balancer.offload_workers(list(worker_splits), target_time=1.02)
         chosen = {index: worker for worker, indices in worker_splits.items() for index in indices} | balancer.owners
-        level_loads(chosen, groups, byte_counts, slowness, _MAX_LOAD_RATIO)
+        equalize_loads(chosen, groups, byte_counts, slowness, _MAX_LOAD_RATIO)
         owners.update((split, chosen[index]) for index, split in enumerate(splits))
         return np.bincount([chosen[index] for index in range(len(splits))], byte_counts, len(shares))
 

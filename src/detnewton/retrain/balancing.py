@@ -37,9 +37,9 @@ class Balancer:
 
     def assign_split(self, split: int) -> None:
         """Give a split that has readers, but no owner, to the one that would finish it first."""
-        self._give_split(split, *self._find_recipient(split))
+        self._assign_split(split, *self._find_recipient(split))
 
-    def relieve_workers(self, workers: Iterable[int], target_time: float) -> None:
+    def offload_workers(self, workers: Iterable[int], target_time: float) -> None:
         """Move splits until `workers` and their recipients finish by `target_time`, or no move helps."""
         heap = [(-float(self.finish_times[worker]), worker) for worker in workers]
         heapq.heapify(heap)
@@ -65,7 +65,7 @@ class Balancer:
             return None
         _, recipient_time, recipient, saving, stack = min(options)
         self.finish_times[owner] -= saving
-        self._give_split(stack.pop(), recipient, recipient_time)
+        self._assign_split(stack.pop(), recipient, recipient_time)
         return recipient
 
     def _find_recipient(self, split: int) -> tuple[int, float]:
@@ -79,7 +79,7 @@ class Balancer:
         best = times.argmin()
         return int(readers[best]), float(times[best])
 
-    def _give_split(self, split: int, worker: int, finish_time: float) -> None:
+    def _assign_split(self, split: int, worker: int, finish_time: float) -> None:
         self._get_stacks(worker)[self._classify_split(split, worker)].append(split)
         if self.free_byte_counts is not None:
             self.free_byte_counts[worker] -= self.byte_counts[split]
@@ -97,10 +97,10 @@ class Balancer:
         return id(self.get_readers(split)), worker in self.get_holders(split)
 
 
-def level_loads(
+def equalize_loads(
     owners: dict[int, int], groups: list[np.ndarray], byte_counts: np.ndarray, slowness: np.ndarray, target_time: float
 ) -> None:
-    """Change `owners` along augmenting paths, which relieve a worker even if all the readers of its splits are full."""
+    """Change `owners` along augmenting paths, which offload a worker even if all the readers of its splits are full."""
     splits: dict[int, list[int]] = defaultdict(list)
     loads = np.zeros(len(slowness))
     for split, worker in owners.items():
@@ -109,12 +109,12 @@ def level_loads(
 
     def find_path(source: int) -> list[tuple[int, int]]:
         """Return (split, recipient) pairs after which each of their workers has less time than `source` has now."""
-        rooms = (1 - 1e-2) * loads[source] * slowness[source] / slowness - loads
+        free_capacities = (1 - 1e-2) * loads[source] * slowness[source] / slowness - loads
         paths: dict[int, list[tuple[int, int]]] = {source: []}
         queue, visited_groups = deque([source]), set()
         while queue:
             path = paths[worker := queue.popleft()]
-            excess = (byte_counts[path[-1][0]] if path else 0.0) - rooms[worker]
+            excess = (byte_counts[path[-1][0]] if path else 0.0) - free_capacities[worker]
             if excess <= 0:
                 return path
             for split in splits[worker]:

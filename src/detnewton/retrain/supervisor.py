@@ -1,7 +1,7 @@
 """Runs one round after another: keeps the splits with working owners, and decides when each round has enough.
 
-`Allocator` chooses the owners, `LivenessMonitor` judges them, `ExclusionPolicy` says what the objective includes, and
-`RoundWait` when to close.
+`Allocator` chooses the owners, `LivenessMonitor` detects their failures, `ExclusionPolicy` says what the objective
+includes, and `RoundWait` when to close.
 """
 
 import math
@@ -189,7 +189,7 @@ class RoundSupervisor:
         for worker in self._readers.workers:
             worker.start_request(now)
         if not current.is_renewal:
-            moves = self.allocator.shed_excess(self._costs.project_workers(self._readers.workers))
+            moves = self.allocator.offload_excess(self._costs.project_workers(self._readers.workers))
             self.reporter.record_moves(current, moves, now)
             self._send_allocations(current, now)
             self.reporter.record_statuses(self._rebalance_splits(current, now), now)

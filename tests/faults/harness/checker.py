@@ -134,7 +134,7 @@ def _check_fencing(history, entries, findings):
     for version, (entry, *_) in entries.items():
         if summary := entry["summary"]:
             is_current = summary["epoch"] >= newest_epochs[summary["retrain_id"], summary["round_number"]]
-            findings.require(is_current, "P1", f"version {version} was committed by a deposed leader")
+            findings.require(is_current, "P1", f"version {version} was committed by a stale leader")
 
 
 def _check_sequence(summary, previous, findings):

@@ -101,7 +101,7 @@ async def fill_disk(cluster, name):
 
 @asynccontextmanager
 async def skew_clock(cluster, name, generator):
-    """The wall clock steps by up to two days, and back at the end. The monotonic clock jumps forward for good."""
+    """The wall clock steps by up to two days, and back at the end. The monotonic clock jumps forward permanently."""
     control = cluster.nodes[name].control
     control.wall_clock_offset = generator.choice(_CLOCK_OFFSETS_SECONDS)
     control.monotonic_clock_offset += generator.uniform(0, _MONOTONIC_JUMP_SECONDS)

@@ -39,7 +39,7 @@ class ShieldedTransaction(enum.IntEnum):
 
 
 def install_transaction_shield(control):
-    """A deposed leader cancels its commit. Whether the request has been sent by then is otherwise a race."""
+    """A stale leader cancels its commit. Whether the request has been sent by then is otherwise a race."""
     transact = appender.Appender._transact_with_retries
 
     async def transact_and_report(*arguments):

@@ -23,7 +23,7 @@ from detnewton.nodes.coordinator.refusals import update_refusals
 from detnewton.nodes.coordinator.snapshot_order import is_older
 
 # One transaction can supersede every unfinished publishing retrain of a model. These limits keep it within etcd's 128
-# operations and 1.5 MiB. Retrains with priority are counted apart, so that a sweep cannot take their room.
+# operations and 1.5 MiB. Retrains with priority are counted apart, so that a sweep cannot use up their limit.
 MAX_RUNNABLE_COUNT = 32
 MAX_WAITING_COUNT = 8
 MAX_INPUT_BYTES = 1_000_000
@@ -150,7 +150,7 @@ class RetrainQueue:
             schedule.preloaded_snapshot = None
 
     def _append_runnable(self, retrain_id: str) -> None:
-        """A retrain with priority displaces the others, which keep their order and their saved rounds."""
+        """A retrain with priority precedes the others, which keep their order and their saved rounds."""
         self.control.runnable_ids.append(retrain_id)
         self.control.runnable_ids.sort(key=lambda other_id: not self.records[other_id].has_priority)
 

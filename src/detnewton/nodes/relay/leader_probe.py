@@ -24,7 +24,7 @@ async def monitor_leader_link(relay: Relay, session: aiohttp.ClientSession) -> N
 
 
 async def _is_leader_elsewhere(relay: Relay, session: aiohttp.ClientSession) -> bool:
-    """Return whether every connected replica is a follower, and one of them has heard from a leader just now.
+    """Return whether every connected replica is a follower, and one of them has just observed a leader.
 
     An election does not count: moving a site's workers to other paths would only slow the failover.
     """

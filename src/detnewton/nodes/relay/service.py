@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 
 UNAVAILABLE_MESSAGE = "the relay does not reach the leading replica"
 
-# Workers hear from the relay often, but a busy worker gets as long to answer as it does from a replica.
+# The relay sends heartbeats often, but a busy worker gets as long to answer as it does from a replica.
 _HUB_HEARTBEAT = Heartbeat(RELAY_HEARTBEAT.interval_seconds, max_silent_intervals=20)
 _PROGRESS_DELAY_SECONDS = 0.05
 """Reports are held this long, so that many share a frame."""

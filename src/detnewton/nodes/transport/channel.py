@@ -149,7 +149,7 @@ class MessageChannel(Generic[MessageT]):
             raise FrameError(RejectionReason.OVERSIZED, f"message of {remaining} bytes exceeds the limit {size_limit}")
         chunks = []
         while remaining:
-            self._note_bulk_transfer()
+            self._record_bulk_transfer()
             frame = await self._receive_frame()
             if frame is None:
                 return None
@@ -160,7 +160,7 @@ class MessageChannel(Generic[MessageT]):
             remaining -= expected_size
         return b"".join(chunks)
 
-    def _note_bulk_transfer(self) -> None:
+    def _record_bulk_transfer(self) -> None:
         """Leave liveness to the heartbeats: bulk transfers congest a link, and TCP then stalls for seconds."""
         if self._bulk_end_time is None:
             _set_unreachable_timeout(self._transport, _BULK_TIMEOUT_SECONDS)
@@ -207,7 +207,7 @@ class MessageChannel(Generic[MessageT]):
             return
         await self._websocket.send_str(str(len(data)))
         for index, start in enumerate(range(0, len(data), _CHUNK_BYTES), 1):
-            self._note_bulk_transfer()
+            self._record_bulk_transfer()
             await self._websocket.send_bytes(data[start : start + _CHUNK_BYTES])
             if index % _CHUNKS_PER_YIELD == 0:
                 await asyncio.sleep(0)

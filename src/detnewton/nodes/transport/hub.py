@@ -181,7 +181,7 @@ class Hub:
             self._send_request(connection)
 
     def set_reference(self, digest: str, blob: bytes) -> None:
-        """Store and deliver a blob that arrived after its request. It never displaces the current request's."""
+        """Store and deliver a blob that arrived after its request. It never replaces the current request's."""
         if self._requested_digest not in (None, digest):
             return
         self._reference = (digest, encode_value(ReferenceBlob(blob)))

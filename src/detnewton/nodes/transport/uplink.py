@@ -24,7 +24,7 @@ from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundR
 logger = logging.getLogger(__name__)
 
 STALE_EPOCH_TIMEOUT_SECONDS = 10.0
-"""How long lower epochs stay ignored after the last assignment of a higher one has ended. A deposed leader steps
+"""How long lower epochs stay ignored after the last assignment of a higher one has ended. A stale leader steps
 down within this time, whereas a cluster that was rebuilt with lower epochs must be followed eventually."""
 
 

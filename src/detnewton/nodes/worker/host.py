@@ -121,11 +121,11 @@ class SplitHost:
         blob: bytes | None,
         half_life: float | None,
     ) -> ScanResult:
-        def weigh_rows(index: int, split: Split, rows: SplitRows) -> WeightedRows:
+        def apply_row_weights(index: int, split: Split, rows: SplitRows) -> WeightedRows:
             return WeightedRows(index, rows, compute_decay(split.file.age, half_life))
 
         task = decode_value(request.task, RoundTask)
-        chunks = itertools.starmap(weigh_rows, self.pipeline.read_scan(scan))
+        chunks = itertools.starmap(apply_row_weights, self.pipeline.read_scan(scan))
         try:
             with self._step_lock:
                 result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)

@@ -257,11 +257,11 @@ class Session:
         request = self._request
         assert request is not None
         self._answered_number, self._is_answer_stale = None, False
-        reminder = asyncio.get_running_loop().call_later(PROGRESS_INTERVAL_SECONDS, self._needs_report.set)
+        report_timer = asyncio.get_running_loop().call_later(PROGRESS_INTERVAL_SECONDS, self._needs_report.set)
         try:
             answer = await self._host.evaluate_request(self._assignment, request, self._reference_blob)
         finally:
-            reminder.cancel()
+            report_timer.cancel()
         allocation, listing = self._allocation, self._listing
         assert allocation is not None and listing is not None
         if self._request is None or self._request.tag != request.tag or answer.version != self._host.pipeline.version:

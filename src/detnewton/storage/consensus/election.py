@@ -131,7 +131,7 @@ class Election:
     async def _win_election(self) -> LeaderRecord:
         await self._read_leader_with_retries()
         while True:
-            condition = await self._wait_for_vacancy()
+            condition = await self._wait_until_leaderless()
             # The time keeps epochs increasing after a restore or a forced recovery, when the key is not current.
             leader = LeaderRecord(self._name, max(_get_epoch(self._entry) + 1, time.time_ns() // 10**6))
             value = msgspec.json.encode(leader)
@@ -152,7 +152,7 @@ class Election:
                 return
             await asyncio.sleep(_RETRY_INTERVAL)
 
-    async def _wait_for_vacancy(self) -> Condition:
+    async def _wait_until_leaderless(self) -> Condition:
         """Return the condition on which this replica may replace the leader."""
         while self._entry and self._detection and (leader := self.leader) and leader.name != self._name:
             entry, silence_start = self._entry, self._entry_time

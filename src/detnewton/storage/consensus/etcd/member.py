@@ -161,7 +161,7 @@ class EtcdMember:
             await asyncio.to_thread(process.wait)
 
     def _build_cluster_flags(self, cluster: InitialCluster | None) -> dict[str, object]:
-        # With state "existing" and no peers, etcd fails if its log has vanished, instead of founding a cluster.
+        # With state "existing" and no peers, etcd fails if its log has vanished, instead of creating a cluster.
         cluster = cluster or InitialCluster({self._name: self.peer_url})
         return {
             "initial-cluster": ",".join(f"{name}={url}" for name, url in cluster.peer_urls.items()),

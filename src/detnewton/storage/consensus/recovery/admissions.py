@@ -41,7 +41,7 @@ class Admissions:
             members = await self._call_cluster("add", {"peerURLs": [request.peer_url], "isLearner": True})
             self._admission_times = {name: time.monotonic()}
         [learner] = [member for member in members if member.is_learner]
-        # A founder that has never started has no name. etcd matches the other members by URL.
+        # An initial member that has never started has no name. etcd matches the other members by URL.
         peer_urls = {member.name or f"{member.member_id:x}": member.peer_urls[0] for member in members}
         peer_urls[name] = peer_urls.pop(f"{learner.member_id:x}")
         return LearnerAdmission(self._peers.caller.name, learner.member_id, peer_urls)

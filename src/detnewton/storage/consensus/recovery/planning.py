@@ -25,7 +25,7 @@ from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 
 
 @dataclass(frozen=True, slots=True)
-class Found:
+class Bootstrap:
     """Start a member of a new cluster."""
 
     founders: dict[str, str]
@@ -48,7 +48,7 @@ class Wait:
     reason: str
 
 
-Plan = Found | Resume | Rejoin | Wait
+Plan = Bootstrap | Resume | Rejoin | Wait
 
 
 def plan_start(
@@ -63,8 +63,8 @@ def plan_start(
     is_new_cluster = all(disk.is_blank for disk in disks.values())
     if conflict := _find_etcd_conflict(name, reports, is_new_cluster):
         return Wait(conflict)
-    if founding_plan := _get_founding_plan(name, names, reports):
-        return founding_plan
+    if bootstrap_plan := _get_bootstrap_plan(name, names, reports):
+        return bootstrap_plan
     if sponsors := [other for other in names if other in reports and reports[other].has_quorum]:
         # This disk may still be needed, until the starting members have verified theirs.
         starting = [other for other, report in reports.items() if report.phase is Phase.STARTING]
@@ -82,7 +82,7 @@ def plan_start(
 
 
 def _find_etcd_conflict(name: str, reports: Mapping[str, Report], is_new_cluster: bool) -> str | None:
-    """Compare with the running members, or with all founders. The cluster's own version may be undecided."""
+    """Compare with the running members, or with all initial members. The cluster's own version may be undecided."""
     own_version = reports[name].etcd_version
     for other, report in reports.items():
         is_relevant = is_new_cluster or report.phase not in (Phase.PREPARING, Phase.WAITING)
@@ -94,8 +94,8 @@ def _find_etcd_conflict(name: str, reports: Mapping[str, Report], is_new_cluster
     return None
 
 
-def _get_founding_plan(name: str, names: Sequence[str], reports: Mapping[str, Report]) -> Found | None:
-    """The first replica names the founders, and each of the others follows its predecessor.
+def _get_bootstrap_plan(name: str, names: Sequence[str], reports: Mapping[str, Report]) -> Bootstrap | None:
+    """The first replica names the initial members, and each of the others follows its predecessor.
 
     Members that start at the same moment block each other for a second, because each asks the others for the
     member list before it serves its own.
@@ -104,14 +104,14 @@ def _get_founding_plan(name: str, names: Sequence[str], reports: Mapping[str, Re
     if index > 0:
         predecessor = reports.get(names[index - 1])
         if predecessor and predecessor.founders.get(name) == reports[name].incarnation:
-            return Found(predecessor.founders)
+            return Bootstrap(predecessor.founders)
         return None
     founders = {
         other: report.incarnation
         for other, report in reports.items()
         if report.phase is Phase.WAITING and report.disk and report.disk.is_blank
     }
-    return Found(founders) if len(founders) == len(names) else None
+    return Bootstrap(founders) if len(founders) == len(names) else None
 
 
 def _plan_restart(

@@ -14,11 +14,11 @@ from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, 
 from detnewton.storage.consensus.etcd.store import EtcdStore
 from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
-from detnewton.storage.consensus.recovery.planning import Found, Resume, must_stop_for_restart
+from detnewton.storage.consensus.recovery.planning import Bootstrap, Resume, must_stop_for_restart
 from detnewton.storage.consensus.recovery.state import MemberState
 from detnewton.storage.consensus.store import StoreUnavailableError
 
-Start = Found | Resume | LearnerAdmission
+Start = Bootstrap | Resume | LearnerAdmission
 
 _POLL_INTERVAL = 0.005
 _LEARNER_TIMEOUT_FACTOR = 6
@@ -108,8 +108,8 @@ class MemberRunner:
                     if is_first_process:
                         await wait_for_first(self._wait_until_serving(), self._detect_stalled_learner())
                     await self._request_promotion(start)
-                elif isinstance(start, Found):
-                    await self._announce_founders(start)
+                elif isinstance(start, Bootstrap):
+                    await self._announce_initial_members(start)
                 await self._wait_for_quorum()
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
@@ -117,8 +117,8 @@ class MemberRunner:
         self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True)
         await self._monitor_member()
 
-    async def _announce_founders(self, start: Found) -> None:
-        """etcd creates its log after it has queried the other founders, so the next one can start then."""
+    async def _announce_initial_members(self, start: Bootstrap) -> None:
+        """etcd creates its log after it has queried the other initial members, so the next one can start then."""
         while not self._member.has_log():
             await asyncio.sleep(_POLL_INTERVAL)
         self._state.update_report(founders=start.founders)

@@ -19,7 +19,7 @@ from detnewton.storage.consensus.etcd.versions import find_cluster_conflict
 from detnewton.storage.consensus.etcd.wal import read_log_state
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
-from detnewton.storage.consensus.recovery.planning import Found, Plan, Rejoin, Resume, Wait, plan_start
+from detnewton.storage.consensus.recovery.planning import Bootstrap, Plan, Rejoin, Resume, Wait, plan_start
 from detnewton.storage.consensus.recovery.runner import MemberRunner, Start
 from detnewton.storage.consensus.recovery.state import MemberState
 
@@ -70,7 +70,7 @@ class Supervisor:
         while True:
             waited_seconds = time.monotonic() - start_time
             match await self._make_plan(disk, cluster_version):
-                case Found() | Resume() as start:
+                case Bootstrap() | Resume() as start:
                     return start
                 case Wait(reason):
                     self.state.set_problem(reason)
@@ -134,7 +134,7 @@ class Supervisor:
         return plan_start(name, self._names, reports, self._peers.incompatible_names)
 
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
-        # The request can remove the member that this incarnation would start as a founder.
+        # The request can remove the member that this incarnation would start as an initial member.
         self.state.begin_incarnation(Phase.WAITING)
         request = AdmissionRequest(self._peers.caller, self._member.peer_url, await self._member.read_version())
         try:
