@@ -3,7 +3,7 @@ import json
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import OpenAPIV31SpecValidator
 
-from detnewton.api import ROUTES
+from detnewton.api_routes import ROUTES
 from detnewton.openapi import build_openapi_document
 from tests.support.http import send_request
 from tests.support.shards import write_shards

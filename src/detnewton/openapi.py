@@ -1,11 +1,12 @@
-"""The OpenAPI description, generated from the route table and the body types in `detnewton.api`."""
+"""The OpenAPI description, generated from `api_routes.ROUTES` and the body types in `api`."""
 
 from importlib.metadata import version
 from typing import Any
 
 import msgspec
 
-from detnewton.api import HTTP_STATUS, ROUTES, Access, ErrorBody, ErrorCode, Health, Route, VersionQuery
+from detnewton.api import HTTP_STATUS, ErrorBody, ErrorCode, Health
+from detnewton.api_routes import ROUTES, Access, Route, VersionQuery
 
 _PATH_PARAMETERS = {"version": {"type": "integer", "minimum": 1}, "id": {"type": "string"}}
 _ERROR_DESCRIPTIONS = {

@@ -3,7 +3,8 @@
 import re
 from concurrent.futures import ThreadPoolExecutor
 
-from detnewton.api import MAX_BODY_BYTES, ROUTES, Access
+from detnewton.api import MAX_BODY_BYTES
+from detnewton.api_routes import ROUTES, Access
 from tests.coordinator.plain_http import send_request
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until

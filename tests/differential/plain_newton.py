@@ -39,7 +39,6 @@ class Solution:
 @dataclass(frozen=True)
 class NewtonStep:
     direction: np.ndarray
-    margin_changes: np.ndarray
     squared_decrement: EXTENDED
     # Rows whose dual value leaves [0, 1], with a factor of 2 to spare for rounding errors.
     infeasible_rows: np.ndarray
@@ -64,7 +63,7 @@ def compute_newton_step(objective, point, margins, weights, parameters):
     direction[independent] = -solve_upper(upper, whitened_gradient)
     changes = objective.signs * np.dot(direction, objective.design)
     infeasible_rows = (weights * opposite > 0) & ((observed * changes > 0.5) | (opposite * changes < -0.5))
-    return NewtonStep(direction, changes, whitened_gradient @ whitened_gradient, infeasible_rows, len(independent))
+    return NewtonStep(direction, whitened_gradient @ whitened_gradient, infeasible_rows, len(independent))
 
 
 def select_independent_parameters(objective, rows):

@@ -6,7 +6,6 @@
 import contextlib
 import json
 import re
-import subprocess
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +15,8 @@ from scipy.special import expit
 
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
-from tests.support.commands import COMMAND, run_command
+from tests.support.commands import run_command
+from tests.support.deployment import run_node
 from tests.support.http import send_request
 from tests.support.reference import compute_model_gap
 from tests.support.waiting import wait_until
@@ -144,15 +144,6 @@ def test_restored_backup_is_served_and_retrained_on(extract_fixture, start_clust
     assert_is_optimal(cluster.client.get_model(), data_directory, "hour-6")
     cluster.stop()
     assert audit_directory(tmp_path / "state")["version_count"] >= status.version > 101
-
-
-@contextlib.contextmanager
-def run_node(*arguments):
-    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
-        try:
-            yield
-        finally:
-            process.terminate()
 
 
 def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):

@@ -7,7 +7,8 @@ from functools import partial
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
-from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ROUTES, Access, ErrorCode, Route
+from detnewton.api import HTTP_STATUS, MAX_BODY_BYTES, ErrorCode
+from detnewton.api_routes import ROUTES, Access, Route
 from detnewton.errors import InputError
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http import models, monitoring, retrains

@@ -7,7 +7,8 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, RetrainRequest, Route
+from detnewton.api import HTTP_STATUS, MAX_VERSION, ErrorBody, ErrorCode, RetrainRequest
+from detnewton.api_routes import Route
 from detnewton.errors import InputError
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError

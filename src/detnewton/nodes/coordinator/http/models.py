@@ -2,15 +2,8 @@
 
 from aiohttp import web
 
-from detnewton.api import (
-    MAX_WAIT_SECONDS,
-    ErrorCode,
-    ModelQuery,
-    NumberedModelQuery,
-    VersionList,
-    VersionListQuery,
-    VersionQuery,
-)
+from detnewton.api import MAX_WAIT_SECONDS, ErrorCode, VersionList
+from detnewton.api_routes import ModelQuery, NumberedModelQuery, VersionListQuery, VersionQuery
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError

@@ -5,7 +5,8 @@ import time
 
 from aiohttp import web
 
-from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainQuery, RetrainRequest
+from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainRequest
+from detnewton.api_routes import RetrainQuery
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.data.names import validate_name
 from detnewton.errors import InputError

@@ -1,0 +1,148 @@
+"""The HTTP API's route table and query parameters, shared by the server and the OpenAPI description."""
+
+import enum
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+
+from detnewton.api import (
+    MAX_LIST_LENGTH,
+    MAX_VERSION,
+    ClusterStatus,
+    ForgetRequest,
+    Health,
+    PreloadRequest,
+    RetrainCreated,
+    RetrainList,
+    RetrainRequest,
+    RetrainStatus,
+    ScheduleStatus,
+    VersionList,
+    VersionRequest,
+    WorkerList,
+)
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.formats.reports import RoundSummary
+from detnewton.formats.settings import DEFAULT_MODEL, ModelName
+from detnewton.model import Model
+
+
+class Access(enum.StrEnum):
+    PUBLIC = "public"
+    READER = "reader"
+    """A reader or an operator token."""
+    OPERATOR = "operator"
+
+
+class NoQuery(msgspec.Struct, frozen=True):
+    pass
+
+
+class WriteQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    revision: (
+        Annotated[int, Meta(ge=0, description="From `/readyz`. The write is refused if it would undo a later change.")]
+        | None
+    ) = None
+
+
+class ScheduleQuery(msgspec.Struct, frozen=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class ScheduleWriteQuery(WriteQuery, frozen=True, forbid_unknown_fields=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class VersionQuery(msgspec.Struct, frozen=True):
+    after: Annotated[int, Meta(ge=0, le=MAX_VERSION, description="Answer only with a higher version.")] | None = None
+    wait: Annotated[float, Meta(ge=0, description="Seconds to wait for such a version; capped at 300.")] = 0.0
+
+
+class ModelQuery(VersionQuery, frozen=True):
+    model: ModelName = DEFAULT_MODEL
+
+
+class NumberedModelQuery(VersionQuery, frozen=True):
+    model: Annotated[ModelName, Meta(description="Answer 404 if the version is another model's.")] | None = None
+
+
+class RetrainQuery(msgspec.Struct, frozen=True):
+    after: Annotated[str, Meta(description="Wait until `cursor` differs from this value.")] | None = None
+    wait: Annotated[
+        float, Meta(ge=0, description="Seconds to wait, without `after` for the retrain's end; capped at 300.")
+    ] = 0.0
+
+
+class RetrainListQuery(msgspec.Struct, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
+    model: Annotated[ModelName, Meta(description="List only this model's retrains.")] | None = None
+
+
+class VersionListQuery(msgspec.Struct, frozen=True):
+    limit: Annotated[int, Meta(ge=1, le=MAX_LIST_LENGTH)] = 20
+    before: Annotated[int, Meta(ge=1, le=MAX_VERSION, description="List only lower versions.")] | None = None
+    published: Annotated[bool, Meta(description="List only published versions.")] = False
+    model: ModelName = DEFAULT_MODEL
+
+
+class Route(msgspec.Struct, frozen=True):
+    """One operation. In `path`, `{version}` is a positive integer and `{id}` a retrain id."""
+
+    operation: str
+    method: str
+    path: str
+    access: Access
+    summary: str
+    response_type: type | None
+    """The JSON body of status 200; None for plain text."""
+    request_type: type | None = None
+    query_type: type = NoQuery
+
+
+ROUTES = (
+    Route("create_retrain", "POST", "/v1/retrains", Access.OPERATOR,
+          "Submit a retrain; the same data and settings name the same one", RetrainCreated, RetrainRequest, WriteQuery),
+    Route("list_retrains", "GET", "/v1/retrains", Access.READER,
+          "List recent retrains", RetrainList, query_type=RetrainListQuery),
+    Route("get_retrain", "GET", "/v1/retrains/{id}", Access.READER,
+          "Get or long-poll a retrain", RetrainStatus, query_type=RetrainQuery),
+    Route("cancel_retrain", "POST", "/v1/retrains/{id}/cancel", Access.OPERATOR,
+          "Fail an unfinished retrain", RetrainStatus, query_type=WriteQuery),
+    Route("override_gate", "POST", "/v1/retrains/{id}/override", Access.OPERATOR,
+          "Publish a rejected retrain's model as a higher version", Model, query_type=WriteQuery),
+    Route("list_versions", "GET", "/v1/models", Access.READER,
+          "List one model's versions", VersionList, query_type=VersionListQuery),
+    Route("get_published_model", "GET", "/v1/models/published", Access.READER,
+          "Get or long-poll the model in service; 204 if none is above `after`", Model, query_type=ModelQuery),
+    Route("get_latest_model", "GET", "/v1/models/latest", Access.READER,
+          "Get or long-poll the newest round's model; 204 if none is above `after`", Model, query_type=ModelQuery),
+    Route("revert_model", "POST", "/v1/models/revert", Access.OPERATOR,
+          "Republish a version's coefficients as a higher version", Model, VersionRequest, WriteQuery),
+    Route("promote_candidate", "POST", "/v1/models/promote", Access.OPERATOR,
+          "Publish a candidate's coefficients as a higher version", Model, VersionRequest, WriteQuery),
+    Route("get_model", "GET", "/v1/models/{version}", Access.READER,
+          "Get one version's model", Model, query_type=NumberedModelQuery),
+    Route("get_round", "GET", "/v1/rounds/{version}", Access.READER,
+          "Get the summary of the round that produced a version", RoundSummary),
+    Route("get_schedule", "GET", "/v1/schedule", Access.READER,
+          "Get the schedule", ScheduleStatus, query_type=ScheduleQuery),
+    Route("set_schedule", "PUT", "/v1/schedule", Access.OPERATOR,
+          "Replace the configured schedule", ScheduleStatus, ScheduleSettings, ScheduleWriteQuery),
+    Route("reset_schedule", "DELETE", "/v1/schedule", Access.OPERATOR,
+          "Return to the configured schedule", ScheduleStatus, query_type=ScheduleWriteQuery),
+    Route("preload_snapshot", "POST", "/v1/preload", Access.OPERATOR,
+          "Have the workers load a snapshot before its retrain", ScheduleStatus, PreloadRequest, WriteQuery),
+    Route("get_status", "GET", "/v1/status", Access.READER,
+          "Get the leader, the replicas, the workers and the current retrain", ClusterStatus),
+    Route("forget_workers", "POST", "/v1/workers/forget", Access.OPERATOR,
+          "Stop expecting disconnected workers, and list them", WorkerList, ForgetRequest, WriteQuery),
+    Route("get_liveness", "GET", "/healthz", Access.PUBLIC,
+          "Status 200 while the process serves requests", Health),
+    Route("get_readiness", "GET", "/readyz", Access.PUBLIC,
+          "Status 200 if the replica can confirm that it is current, otherwise 503", Health),
+    Route("get_openapi_document", "GET", "/v1/openapi.json", Access.PUBLIC,
+          "This API's OpenAPI description", dict),
+    Route("get_metrics", "GET", "/metrics", Access.READER,
+          "Prometheus metrics", None),
+)  # fmt: skip
