@@ -44,7 +44,7 @@ def check_history(cluster, final_models, findings):
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
     _check_fencing(history, entries, findings)
-    previous_summary = None
+    previous = None
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
         if entry["models"]["default"]["published_version"] == version:
@@ -56,12 +56,12 @@ def check_history(cluster, final_models, findings):
         except LookupError as error:
             findings.require(False, "P2", f"version {version}: {error}")
             continue
-        _check_sequence(entry["summary"], previous_summary, findings)
+        _check_sequence(stored, previous, findings)
         _check_admission(stored, history, findings)
         _check_hessians(stored.record, cluster.workers, history, findings)
         _check_coverage(stored, window, findings)
         _check_step(stored, entry["model"], findings)
-        previous_summary = entry["summary"]
+        previous = stored
     for response in history.unexpected_responses:
         findings.require(False, "response", response)
 
@@ -137,10 +137,18 @@ def _check_fencing(history, entries, findings):
             findings.require(is_current, "P1", f"version {version} was committed by a deposed leader")
 
 
-def _check_sequence(summary, previous, findings):
-    """A round is committed once, and never by a leader whose successor has committed."""
+def _check_sequence(stored, previous_round, findings):
+    """A round is committed once, and never by a leader whose successor has committed.
+
+    A revert between two rounds of a retrain starts its next attempt. Nothing else does in this workload.
+    """
+    summary, previous = stored.record["summary"], previous_round and previous_round.record["summary"]
     version, is_same_retrain = summary["version"], previous and previous["retrain_id"] == summary["retrain_id"]
-    expected_number = previous["round_number"] + 1 if is_same_retrain else 1
+    is_restarted = is_same_retrain and version > previous["version"] + 1
+    if is_same_retrain:
+        is_new_attempt = stored.parent["attempt"] != previous_round.parent["attempt"]
+        findings.require(is_new_attempt == is_restarted, "P1", f"version {version} belongs to the wrong attempt")
+    expected_number = previous["round_number"] + 1 if is_same_retrain and not is_restarted else 1
     message = f"version {version} commits round {summary['round_number']}, but round {expected_number} is next"
     findings.require(summary["round_number"] == expected_number, "P1", message)
     if previous:
