@@ -8,7 +8,8 @@ from detnewton.numerics.split_rows import build_split_rows
 
 
 @pytest.mark.parametrize(
-    ("row_count", "feature_count"), [(1, 1), (31, 3), (512, 4), (545, 12), (1500, 35), (1100, 191), (700, 401)]
+    ("row_count", "feature_count"),
+    [(1, 1), (31, 3), (512, 4), (545, 12), (1500, 35), (1100, 191), (700, 401), (4200, 770)],
 )
 def test_sum_and_leverages_match_numpy_at_every_block_boundary(row_count, feature_count):
     generator = np.random.default_rng(0)

@@ -15,6 +15,8 @@ from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
 _BLAS_PANEL_ROW_COUNT = 4112
 _KERNEL_PANEL_ROW_COUNT = 512
 """Their products are accumulated in float32, and panels in float64."""
+_MAX_KERNEL_DIMENSION = 768
+"""Beyond this, the cost of BLAS's packing is small, and its use of the caches is better."""
 _MIN_FLOAT32_FACTOR = 1e-50
 """Relative to the slice's largest. The square root of a smaller one would put subnormal values in a float32 panel."""
 _RARE_ROW_COUNT = 200
@@ -75,7 +77,8 @@ class HessianBuilder:
         unit = float(factors.max())
         all_rows = np.flatnonzero(factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None))
         shares = factors[all_rows] / unit
-        sum_products = self._sum_float32_products if self._transform is None else self._sum_float64_products
+        fits_kernel = self._transform is None and len(self._whitening) <= _MAX_KERNEL_DIMENSION
+        sum_products = self._sum_products_in_kernel if fits_kernel else self._sum_products_in_blas
         matrix, bounds = sum_products(block, all_rows, np.sqrt(shares))
         candidate_rows = all_rows[~(bounds <= self._leverage_limit * shares)]
         panels = self._gather_panels(block, candidate_rows, np.ones(len(candidate_rows)))
@@ -107,7 +110,7 @@ class HessianBuilder:
         factors *= is_kept + inflation * is_sampled
         return inflation
 
-    def _sum_float32_products(
+    def _sum_products_in_kernel(
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         """Return the sum of the outer products of `rows` times `factors`, and the squared norms of their sketches."""
@@ -122,13 +125,14 @@ class HessianBuilder:
         lower = lower[:dimension, :dimension]
         return np.where(np.tri(dimension, dtype=bool), lower, lower.T), bounds
 
-    def _sum_float64_products(
+    def _sum_products_in_blas(
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         matrix, bounds = np.zeros(self._whitening.shape), [np.zeros(0)]
         for panel in self._gather_panels(block, rows, factors):
+            panel = panel.astype(self._sketch.dtype, copy=False)
             matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
-            bounds.append(np.square(self._sketch @ panel).sum(axis=0))
+            bounds.append(np.square(self._sketch @ panel, dtype=np.float64).sum(axis=0))
         return matrix, np.hstack(bounds)
 
     def _gather_panels(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> Iterator[np.ndarray]:

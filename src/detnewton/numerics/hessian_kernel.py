@@ -6,8 +6,8 @@ from detnewton.numerics.kernels import compile_kernel, gather_rows
 from detnewton.numerics.layout import COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
 from detnewton.numerics.matrix_intrinsics import add_product_block, add_sketch_squares
 
-_L1_COLUMN_COUNT = 12
-_L2_COLUMN_COUNT = 192
+_L1_COLUMN_COUNT = 8
+_L2_COLUMN_COUNT = 96
 """Blocks of this many of the panel's columns stay in each cache while they are multiplied by each other."""
 
 
