@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from detnewton.data import cells, csv_rows
 from detnewton.data.columns import check_columns
+from detnewton.data.encoded_columns import factorize_column
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
@@ -62,6 +63,20 @@ def test_variant_gives_the_clean_rows(tmp_path, variant):
     file = write_file(tmp_path, VARIANTS[variant])
     assert read_rows(file) == CLEAN_ROWS
     assert count_rows(file) == len(CLEAN_ROWS)
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (b'x, site\n1, news\n2, "a b"\n3, "a, b"\n4, \n5, caf\xe9', [b"news", b"a b", b"a, b", b"", b"caf\xe9"]),
+        (b'x, site\n1, "a b"\n', [b"a b"]),
+        (b'"x, y",site\n1, news\n2,news\n', [b" news", b"news"]),
+    ],
+)
+def test_initial_spaces_are_ignored_only_if_the_header_has_them(tmp_path, content, expected):
+    (span,) = open_table(write_file(tmp_path, content)).read_spans(["site"])
+    values, indices = factorize_column(*span.read_columns(["site"]))
+    assert [values[index] for index in indices] == expected
 
 
 @pytest.mark.parametrize("name", ["ROWS.CSV.GZ", "rows.txt.gzip", "export.gz"])

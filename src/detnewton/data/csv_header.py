@@ -30,6 +30,8 @@ _MAX_HEADER_LINE = 32
 class CsvHeader:
     names: list[str]
     delimiter: str
+    has_initial_spaces: bool
+    """A space follows every delimiter of the header, so the spaces at the start of a cell are not part of it."""
     has_decimal_comma: bool
     line_count: int
     """Lines before the first row. Like `byte_count`, it includes any title."""
@@ -68,6 +70,7 @@ def read_header(file: DataFile) -> CsvHeader:
     return CsvHeader(
         names=[name.encode("latin-1").decode(errors="replace").strip() for name in header.fields],
         delimiter=header.delimiter,
+        has_initial_spaces=_has_initial_spaces(lines, header),
         has_decimal_comma=_has_decimal_comma(lines[header.stop_line :], header),
         line_count=header.stop_line,
         byte_count=sum(map(len, lines[: header.stop_line])),
@@ -104,6 +107,11 @@ def _parse_record(lines: list[str], index: int, delimiter: str) -> _Record:
         return _Record(
             [field.strip(BLANK_CHARACTERS) for field in lines[index].split(delimiter)], delimiter, index, index + 1
         )
+
+
+def _has_initial_spaces(lines: list[str], header: _Record) -> bool:
+    unquoted = re.sub(r'"[^"]*"', '""', "".join(lines[header.start_line : header.stop_line]))
+    return 0 < unquoted.count(header.delimiter) == unquoted.count(f"{header.delimiter} ")
 
 
 def _has_decimal_comma(lines: list[str], header: _Record) -> bool:

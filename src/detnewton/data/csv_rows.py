@@ -86,6 +86,8 @@ def _parse_rows(text: bytes, header: CsvHeader, names: list[str]) -> pa.Table:
             column_types=dict.fromkeys(keys, pa.string()), include_columns=selected or keys[:1], check_utf8=False
         ),
     )
+    if header.has_initial_spaces:
+        table = pa.Table.from_arrays([pc.ascii_ltrim(column, " ") for column in table.columns], table.column_names)
     return table.rename_columns(names) if names else table.select([])
 
 
@@ -96,6 +98,7 @@ class _Block:
         self._content = content
         self._first_line = first_line
         self._delimiter = header.delimiter
+        self._format: _Dialect = {"delimiter": header.delimiter, "skipinitialspace": header.has_initial_spaces}
         self._field_count = len(header.names)
         self._blank_characters = BLANK_CHARACTERS + header.delimiter
         self._empty_row_limit = len(content.rstrip(self._blank_characters.encode())) if is_last else len(content)
@@ -152,7 +155,7 @@ class _Block:
         for dialect in dialects:
             # Only a strict dialect can tell whether a quote that is open at the end of the line is closed later.
             stop = len(self.offsets) - 1 if dialect["strict"] else index + 1
-            reader = csv.reader(map(self._get_line, range(index, stop)), delimiter=self._delimiter, **dialect)
+            reader = csv.reader(map(self._get_line, range(index, stop)), **(self._format | dialect))
             with suppress(csv.Error):
                 if len(fields := next(reader)) == self._field_count:
                     self._check_unambiguous(index, fields, reader.line_num)
