@@ -1,7 +1,7 @@
 """`train` against Spark MLlib on a table with a vector column, and against glum with an elastic net.
 
-    python -m venv /tmp/peers && /tmp/peers/bin/pip install glum pyarrow pyspark
-    taskset -c 0-3 python -m benchmarks.elastic_net spark glum --peer-python /tmp/peers/bin/python
+    python -m venv ~/peers && ~/peers/bin/pip install glum pyarrow pyspark
+    taskset -c 0-3 python -m benchmarks.elastic_net spark glum --peer-python ~/peers/bin/python
 
 Spark needs Java. Objectives are evaluated here, in float64, on the plain columns.
 """

@@ -3,6 +3,7 @@
 Run from the repository root: taskset -c 0-3 python -m benchmarks.estimator
 """
 
+import argparse
 import time
 
 import numpy as np
@@ -43,6 +44,7 @@ def compare_large_fits(title, features, labels):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     searches = {
         "detnewton": GridSearchCV(LogisticRegression(), {"l2": L2_VALUES}),
         "scikit-learn": GridSearchCV(linear_model.LogisticRegression(), {"C": 1 / (1280 * L2_VALUES)}),

@@ -3,6 +3,7 @@
 Run from the repository root: python -m benchmarks.history_month
 """
 
+import argparse
 import asyncio
 import gc
 import tempfile
@@ -69,5 +70,6 @@ async def run_month(directory):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         uvloop.run(run_month(Path(temporary_directory)))

@@ -1,7 +1,7 @@
 """The whole `train` command against load + fit of other libraries, alternately, on the same cores and files.
 
-    python -m venv /tmp/peers && /tmp/peers/bin/pip install scikit-learn glum dask-glm pyarrow pyspark
-    taskset -c 0-15 python -m benchmarks.peers --peer-python /tmp/peers/bin/python --features 400
+    python -m venv ~/peers && ~/peers/bin/pip install scikit-learn glum dask-glm pyarrow pyspark
+    taskset -c 0-15 python -m benchmarks.peers --peer-python ~/peers/bin/python --features 400
 
 Spark needs Java. Unset OPENBLAS_CORETYPE if it names an older processor.
 The files are in the page cache, and every fit is cold.

@@ -18,12 +18,12 @@ def measure_step_errors(worker_counts, seed, feature_count=10, row_count=5000, s
     """
     generator = np.random.default_rng(seed)
     rows = generator.normal(size=(row_count, feature_count)) * np.sqrt(generator.exponential(size=(row_count, 1)))
-    penalty, gradient = np.full(feature_count, 1e-3), generator.normal(size=feature_count)
-    exact = CholeskySolver(rows.T @ rows / row_count, penalty)
+    penalty, gradient = 1e-3 * np.eye(feature_count), generator.normal(size=feature_count)
+    exact = CholeskySolver(rows.T @ rows / row_count + penalty)
     steps, log_determinants = [], []
     for _ in range(max(worker_counts)):
         sample = rows[generator.random(row_count) < sample_size / row_count]
-        solver = CholeskySolver(sample.T @ sample / sample_size, penalty)
+        solver = CholeskySolver(sample.T @ sample / sample_size + penalty)
         steps.append(solver.solve(gradient))
         log_determinants.append(solver.compute_log_determinant())
 
@@ -40,6 +40,7 @@ def main():
 
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--plot", required=True)
+    arguments = parser.parse_args()
     worker_counts = [10, 30, 100, 300, 1000, 3000, 10_000, 30_000]
     errors = np.median([measure_step_errors(worker_counts, seed) for seed in range(9)], axis=0)
     figure = Figure(figsize=(6.4, 4), layout="constrained")
@@ -50,7 +51,7 @@ def main():
     axes.set(xlabel="workers", ylabel="relative error of one Newton step", title="10 features, 200 rows per worker")
     axes.grid(alpha=0.3)
     axes.legend()
-    figure.savefig(parser.parse_args().plot, dpi=110)
+    figure.savefig(arguments.plot, dpi=110)
 
 
 if __name__ == "__main__":

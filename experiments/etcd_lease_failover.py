@@ -5,6 +5,7 @@ Run from the repository root: python -m experiments.etcd_lease_failover
 Prints the time from SIGKILL of the lease holder until its key is deleted, which is when a successor could campaign.
 """
 
+import argparse
 import asyncio
 import tempfile
 import time
@@ -43,4 +44,5 @@ def run_experiment():
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     run_experiment()
