@@ -8,6 +8,7 @@ from detnewton.numerics.kernels import compile_kernel
 from detnewton.numerics.layout import CACHE_LINE_BYTES, ROW_KEY_MULTIPLIER, Statistic
 
 _MAX_INT64 = 2**63 - 1
+_FLOAT32_MAX_INTEGER = 2.0**24
 
 
 @compile_kernel()
@@ -52,9 +53,15 @@ def _store_column(
     outputs: tuple[np.ndarray, ...],
 ) -> None:
     (sample_rows, click_rows, weights, scratch), (errors, statistics) = rows, outputs
-    statistics[Statistic.SHIFT.value] = shift = _choose_shift(values, sample_rows, scratch)
+    shift = _choose_shift(values, sample_rows, scratch)
     _summarize_values(values, shift, first_row, statistics)
     minimum, maximum = statistics[Statistic.MINIMUM.value], statistics[Statistic.MAXIMUM.value]
+    # The limit of precision is checked relative to the origin, also where sentinels hide the offset from the sample.
+    origin = min(max(0.0, minimum), maximum)
+    if shift == 0 and values.itemsize > 4 and (abs(origin) > _FLOAT32_MAX_INTEGER or np.float32(origin) != origin):
+        shift = origin
+        _summarize_values(values, shift, first_row, statistics)
+    statistics[Statistic.SHIFT.value] = shift
     statistics[Statistic.MAGNITUDE.value] = (
         abs(minimum) if abs(minimum) > maximum or minimum != minimum else abs(maximum)
     )

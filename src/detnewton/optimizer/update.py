@@ -251,7 +251,12 @@ class _RoundUpdate:
             return None
         reason = "the warm start is worse than a cold one"
         restarted = start.restart_optimizer(state, reason, awaits_all=state.awaits_all, is_cold=True)
-        self._state = replace(restarted, known_objective=self._compute_loss(), pooling_reason=state.pooling_reason)
+        self._state = replace(
+            restarted,
+            known_objective=self._compute_loss(),
+            pooling_reason=state.pooling_reason,
+            setback_count=int(not is_worse),
+        )
         return self._stay_at(state.accepted)
 
     def _compute_loss(self) -> float | None:
