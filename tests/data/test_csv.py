@@ -5,7 +5,7 @@ import gzip
 import io
 
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from detnewton.data import cells, csv_rows
@@ -16,6 +16,7 @@ from detnewton.errors import InputError
 
 CLEAN = "x,note,label\n0.5,first,1\n-1.265,second,0\n3,third,1\n4.25,fourth,0\n"
 CLEAN_ROWS = [(0.5, 1), (-1.265, 0), (3, 1), (4.25, 0)]
+BACKSLASH_DIALECT = {"escapechar": "\\", "doublequote": False, "quoting": csv.QUOTE_NONNUMERIC}
 
 
 def write_file(directory, content, name="rows.csv"):
@@ -114,8 +115,15 @@ def assert_every_row_or_ambiguity(directory, content, row_count):
 @settings(derandomize=True, deadline=None, max_examples=150)
 @given(
     st.lists(st.text('ab,"\\\n é', max_size=6), min_size=1, max_size=30),
-    st.sampled_from([{}, {"escapechar": "\\", "doublequote": False, "quoting": csv.QUOTE_NONNUMERIC}]),
+    st.sampled_from([{}, BACKSLASH_DIALECT]),
 )
+@example(['",\n\\', "", "\\\\\\"], BACKSLASH_DIALECT)
+@example(['",\n,\\'], BACKSLASH_DIALECT)
+@example([",éa\n\né", ' "\na ', 'é\\",\n\\', ' "', " ,a"], {})
+@example(['"\n,', '\n\\\\\n\n"'], BACKSLASH_DIALECT)
+@example(["\n,", '"\\ ', '""\\",\n', "", ",a,", ",", '\n""\\'], {})
+@example(["\n\\", ",\n,a ", ""], {})
+@example(['",a\na,'], BACKSLASH_DIALECT)
 def test_quoted_text_never_changes_the_rows(tmp_path_factory, notes, dialect):
     content = io.StringIO()
     csv.writer(content, **dialect).writerows([("x", "note", "y"), *((i, note, -i) for i, note in enumerate(notes))])

@@ -83,8 +83,13 @@ def _find_header(lines: list[str]) -> _Record:
     candidates = []
     for delimiter in _DELIMITERS:
         records = [_parse_record(lines, index, delimiter) for index in start_lines]
+        escaped_records = [_parse_record(lines, index, delimiter, escape_character="\\") for index in start_lines]
+        continuation_lines = _find_continuation_lines(records) | _find_continuation_lines(escaped_records)
         for index, record in enumerate(records):
-            has_rows = any(len(row.fields) == len(record.fields) > 1 for row in records[index + 1 :])
+            if record.start_line in continuation_lines:
+                continue
+            rows = records[index + 1 :] + escaped_records[index + 1 :]
+            has_rows = any(len(row.fields) == len(record.fields) > 1 for row in rows)
             name_count = sum(bool(field.strip()) for field in record.fields)
             if index == 0 or (has_rows and not any(map(NUMBER.fullmatch, record.fields))):
                 candidates.append(((has_rows, name_count, -index), record))
@@ -96,8 +101,23 @@ def _find_header(lines: list[str]) -> _Record:
     return header
 
 
-def _parse_record(lines: list[str], index: int, delimiter: str) -> _Record:
-    reader = csv.reader(itertools.islice(lines, index, None), delimiter=delimiter, strict=True, skipinitialspace=True)
+def _find_continuation_lines(records: list[_Record]) -> set[int]:
+    """Return the lines that start inside a quoted value of an earlier record."""
+    lines: set[int] = set()
+    for record in records:
+        if record.start_line not in lines:
+            lines.update(range(record.start_line + 1, record.stop_line))
+    return lines
+
+
+def _parse_record(lines: list[str], index: int, delimiter: str, escape_character: str | None = None) -> _Record:
+    reader = csv.reader(
+        itertools.islice(lines, index, None),
+        delimiter=delimiter,
+        escapechar=escape_character,
+        strict=True,
+        skipinitialspace=True,
+    )
     try:
         return _Record(next(reader), delimiter, index, index + reader.line_num)
     except csv.Error:

@@ -37,6 +37,10 @@ _ALL_DIALECTS: list[_Dialect] = [
 MISSING_VALUES = {"", "na", "n/a", "nan", "null", "none", "\\n"}
 
 
+class _FieldCountError(InputError):
+    """No dialect gives a row the header's number of fields."""
+
+
 def read_batches(
     source: pa.NativeFile, header: CsvHeader, names: list[str], keep_empty_rows: bool
 ) -> Iterator[pa.RecordBatch]:
@@ -64,9 +68,10 @@ def _parse_block(block: "_Block", header: CsvHeader, names: list[str]) -> tuple[
         return _parse_rows(text, header, names), stop_line
 
     irregular_lines = block.find_irregular_lines()
-    with suppress(pa.ArrowInvalid, InputError):
-        return parse_with_dialects(irregular_lines, [_STANDARD_DIALECT])
-    with suppress(pa.ArrowInvalid, InputError):
+    if not block.has_backslash_quoting():
+        with suppress(pa.ArrowInvalid, _FieldCountError):
+            return parse_with_dialects(irregular_lines, [_STANDARD_DIALECT])
+    with suppress(pa.ArrowInvalid, _FieldCountError):
         return parse_with_dialects(sorted({*irregular_lines, *block.find_backslash_lines()}), [_BACKSLASH_DIALECT])
     with suppress(pa.ArrowInvalid):
         return parse_with_dialects(irregular_lines, _ALL_DIALECTS)
@@ -94,6 +99,7 @@ class _Block:
 
     def __init__(self, content: bytes, is_last: bool, first_line: int, header: CsvHeader, keep_empty_rows: bool):
         self._content = content
+        self._is_last = is_last
         self._first_line = first_line
         self._delimiter = header.delimiter
         self._field_count = len(header.names)
@@ -110,6 +116,23 @@ class _Block:
         self.line_count = int(np.searchsorted(self.offsets[1:], limit, "right"))
         buffers = [None, pa.py_buffer(self.offsets), pa.py_buffer(content)]
         self._lines = pa.Array.from_buffers(pa.large_binary(), self.line_count, buffers)
+
+    def has_backslash_quoting(self) -> bool:
+        """Return whether the buffered text is well formed with backslash escapes, and not with doubled quotes.
+
+        The standard dialect takes an escaped quote for a closing one, so the first line of a row can parse as a row.
+        """
+        if b"\\" not in self._content or b'\\"' not in self._content:
+            return False
+        text = pa.scalar(self._content[: self.offsets[-1]], pa.large_binary())
+
+        def is_well_formed(character: str) -> bool:
+            separators = rf"{re.escape(self._delimiter)}\r\n"
+            field = f'(?:"(?:{character})*"|[^"{separators}]*)'
+            last_field = field if self._is_last else f'(?:"(?:{character})*)?'
+            return bool(pc.match_substring_regex(text, f"(?s)^(?:{field}[{separators}])*{last_field}$").as_py())
+
+        return not is_well_formed('[^"]|""') and is_well_formed(r'[^"\\]|\\.')
 
     def find_backslash_lines(self) -> list[int]:
         indexes: list[int] = pc.indices_nonzero(pc.match_substring(self._lines, "\\")).to_pylist()
@@ -159,7 +182,7 @@ class _Block:
                     return fields, reader.line_num
         text = line.encode("latin-1").decode(errors="replace").rstrip("\r\n")
         cause = "a quote is unbalanced" if line.count('"') % 2 else "a field is missing, or has an unquoted delimiter"
-        raise InputError(
+        raise _FieldCountError(
             f"line {self._first_line + index} does not have the header's {self._field_count} fields, "
             f"separated by {self._delimiter!r}: {cause}: {text[:120]!r}"
         )
