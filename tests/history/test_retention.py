@@ -20,7 +20,7 @@ FREQUENT_MAINTENANCE = {"maintenance_interval_seconds": 0.1}
     [([1, 1, 1], 0), ([30, 25, 1], 2), ([30, 30, 30], 2), ([30, 1, 9000, 1], 1)],
 )
 def test_age_expires_a_prefix_and_never_the_newest_version(tmp_path, ages_in_hours, expected_version):
-    versions = [RetainedVersion(index + 1, -age * 3600, set()) for index, age in enumerate(ages_in_hours)]
+    versions = [RetainedVersion(index + 1, -age * 3600, set(), "") for index, age in enumerate(ages_in_hours)]
     config = HistoryConfig(record_retention_hours=24)
     assert find_expired_version(versions, VersionIndex(tmp_path).blobs, config, 0) == expected_version
 
@@ -50,6 +50,17 @@ async def test_size_limit_expires_the_oldest_records_and_a_rebuilt_replica_agree
     await replicas[2].wait_until_complete(8)
     assert replicas[2].history.get_statistics().expired_version == 5
     assert replicas[2].index.blobs.list_digests() == expected_digests
+
+
+async def test_upload_that_ends_after_its_version_is_indexed_or_expired_is_collected(start_replicas):
+    (replica,) = await start_replicas(1, record_retention_hours=0, **FREQUENT_MAINTENANCE)
+    expired = await replica.append_commit()
+    replica.index.blobs.get_path(expired.record_digest).unlink()
+    newest = await replica.append_commit()
+    await wait_until_async(lambda: replica.index.blobs.list_digests() == set(newest.blobs))
+    late_blobs = {encoded.digest: [encoded.data] for encoded in map(replica.index.read_entry, (1, 2))}
+    replica.index.blobs.write_blobs(late_blobs | {expired.record_digest: [expired.blobs[expired.record_digest]]})
+    await wait_until_async(lambda: replica.index.blobs.list_digests() == set(newest.blobs))
 
 
 async def test_blobs_of_a_rejected_commit_are_collected_after_the_timeout(start_replicas):

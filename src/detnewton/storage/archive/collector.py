@@ -36,7 +36,10 @@ class GarbageCollector:
         self._index = archive.index
         self._follower = follower
         self._config = config
-        self._expired_digests: set[str] = set()
+        self._expired_version = self._index.state.expired_version
+        """As of the last pass. The repairer also expires versions."""
+        self._obsolete_times: dict[str, float] = {}
+        """When each blob of an expired version, or staged copy of an indexed entry, was last identified as such."""
         self._orphans: dict[str, _Observation] = {}
 
     async def collect_garbage(self) -> None:
@@ -48,14 +51,24 @@ class GarbageCollector:
         if garbage and await self._fail_commits_in_flight():
             await self._local.run_write(partial(blobs.collect_blobs, await self._select_unreferenced(garbage)))
         remaining_digests = await asyncio.to_thread(blobs.list_digests)
-        self._expired_digests &= remaining_digests
+        self._forget_obsolete(garbage - remaining_digests)
         self.record_bytes = await asyncio.to_thread(lambda: sum(map(blobs.get_size, remaining_digests)))
 
     def _expire_records(self) -> None:
-        versions = scan_versions(self._index, self._index.state.get_retained_versions()).versions
-        expired_version = find_expired_version(versions, self._index.blobs, self._config, time.time())
-        self._index.expire_records(expired_version)
-        self._expired_digests |= collect_digests(item for item in versions if item.version <= expired_version)
+        versions = scan_versions(self._index, range(self._expired_version + 1, self._index.state.version + 1)).versions
+        self._index.expire_records(find_expired_version(versions, self._index.blobs, self._config, time.time()))
+        self._expired_version = self._index.state.expired_version
+        digests = collect_digests(item for item in versions if item.version <= self._expired_version)
+        self._obsolete_times |= dict.fromkeys(digests | {item.entry_digest for item in versions}, time.monotonic())
+
+    def _forget_obsolete(self, deleted_digests: set[str]) -> None:
+        """An absent blob is remembered for a while, because an upload to a slow replica can end after the commit."""
+        oldest_time = time.monotonic() - self._config.orphan_timeout_seconds
+        self._obsolete_times = {
+            digest: identified_at
+            for digest, identified_at in self._obsolete_times.items()
+            if digest not in deleted_digests and identified_at > oldest_time
+        }
 
     async def _select_unreferenced(self, digests: set[str]) -> set[str]:
         retained = await asyncio.to_thread(scan_versions, self._index, self._index.state.get_retained_versions())
@@ -64,8 +77,9 @@ class GarbageCollector:
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
         now = _Observation(self._follower.head.version, time.monotonic())
-        self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - self._expired_digests}
-        return (unreferenced & self._expired_digests) | {
+        obsolete = unreferenced & self._obsolete_times.keys()
+        self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - obsolete}
+        return obsolete | {
             digest
             for digest, first in self._orphans.items()
             if now.version > first.version or now.time - first.time >= self._config.orphan_timeout_seconds

@@ -14,6 +14,7 @@ class RetainedVersion(msgspec.Struct, frozen=True):
     version: int
     committed_at: float
     blob_digests: set[str]
+    entry_digest: str
 
 
 class RetainedRange(msgspec.Struct, frozen=True):
@@ -25,11 +26,14 @@ def scan_versions(index: VersionIndex, versions: Iterable[int]) -> RetainedRange
     result = RetainedRange([], [])
     for version in versions:
         try:
-            entry = index.read_entry(version).entry
+            encoded = index.read_entry(version)
         except CorruptFileError:
             result.unreadable_versions.append(version)
         else:
-            result.versions.append(RetainedVersion(version, entry.committed_at, entry.get_blob_digests()))
+            entry = encoded.entry
+            result.versions.append(
+                RetainedVersion(version, entry.committed_at, entry.get_blob_digests(), encoded.digest)
+            )
     return result
 
 
