@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 import uvloop
+from hypothesis.internal.conjecture import providers
 
 UNPACKED_ETCD = Path(__file__).parent.parent / ".tools" / "bin" / "etcd"
 
@@ -14,6 +15,17 @@ if UNPACKED_ETCD.exists():
 
 # The tests run in parallel, so a BLAS thread pool in each test process would oversubscribe the cores.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+
+@pytest.fixture(autouse=True, scope="session")
+def exclude_source_constants():
+    """Hypothesis draws literals from every imported source module, even with `derandomize`, and has no setting for it.
+
+    The examples would change with any edit, and with the tests that ran earlier in the same process.
+    """
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(providers, "is_local_module_file", lambda path: False)
+        yield
 
 
 @pytest.fixture

@@ -19,7 +19,7 @@ from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
 from detnewton.security.authority import create_credentials
 from detnewton.storage.consensus.etcd.gateway import open_gateway
-from tests.support.commands import is_running
+from tests.support.commands import is_running, suspend_process
 from tests.support.waiting import wait_until
 
 PROCESS_SCRIPT = Path(__file__).with_name("replica_process.py")
@@ -157,7 +157,7 @@ class ReplicaSet(contextlib.ExitStack):
         copy = self.directory / f"{name}.copy"
         members = self.get_members(name) if name in self.processes else []
         for member in members:
-            member.suspend()
+            suspend_process(member)
         subprocess.run(["cp", "--archive", "--sparse=always", self.get_member_directory(name), copy], check=True)
         for member in members:
             member.resume()

@@ -4,6 +4,7 @@ import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
 from tests.consensus.replica_set import RequestError
+from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
 
 
@@ -16,8 +17,8 @@ def test_successor_has_a_higher_epoch_and_the_former_fence_is_refused(start_repl
     {
         "kill": lambda: replicas.kill_replicas(former),
         "terminate": process.terminate,
-        "pause": process.suspend,
-        "pause_member": member.suspend,
+        "pause": lambda: suspend_process(process),
+        "pause_member": lambda: suspend_process(member),
         "resign": lambda: replicas.call_replica(former, "resign_leadership"),
     }[fault]()
 
@@ -48,7 +49,7 @@ def test_leader_without_a_quorum_steps_down_and_answers_nothing(start_replica_se
     others = replicas.names.replace(leader, "")
     processes = [process for name in others for process in (replicas.get_process(name), *replicas.get_members(name))]
     for process in processes:
-        process.suspend()
+        suspend_process(process)
 
     with pytest.raises(RequestError, match="UnknownOutcomeError"):
         replicas.call_replica(leader, "write_value", key="other", value="", fence=state["fence"])

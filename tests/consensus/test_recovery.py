@@ -12,6 +12,7 @@ from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.store import StoreUnavailableError
 from tests.consensus.replica_set import ReplicaSet, RequestError
+from tests.support.commands import suspend_process
 from tests.support.waiting import POLL_INTERVAL_SECONDS, wait_until
 
 MARKER = "a value that is easy to find on disk"
@@ -149,7 +150,7 @@ def test_crash_while_a_replica_is_a_learner(start_replica_set, crashed):
     replicas.replace_disk("b")
     replicas.start_replicas("b")
     [learner] = wait_until(lambda: replicas.get_members("b"))
-    learner.suspend()
+    suspend_process(learner)
     replicas.kill_replicas(crashed)
     replicas.start_replicas(crashed)
     check_version(replicas, "bca", 10)

@@ -25,6 +25,12 @@ def run_audit(directory):
     return json.loads(result.stdout)
 
 
+def count_renewals(data_directory, version):
+    """Return whether the stopped replica has a renewal after the published `version`, as 0 or 1."""
+    index = VersionIndex(data_directory)
+    return int(index.read_state().version > version and index.read_entry(version + 1).entry.is_renewal)
+
+
 def write_snapshots(data_directory, snapshot_count):
     for hour in range(snapshot_count):
         write_shards(data_directory / f"hour-{hour}", seed=hour)
@@ -46,7 +52,8 @@ def test_p2_history_survives_the_loss_of_every_disk_in_turn(start_cluster, tmp_p
     for coordinator in coordinators:
         cluster.kill_node(coordinator["name"])
     report = run_audit(cluster.state_directory)
-    assert (report["replica_count"], report["replayed_count"]) == (3, model.version)
+    renewal_count = max(count_renewals(Path(item["data_directory"]), model.version) for item in coordinators)
+    assert (report["replica_count"], report["replayed_count"]) == (3, model.version + renewal_count)
     index = VersionIndex(Path(coordinators[1]["data_directory"]))
     flip_byte(index.blobs.get_path(index.read_entry(2).entry.record_digest))
     result = run_command("audit", "--state-directory", cluster.state_directory)
@@ -72,7 +79,11 @@ def test_backup_of_a_running_replica_restores_into_three(start_cluster, tmp_path
     assert (model.version, model.coefficients) == (21, saved_model.coefficients)
     model = publish_snapshot(restored, "hour-1")
     assert model.version == 21 + model.round_count
-    assert run_audit(restored.state_directory)["replayed_count"] == saved_model.round_count + model.round_count
+    restored.stop()
+    renewal_count = count_renewals(tmp_path / "backup", saved_model.version)
+    renewal_count += max(count_renewals(path, model.version) for path in restored.state_directory.glob("replicas/*"))
+    expected_count = saved_model.round_count + model.round_count + renewal_count
+    assert run_audit(restored.state_directory)["replayed_count"] == expected_count
 
 
 def test_restore_requires_the_version_that_readers_have_seen(tmp_path):

@@ -7,7 +7,7 @@ import subprocess
 import psutil
 
 from detnewton import Client
-from tests.support.commands import COMMAND, is_running
+from tests.support.commands import COMMAND, is_running, suspend_process
 from tests.support.waiting import wait_until
 
 
@@ -60,7 +60,7 @@ class RunningCluster:
             self._restarted.pop(name).wait()
 
     def pause_node(self, name):
-        self.get_process(name).suspend()
+        suspend_process(self.get_process(name))
 
     def resume_node(self, name):
         self.get_process(name).resume()

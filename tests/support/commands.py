@@ -6,6 +6,8 @@ import sys
 
 import psutil
 
+from tests.support.waiting import wait_until
+
 COMMAND = [sys.executable, "-m", "detnewton"]
 
 
@@ -24,3 +26,19 @@ def is_running(process):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+def suspend_process(process):
+    """Send SIGSTOP to a `psutil.Process`, and wait until all its threads have stopped.
+
+    The kernel wakes one thread to handle the signal. The others keep running until that thread is scheduled.
+    """
+
+    def is_stopped(thread):
+        try:
+            return psutil.Process(thread.id).status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+        except psutil.NoSuchProcess:
+            return True
+
+    process.suspend()
+    wait_until(lambda: all(map(is_stopped, process.threads())))

@@ -4,8 +4,10 @@
 """
 
 import contextlib
+import errno
 import json
 import re
+import socket
 import subprocess
 from pathlib import Path
 
@@ -98,9 +100,32 @@ def test_audit_replays_every_curvature(extract_fixture):
     assert report["replayed_count"] == report["version_count"] > 30
 
 
-@pytest.mark.parametrize("replica_count", [1, 3])
-def test_cluster_continues_from_a_state_directory(extract_fixture, start_cluster, replica_count):
-    data_directory, directory = extract_fixture("data"), extract_fixture(f"replicas-{replica_count}")
+@pytest.fixture(params=[1, 3])
+def stored_cluster(request, extract_fixture):
+    """Yield a replica count and the directory of such a cluster, whose ports no other test uses meanwhile."""
+    directory = extract_fixture(f"replicas-{request.param}")
+    with PortReservations() as ports, socket.socket(socket.AF_UNIX) as lock:
+        if request.param == 1:
+            path = directory / "state/local-cluster.toml"
+            path.write_text(re.sub(rf"{HOST}:\d+", lambda _: f"{HOST}:{ports.reserve_free_port()}", path.read_text()))
+        else:
+            # etcd stores its peer URLs, so these ports are fixed. An abstract socket's name has the scope of a port.
+            wait_until(lambda: bind_socket(lock, "\0detnewton-upgrade-test"), timeout_seconds=180)
+        yield request.param, directory
+
+
+def bind_socket(unbound_socket, address):
+    """Return whether `address` was free."""
+    try:
+        unbound_socket.bind(address)
+    except OSError as error:
+        assert error.errno == errno.EADDRINUSE
+        return False
+    return True
+
+
+def test_cluster_continues_from_a_state_directory(extract_fixture, stored_cluster, start_cluster):
+    data_directory, (replica_count, directory) = extract_fixture("data"), stored_cluster
     responses, state_directory = read_responses(directory), directory / "state"
     unfinished, *finished = responses["/v1/retrains"]["retrains"]
     assert (unfinished["state"], {status["state"] for status in finished}) == ("delayed", {"published", "rejected"})
