@@ -18,11 +18,11 @@ from detnewton.api import RoundOverview
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, TrainingSettings
 from detnewton.model import Model
-from detnewton.numerics.blas_threads import borrow_blas_threads
+from detnewton.numerics.blas_threads import limit_blas_threads
 from detnewton.numerics.limits import MAX_MAGNITUDE
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows, build_split_rows
-from detnewton.optimizer.in_memory import InMemoryWorkers, Split
+from detnewton.optimizer.in_memory import InMemorySplit, InMemoryWorkers
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.start import create_state
 from detnewton.optimizer.state import OptimizerState
@@ -47,7 +47,7 @@ def _validate_weights(sample_weight: ArrayLike, labels: np.ndarray) -> np.ndarra
 
 def _build_splits(
     features: Any, labels: np.ndarray, weights: np.ndarray, split_count: int, thread_count: int
-) -> list[Split]:
+) -> list[InMemorySplit]:
     """Assign the rows round-robin, so that sorted input still gives splits with one distribution."""
     step = split_count * math.ceil(len(labels) / split_count / math.ceil(len(labels) / split_count / _CHUNK_ROW_COUNT))
     starts = range(0, len(labels), step)
@@ -58,7 +58,7 @@ def _build_splits(
         return build_split_rows(values, labels[rows], weights[rows])
 
     chunks = list(map_in_threads(build_chunk, selections, min(thread_count, len(starts))))
-    return [Split("default", chunks[index::split_count]) for index in range(split_count)]
+    return [InMemorySplit("default", chunks[index::split_count]) for index in range(split_count)]
 
 
 def _run_rounds(state: OptimizerState, workers: InMemoryWorkers) -> tuple[Update, list[RoundOverview]]:
@@ -141,7 +141,7 @@ class LogisticRegression(ClassifierMixin, BaseEstimator):  # type: ignore[misc]
         names = list(getattr(self, "feature_names_in_", (f"x{index}" for index in range(self.n_features_in_))))
         initial_model = getattr(self, "model_", None) if self.warm_start else None
         state = create_state(settings, names, initial_model=initial_model, published_model=None, previous=None)
-        with borrow_blas_threads() as thread_count:
+        with limit_blas_threads() as thread_count:
             splits = _build_splits(features, labels, weights, self._choose_worker_count(len(labels)), thread_count)
             try:
                 update, rounds = _run_rounds(state, InMemoryWorkers(splits, thread_count))
