@@ -18,7 +18,7 @@ def is_requested_copy(history: History, entry: Json) -> bool:
 
 
 def check_publications(history: History) -> Checks:
-    """The published channel holds only converged models of good hours, and exact copies that an operator asked for."""
+    """The published channel holds only converged models of valid hours, and exact copies that an operator asked for."""
     for exchange in history.select("GET", "/v1/models/published"):
         yield history.entries.get(exchange.answer["version"], {}).get("is_published", False), exchange
     for version, entry in history.entries.items():
@@ -27,8 +27,8 @@ def check_publications(history: History) -> Checks:
             source = history.models[entry["source_version"]]
             yield {**source, "version": version} == model and is_requested_copy(history, entry), entry
         elif entry["is_published"]:
-            is_good_hour = history.record.snapshots[model["snapshot"]].label_defect is None
-            yield model["converged"] and is_good_hour, entry
+            is_valid_hour = history.record.snapshots[model["snapshot"]].label_defect is None
+            yield model["converged"] and is_valid_hour, entry
 
 
 def check_single_publication(history: History) -> Checks:

@@ -65,7 +65,7 @@ def run_api(session: Session) -> None:
         operator = session.operator
         operator.send("GET", "/v1/models/published").expect("documented_api", 404, error="not_found")
         first = (
-            operator.run_retrain(first_hour.build_request()).expect("good_hours_published", state="published").answer
+            operator.run_retrain(first_hour.build_request()).expect("valid_hours_published", state="published").answer
         )
         check_tokens(session)
         check_errors(session, first["id"], first["version"])
@@ -91,7 +91,7 @@ def run_api(session: Session) -> None:
             retrain_id = operator.submit_retrain(session.write_snapshot(describe_hour(hour)).build_request())
             if hour % 25 == 0:
                 session.injector.inject_replica_faults("kill")
-            operator.wait_for_state(retrain_id).expect("good_hours_published", state="published")
+            operator.wait_for_state(retrain_id).expect("valid_hours_published", state="published")
         operator.run_retrain(first_hour.build_request()).expect("queue_rules", id=first["id"], version=first["version"])
         operator.run_retrain(late_request).expect("queue_rules", id=resolved["id"], version=resolved["version"])
         operator.send("POST", override_path).expect("override_and_revert", version=override_version)

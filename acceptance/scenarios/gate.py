@@ -1,4 +1,4 @@
-"""Corrupt hours between good ones, overrides and reverts, while replicas fail."""
+"""Corrupt hours between valid ones, overrides and reverts, while replicas fail."""
 
 import itertools
 import threading
@@ -27,30 +27,30 @@ def run_gate(session: Session) -> None:
 
     def publish_hour(snapshot: Snapshot) -> int:
         status = session.operator.run_retrain(snapshot.build_request())
-        return status.expect("good_hours_published", state="published").answer.get("version", 0)
+        return status.expect("valid_hours_published", state="published").answer.get("version", 0)
 
     first_hour = write_hour()
     with session.run_cluster("--replicas=3", f"--sites={SITE_COUNT}", "--relays=2"):
         operator = session.operator
-        good_version = publish_hour(first_hour)
+        valid_version = publish_hour(first_hour)
         with run_in_background(partial(inject_failovers, session.injector)):
             for defect in DEFECTS * session.cycle_count:
                 request = write_hour(defect).build_request()
                 status = operator.run_retrain(request).expect("gate_rejects", state="rejected")
                 operator.run_retrain(request).expect("gate_rejects", state="rejected", id=status.answer.get("id"))
-                operator.send("GET", "/v1/models/published").expect("gate_rejects", version=good_version)
-                good_version = publish_hour(write_hour())
+                operator.send("GET", "/v1/models/published").expect("gate_rejects", version=valid_version)
+                valid_version = publish_hour(write_hour())
 
                 operator.send("POST", f"/v1/retrains/{status.answer.get('id')}/override").expect("override_and_revert")
                 operator.send("GET", "/v1/models/published").expect("override_and_revert", snapshot=request["snapshot"])
-                operator.send("POST", "/v1/models/revert", {"version": good_version}).expect("override_and_revert")
+                operator.send("POST", "/v1/models/revert", {"version": valid_version}).expect("override_and_revert")
                 operator.run_retrain(write_hour(defect).build_request()).expect("gate_rejects", state="rejected")
-                good_version = publish_hour(write_hour())
+                valid_version = publish_hour(write_hour())
 
         operator.run_retrain(write_hour("no_clicks").build_request()).expect("gate_rejects", state="failed")
         operator.run_retrain(write_hour().build_request(l2=100)).expect("gate_rejects", state="rejected")
         location = ["--state-directory", session.state_directory]
         snapshot = write_hour("clicks_missing")
         run_command(session.record, "retrain", snapshot.name, "--wait", *location).expect("exit_statuses", 1)
-        operator.send("GET", "/v1/models/published").expect("gate_rejects", version=good_version)
+        operator.send("GET", "/v1/models/published").expect("gate_rejects", version=valid_version)
         run_command(session.record, "retrain", write_hour().name, "--wait", *location).expect("exit_statuses", 0)

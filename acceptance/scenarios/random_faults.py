@@ -54,7 +54,7 @@ def submit_hours(session: Session, shard_count: int, stop_event: threading.Event
             standard_errors=client.rng.random() < 0.1,
         )
         with run_in_background(partial(submit_duplicate, second_client, request)):
-            client.run_retrain(request).expect("good_hours_published", state="published")
+            client.run_retrain(request).expect("valid_hours_published", state="published")
         if stop_event.is_set():
             return
 
@@ -98,7 +98,7 @@ def wait_for_new_versions(client: Client, version_count: int) -> None:
 def run_faults(session: Session, options: list[str], shard_count: int, kinds: list[str] = REPLICA_FAULTS) -> None:
     first_hour = session.write_snapshot(describe_hour(session.seed, 0, shard_count))
     with session.run_cluster(f"--sites={SITE_COUNT}", *options):
-        session.operator.run_retrain(first_hour.build_request()).expect("good_hours_published", state="published")
+        session.operator.run_retrain(first_hour.build_request()).expect("valid_hours_published", state="published")
         injector = session.injector
         data_plane_injector = FaultInjector(session.create_client("data-plane-injector"))
         with run_in_background(

@@ -17,7 +17,7 @@ def run_recovery(session: Session) -> None:
         hour = next(hours)
         return session.write_snapshot(Snapshot(f"hour-{hour}", session.seed, hour, compute_zipf_row_counts(4, 6000)))
 
-    def publish_hour(snapshot: Snapshot, rule: str = "good_hours_published") -> int:
+    def publish_hour(snapshot: Snapshot, rule: str = "valid_hours_published") -> int:
         status = session.operator.run_retrain(snapshot.build_request())
         return status.expect(rule, state="published").answer.get("version", 0)
 

@@ -83,6 +83,6 @@ def run_newest_snapshot_mode(session: Session) -> None:
 def run_schedule(session: Session) -> None:
     first_hour = session.write_snapshot(Snapshot("0", session.seed, 0, ROW_COUNTS))
     with session.run_cluster("--replicas=3", "--relays=1", "--tls"):
-        session.operator.run_retrain(first_hour.build_request()).expect("good_hours_published", state="published")
+        session.operator.run_retrain(first_hour.build_request()).expect("valid_hours_published", state="published")
         run_pattern_mode(session)
         run_newest_snapshot_mode(session)

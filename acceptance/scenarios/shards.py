@@ -164,7 +164,7 @@ class ShardScenario:
                 if curvature == "determinantal" and status.answer.get("state") == "failed":
                     status.expect("unconverged_not_published", round_count=max_rounds)
                 else:
-                    status.expect("good_hours_published", state="published")
+                    status.expect("valid_hours_published", state="published")
             session.record.repeated_snapshots.append((first.name, second.name))
 
 
@@ -179,7 +179,7 @@ def run_shards(session: Session) -> None:
         "--set=timing.straggler_timeout_seconds=10",
     ]
     with session.run_cluster(*options):
-        scenario.expect_model("good_hours_published", scenario.submit_hour(first_hour), [])
+        scenario.expect_model("valid_hours_published", scenario.submit_hour(first_hour), [])
         scenario.run_arrival_orders()
         scenario.run_slow_shards()
         scenario.run_dead_shards()

@@ -20,7 +20,7 @@ def run_short(session: Session) -> None:
 
     def publish_hour(snapshot: Snapshot, **settings: object) -> int:
         status = session.operator.run_retrain(snapshot.build_request(**settings))
-        return status.expect("good_hours_published", state="published").answer.get("version", 0)
+        return status.expect("valid_hours_published", state="published").answer.get("version", 0)
 
     first_hour = write_hour(0)
     with session.run_cluster("--replicas=3", "--relays=1", "--tls", "--set=timing.straggler_timeout_seconds=4"):

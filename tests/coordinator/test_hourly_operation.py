@@ -69,7 +69,7 @@ def run_hour(cluster, hour, paths):
     return client.wait_for_retrain(retrain.id, timeout_seconds=60)
 
 
-def test_24_hours_publish_every_good_hour_exactly_once(start_cluster, tmp_path):
+def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path):
     data_directory = tmp_path / "data"
     shards = {hour: SHARDS[:-1] if hour == LATE_SHARD_HOUR else SHARDS for hour in range(24)}
     paths = {hour: [write_shard(data_directory, hour, shard) for shard in shards[hour]] for hour in range(24)}
@@ -100,9 +100,9 @@ def test_24_hours_publish_every_good_hour_exactly_once(start_cluster, tmp_path):
         if hour == RESTART_HOUR:
             cluster.restart_node(next(r.name for r in client.get_status().replicas if not r.is_reachable))
 
-    good_snapshots = [f"hour-{hour}" for hour in range(24) if hour != CORRUPT_HOUR]
+    valid_snapshots = [f"hour-{hour}" for hour in range(24) if hour != CORRUPT_HOUR]
     published = client.list_versions(limit=100, published_only=True)[::-1]
-    assert [version.snapshot for version in published] == good_snapshots
+    assert [version.snapshot for version in published] == valid_snapshots
     assert [model["version"] for model in seen_models] == [version.version for version in published]
     assert len(client.list_retrains(limit=100)) == 24
     cluster.stop()
