@@ -48,7 +48,9 @@ async def time_long_polls(session, cluster):
     start_time = time.perf_counter()
     await asyncio.gather(asyncio.to_thread(cluster.client.revert_model, version), bodies)
     seconds = time.perf_counter() - start_time
-    assert set(bodies.result()) == {await read_body(session, f"{cluster.urls[0]}/v1/models/{version + 1}")}
+    new_version = cluster.client.get_model().version  # A renewal may have taken `version + 1`.
+    assert new_version > version
+    assert set(bodies.result()) == {await read_body(session, f"{cluster.urls[0]}/v1/models/{new_version}")}
     return seconds
 
 

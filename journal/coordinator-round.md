@@ -35,3 +35,14 @@ repeats the first candidate. Sending that once would halve the broadcast, but ch
   3.0 s. The lock was kept, and 1,000 shards take 5.8 s.
 - Compiling the kernels took 7.6 and 7.1 s in one process, and takes 5.5 and 5.2 s in two. More would not help, because
   the gradient kernel alone is half of the work.
+
+## With allocations and progress reports
+
+The benchmark now reports the time from one request to the next, less the workers' one second. On an idle 32-core Zen 3
+the median was 386, 420 and 516 ms at 1,000 directly connected workers, and 1,211 ms at 4,000 behind four relays (one
+retrain). The targets were 150 and 400 ms.
+
+I expected the optimizer's repeated stacking and summing to dominate. It was 4% of the leader's samples; writing to the
+TLS sockets was 19%. A round that sends a new reference to 1,000 workers takes 0.8 to 1.3 s longer than their computing,
+and the last round 0.15 to 0.26 s. The terms are now stacked and summed once; that gain was not measured by itself.
+Not tried: omitting the constant part of each request.

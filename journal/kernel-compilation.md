@@ -52,3 +52,22 @@ signatures in two processes, added later, saves about a quarter (coordinator-rou
   else. Concurrent first starts each compile and rename their result into place.
 
 The earlier Numba kernels are in `experiments/numba_kernels/`.
+
+## A faster first start
+
+The kernels had grown to 14.5 s of compilation in two processes (load average 70 on 32 cores). Processor seconds for one
+kernel, single runs on that busy machine:
+
+| Change | Store kernel | Gradient kernel |
+|---|---|---|
+| Before | 8.7 | 6.6 |
+| `NUMBA_OPT=0`, so that no helper is optimised again in each caller (the final O3 pass not counted) | 6.4 | 2.2 |
+| One store kernel for each input type, with the final pass | 3.6 | 3.2 |
+| One intrinsic builds the arguments, instead of a `carray` for each | 2.6 | not timed |
+
+Each of the five signatures now has its own process, so the caller never imports Numba. At O0 Numba leaves its reference
+counting in place, marked `noinline`; the first attempt therefore produced code that could not be cached. Removing that
+attribute lets LLVM delete it.
+
+On an idle machine the first `train` takes 2.2 to 2.8 s longer than later ones at 2M x 100: 3.7, 4.1 and 4.4 s, against
+glum's 3.2 s. What remains is Numba's import and its type inference, in Python.
