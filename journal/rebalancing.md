@@ -32,3 +32,7 @@ machines an undisturbed retrain made 316 moves in round 1 and never finished.
   cut-off worker would have been excluded before its splits were moved.
 - **When most readers disconnect at once,** the cause is probably a relay, and their splits stay for 2 s. Otherwise the
   first worker to return would be given them all.
+
+## The second policy: late work stealing
+
+It replaced the first. [pool-on-real-machines.md](pool-on-real-machines.md) has the reasons and the measurements.

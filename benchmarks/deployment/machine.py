@@ -141,13 +141,14 @@ class LocalMachine:
                         return
 
     def _wait_for_round(self, snapshot, round_number):
-        """Return the leader that opened the round. A replica that asked later might find itself the successor."""
+        """Return the leader as of the poll before the round. The next poll may already show its successor."""
         client = create_client(self._directory)
+        status = client.get_status()
         while True:
-            status = client.get_status()
+            leader, status = status.leader, client.get_status()
             retrain = status.retrain
             if retrain and retrain.snapshot == snapshot and retrain.round_count >= round_number - 1:
-                return status.leader
+                return leader
             time.sleep(0.2)
 
     def _read_pid(self, name):
