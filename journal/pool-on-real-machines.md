@@ -9,7 +9,8 @@ a starved CPU 9 times, and a lost machine its rows. The simulation said that the
 
 `benchmarks/deployment`, on 27 virtual machines (AMD EPYC): 24 workers with 2 vCPU and 8 GB, and 3 machines with 4 vCPU, each
 with a replica and a relay. Three sites had round trips of 80, 120 and 160 ms, 100 Mbit/s for each machine between sites,
-1,500-byte packets and TLS. Traffic is tunnelled, and the machines' speeds differed by up to 2.6 times.
+1,500-byte packets and TLS. Traffic is tunnelled. The slowest machine loaded in 1.8 times the median's time, and the
+fastest, which was replaced before the final runs, in about a third of it.
 
 Each worker machine has 25 files of 100,000 x 400 regional rows (3.27 GB), and the second copies of 25 more from the 7
 others of its site. The coordinators see only manifests. Settings are the defaults. The snapshots alternate between two
@@ -61,7 +62,7 @@ timeout of the command that ran it.
 
 **1. The first rebalancing policy never finished** (commit `06ab495`). Cold took 41.1 s. The first warm retrain, with no
 fault, moved 316 splits in round 1 and was still in round 2 after 91 s; the next one's first two rounds took 12.6 and 8.7 s. Workers read
-up to 19 GB each. Six were killed for lack of memory, and two machines stopped answering. The policy
+up to 19 GB each. At least six were killed for lack of memory, and two machines stopped answering. The policy
 ([rebalancing.md](rebalancing.md)) moved splits on the first reports, and the moves fed back on themselves:
 
 - Taking a split that a worker has begun restarts its scan, so it looked slower and lost more.
@@ -72,7 +73,7 @@ up to 19 GB each. Six were killed for lack of memory, and two machines stopped a
 **2. Late work stealing** (`cd85217`). A projection is trusted for 1 s only. A worker that is within 1 s of finishing takes
 unread splits that their owner will not begin within 0.5 s, up to 1.25 times its first allocation. Stealing late loses
 nothing, since the thief would not have reached those splits earlier. Only a worker that is over 4 times slower than the median
-for 1 s is drained of its loaded splits too; sound machines differed by less than 3. Seconds, one run each unless listed:
+for 1 s is drained of its loaded splits too; the slowest sound machine stayed under 2. Seconds, one run each unless listed:
 
 | Cold | Warm | Disk | CPU | Cut off | Killed | All disks at 250 MiB/s | Window: cold; one new hour |
 |---|---|---|---|---|---|---|---|

@@ -23,7 +23,7 @@ from detnewton.retrain.stealing import plan_steals
 from detnewton.retrain.workers import Worker
 
 _DRAINED_SLOWNESS = 4.0
-"""A worker that is this slow loses even its loaded splits. Sound machines were seen to differ by a factor of 3."""
+"""A worker that is this slow loses even its loaded splits. The slowest sound machines were seen near 2."""
 _RECONNECT_SECONDS = 2.0
 """When most readers of a file disconnect, the cause is probably a relay, and their splits stay for this long."""
 
