@@ -72,6 +72,25 @@ split's next owner evaluates the points that it missed. Wrong guesses:
 - A site keeps its workers. In a pool, all of a site's splits can move elsewhere. Its token share then made every
   certificate's floor 0, and retrains ended unconverged at an estimated gap of 1e-33.
 
+## Heavy tails
+
+Ratios such as `a / (b + 1e-9)` put a column's whole curvature in a few rows, whose margins must grow by about 45 before the
+other rows matter. Plain Newton takes 23 rounds. The trigger is scale-free: one row could hold the step's whole curvature.
+Mean rounds over 24 such tables, and unconverged retrains of 635 in the differential test:
+
+| Option | Rounds | Unconverged |
+|---|---|---|
+| Lengths up to 16, after slow progress | 12.6 | 5 |
+| Lengths up to 64, at the trigger | 12.5 | |
+| The Hessian at length 4, adopted only if that length is selected, or lowers the objective | 21 to 23 | 8 |
+| The Hessian at length 4, always adopted | 9.7 | 11 |
+| The same, with a restart from 0 without it if the steps are blocked (chosen) | 9.7 | 5 |
+
+I expected longer steps to help, and they did not: the ordinary part of the direction overshoots, and the Hessian lags a
+round behind the point. What helps is a Hessian from which the extreme rows have already faded. Its price is paid by
+sentinels on the wrong side of the label, which it hides until they block the steps. The differential test's total rose by
+4%, with the restarts.
+
 ## What the differential test found
 
 The oracle is a plain damped Newton solver in extended precision, written without reading the optimizer. Its first run
@@ -81,6 +100,14 @@ found 10 wrong convergences in 200 problems.
 |---|---|
 | A sentinel that hides a large gap gives `m = 1` to within rounding, and the bound holds up to 1 | Require `m ≤ 0.7` |
 | Integers beyond 2^53 were rounded on reading, so the bound was true for other data | Refuse a column whose differences float64 cannot hold |
+
+A later run of 5,000 unseen problems found one more, and two exceptions:
+
+| Cause | Fix |
+|---|---|
+| Sentinels hid a timestamp's offset from the sample that chooses a column's shift. Unshifted, 48 bits lost the difference of two timestamps, and the true gap was 5e-7 | Fall back to the value nearest to 0, relative to which the limit of precision is checked |
+| With `l2 = 0`, a separating column's curvature underflowed, and the step reached 1e250 | Such a step ends the retrain |
+| With `l2 = 0`, a step along a dependent column was unbounded | A pooled round first confirms the dependence, and gives an input error |
 
 Tried and dropped, by the total of rounds over the same problems:
 

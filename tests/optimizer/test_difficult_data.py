@@ -253,3 +253,11 @@ def test_duplicates_that_the_penalty_cannot_separate_are_named_with_a_remedy_tha
     failure = Driver().run_retrain(shards, max_rounds=15).updates[-1].failure
     assert re.search("column 'x000[12]' equals a combination of other columns .* set standardize", failure)
     assert Driver().run_retrain(shards, standardize=True).model.converged
+
+
+@pytest.mark.parametrize("weight", [1.0, 1e-6])
+def test_ratios_with_a_tiny_denominator_need_few_rounds(weight):
+    generator = np.random.default_rng(3)
+    ratios = generator.poisson(2, (40_000, 3)) / (generator.poisson(9, (40_000, 3)) + 1e-9)
+    labels = generator.random(40_000) < expit(np.log1p(ratios) @ [0.4, -0.3, 0.2] - 2)
+    assert train_optimal(ratios, labels, 2, np.full(40_000, weight)).round_count <= 10

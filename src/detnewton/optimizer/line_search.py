@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.summation import compute_dot
 from detnewton.optimizer.missing_splits import Value
 from detnewton.optimizer.result import MIN_OBJECTIVE
@@ -19,6 +20,10 @@ _LOSS_ROUNDING = 1e-11
 _LONG_LENGTHS = (1.0, 0.75, 1.4, 0.4, 2.5, 0.1)
 _SLOW_LENGTHS = (1.0, 2.0, 4.0, 16.0, 0.5, 0.125)
 """Where a few extreme rows hold a column's curvature, a Newton step moves their margins by only about 1."""
+EXTRAPOLATION_LENGTHS = (4.0, 1.0, 2.0, 16.0, 0.5, 0.125)
+"""The Hessian belongs to the first length, at which those rows have lost most of their curvature."""
+_EXTREME_MOVEMENTS = 0.25, 100.0
+"""Below this range, the quadratic model holds for every row; above it, the extreme rows are already saturated."""
 _MAX_COLD_SPREAD = 1.15
 _BACKTRACKING_LENGTHS = (1.0, 0.25, 0.06, 0.015, 0.004, 0.001)
 
@@ -74,6 +79,13 @@ def resize_region(state: OptimizerState, selected_index: int | None) -> float:
     lengths = state.plan.lengths
     length = min(lengths) / 4 if selected_index is None else 2 * lengths[selected_index]
     return min(1.0, length * max([1.0, *state.gap_estimates[-1:]]))
+
+
+def is_limited_by_extreme_rows(estimate: StepEstimate, moments: ColumnMoments, row_count: int) -> bool:
+    """Return whether a single row could hold the whole curvature along the step. A row's is at most a quarter."""
+    movement = float((np.abs(estimate.step[:-1]) * (moments.maxima - moments.minima)).max(initial=0.0))
+    curvature = 2 * estimate.gap_estimate * estimate.objective * row_count
+    return _EXTREME_MOVEMENTS[0] < movement < _EXTREME_MOVEMENTS[1] and 0 < curvature < movement**2 / 4
 
 
 def choose_lengths(estimate: StepEstimate, max_length: float, is_slow: bool, was_rejected: bool) -> list[float]:

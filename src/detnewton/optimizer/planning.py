@@ -10,10 +10,12 @@ from detnewton.numerics.metrics import compute_entropy
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.convergence import GAP_TOLERANCE, compute_floor
 from detnewton.optimizer.line_search import (
+    EXTRAPOLATION_LENGTHS,
     LONG_STEP_GAP,
     StepEstimate,
     choose_lengths,
     correct_cold_step,
+    is_limited_by_extreme_rows,
     resize_region,
 )
 from detnewton.optimizer.methods import get_method
@@ -76,6 +78,10 @@ def plan_step(
     state = _require_pooling(state, has_reference, is_long)
     is_slow = len(estimates) > 1 and estimates[-1] > estimates[-2] / _MIN_CONTRACTION and not _is_settling(state)
     lengths = choose_lengths(estimate, state.max_length, is_slow and bool(state.pooling_reason), was_rejected)
+    if not (was_rejected or is_long) and _should_extrapolate(state, estimate, responses):
+        reason = state.pooling_reason or "a few extreme rows hold the step's curvature"
+        state = replace(state, pooling_reason=reason, has_extrapolated=True)
+        lengths, needs_hessian = list(EXTRAPOLATION_LENGTHS), True
     if not get_method(state.settings).uses_reference:
         is_hessian_new = estimate.gap_estimate < GAP_TOLERANCE
     else:
@@ -98,6 +104,12 @@ def plan_step(
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
     targets = _predict_targets(estimate, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
+
+
+def _should_extrapolate(state: OptimizerState, estimate: StepEstimate, responses: Responses) -> bool:
+    assert state.moments is not None
+    is_allowed = state.may_extrapolate and state.max_length == 1 and get_method(state.settings).may_pool
+    return is_allowed and is_limited_by_extreme_rows(estimate, state.moments, responses.inputs.row_count)
 
 
 def _is_solved_without_absent_splits(state: OptimizerState) -> bool:

@@ -27,6 +27,8 @@ class RoundInputs(msgspec.Struct, frozen=True, eq=False):
     """Included in the objective, but covered by no response."""
     absent_weights: dict[str, float]
     """By site: an estimate of their training weight. It affects only speculation."""
+    row_count: int = 0
+    """The training rows that have been loaded. It affects only the line search."""
 
 
 def add_terms(terms: np.ndarray) -> np.ndarray:

@@ -90,6 +90,9 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Where it was pooled, if no split was absent."""
     movement_rate: float = 0.0
     """The largest change of a margin over the last step, divided by the root of its curvature."""
+    has_extrapolated: bool = False
+    may_extrapolate: bool = True
+    """False after a restart, since extrapolation can saturate an extreme row that should have limited the steps."""
     dependent_column: str | None = None
     """One that the others reproduce to within rounding, on all rows."""
     max_length: float = 1.0

@@ -102,7 +102,7 @@ class _RoundUpdate:
         if update := self._accept_points(self._state.points[-1:]):
             return update
         self._discard_speculation()
-        update = self._await_slow_splits() or self._confirm_dependence() or self._abandon_warm_start()
+        update = self._await_slow_splits() or self._confirm_dependence() or self._restart_cold()
         return update or self._take_step(was_rejected)
 
     def _update_state(self, **changes: object) -> None:
@@ -235,27 +235,28 @@ class _RoundUpdate:
         self._state = planning.plan_awaited_round(state, origin.coefficients, "slow splits are awaited")
         return self._stay_at(origin)
 
-    def _abandon_warm_start(self) -> Update | None:
+    def _restart_cold(self) -> Update | None:
         """Start again from 0 if late splits show that the warm start is worse, or if the steps are blocked.
 
-        An extreme row that the warm start has saturated shows no curvature until a step has overshot it, whereas from
-        0 it guides every step.
+        An extreme row that a warm start or an extrapolation has saturated shows no curvature until a step has overshot
+        it, whereas from 0 it guides every step.
         """
         state = self._state
-        if not state.is_warm or state.accepted is None or self._task.frame is None:
+        if not (state.is_warm or state.has_extrapolated) or state.accepted is None or self._task.frame is None:
             return None
-        is_worse = planning.is_cold_start_better(
+        is_worse = state.is_warm and planning.is_cold_start_better(
             self._moments, state.accepted.coefficients, self._compute_objective(state.accepted)
         )
         if not is_worse and state.max_length > _BLOCKED_LENGTH:
             return None
-        reason = "the warm start is worse than a cold one"
+        reason = "the warm start is worse than a cold one" if is_worse else "an extreme row blocks the steps"
         restarted = start.restart_optimizer(state, reason, awaits_all=state.awaits_all, is_cold=True)
         self._state = replace(
             restarted,
             known_objective=self._compute_loss(),
             pooling_reason=state.pooling_reason,
             setback_count=int(not is_worse),
+            may_extrapolate=is_worse,
         )
         return self._stay_at(state.accepted)
 

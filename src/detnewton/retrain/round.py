@@ -15,7 +15,7 @@ from detnewton.optimizer.task import Contribution
 from detnewton.retrain.collector import Claim, Collector
 from detnewton.retrain.messages import Rejection, RejectionReason, Submission
 from detnewton.retrain.readers import Readers
-from detnewton.retrain.records import Parent
+from detnewton.retrain.records import Parent, count_training_rows
 from detnewton.retrain.workers import Worker
 
 _SLOWEST_WORKER_COUNT = 3
@@ -80,7 +80,8 @@ class Round:
         absent_splits = [index for index in self.included_splits if index not in collector.covered_splits]
         responses = sorted(collector.responses, key=lambda response: response.contribution.worker)
         weights = self._estimate_weights(absent_splits, get_owner) if absent_splits else {}
-        return RoundInputs(responses, dict(sorted(collector.hessian_sums.items())), absent_splits, weights)
+        row_count = count_training_rows(self._readers.table, self.included_splits)
+        return RoundInputs(responses, dict(sorted(collector.hessian_sums.items())), absent_splits, weights, row_count)
 
     def find_slowest_workers(self) -> dict[str, float]:
         workers_by_site, seconds = defaultdict(list), self.response_seconds
