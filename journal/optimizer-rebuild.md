@@ -123,3 +123,15 @@ Considered and not built: a one-sided dual certificate for a sentinel that holds
 that zooms in on such a wall. Those problems end unconverged and name the column.
 
 Each of the bound's 14 factors was removed in turn, and a test in `tests/optimizer/test_bound.py` failed each time.
+
+## Coarse Hessians in a cold start
+
+After the rebuild, `train` on 2M x 400 took 4.8 s against 0.1.0's 3.8 s. It computed four whole Hessians, where 0.1.0's
+incremental update had cost about two. The first steps of a cold start are limited by the change of the curvature, so a
+sample of 80 rows for each feature serves them.
+
+| Option | Result |
+|---|---|
+| Sample every Hessian down to 50,000 rows | One more round, and the exponent falls to 0.8 in the rounds that matter |
+| Coarse after every step of an estimated gap above 5e-3 (chosen) | Two or three coarse Hessians |
+| Only the first two | The same rounds in all of 23 cold starts. I had blamed the third for one start of 8 rounds, wrongly |

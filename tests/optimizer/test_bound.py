@@ -120,7 +120,7 @@ def test_a_pooled_sum_counts_at_the_lowest_sampling_rate_in_it():
     features, labels = generate_rows(2**21 + 400_000, 2, strength=0.2)
     features[(np.arange(len(labels)) // 256 % 4 > 0) | (np.arange(len(labels)) >= 2**21), 0] = 0
     shards = [Shard(features[rows].astype(np.float32), labels[rows]) for rows in (slice(2**21), slice(2**21, None))]
-    assert check_certificates(Driver().run_retrain(shards, curvature="pooled", max_rounds=3), shards) > 0.8
+    assert check_certificates(Driver().run_retrain(shards, curvature="pooled", max_rounds=4), shards) > 0.8
 
 
 def test_the_sketch_lets_no_row_above_the_leverage_limit_pass():

@@ -85,3 +85,15 @@ def test_no_worker_dominates_with_log_determinants_hundreds_apart():
     assert weights.effective_share >= 0.5
     assert weights.largest_weight < 0.5
     assert np.isfinite(result.updates[1].step.step).all()
+
+
+def test_only_the_first_hessians_of_a_cold_start_are_coarse():
+    driver = Driver()
+    for hour in range(2):
+        shards = generate_hour(hour, shard_count=2, rows_per_shard=200_000)
+        result = driver.run_retrain(shards)
+        assert_optimal(result, shards)
+        floors = [entry.inputs.responses[0].contribution.curvature[:1] for entry in result.rounds]
+        coarse_rounds = [number for number, floor in enumerate(floors, 1) if (floor < 0.2).any()]
+        assert coarse_rounds in ([[]] if hour else [[2, 3], [2, 3, 4]])
+        assert result.model.pooled_round_count == 0

@@ -7,6 +7,7 @@ import numpy as np
 from detnewton.numerics.hessian import HessianBuilder, SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver
 from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.task import RoundTask
 
 SHARED_CURVATURE = 0.004
 """The share of the whole reference that is added to both sides when a worker compares its Hessian with its group's,
@@ -16,6 +17,8 @@ _MIN_SAMPLING_RATE = 0.25
 _FULL_SAMPLE_WORKER_COUNT = 8
 _MIN_SAMPLE_SHARE = 0.4
 """More workers average out more noise, so their samples shrink, to no less than this share."""
+_MIN_COARSE_SAMPLE_SIZE = 20_000
+_COARSE_ROWS_PER_FEATURE = 80
 _ORDINARY_LEVERAGE = 1e5
 """Over the mean curvature. Rows up to this leverage do not limit the convergence check, and need no exact figure."""
 _MAX_LOST_LEVERAGE = 0.01
@@ -41,14 +44,24 @@ class LocalHessian(NamedTuple):
         return np.array([floor, self.leverage, self.sampling_factor * self.lost_leverage])
 
 
+def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
+    """Return the share of a worker's `row_count` rows that its Hessian needs; 1 or more for all of them."""
+    assert task.frame is not None
+    if not task.is_sampled or row_count == 0:
+        return 1.0
+    if task.is_coarse:
+        return max(_MIN_COARSE_SAMPLE_SIZE, _COARSE_ROWS_PER_FEATURE * task.dimension) / row_count
+    # Determinant weights stay usable with a few times dimension squared rows in each estimate.
+    sample_size = max(_MIN_SAMPLE_SIZE, 4 * task.dimension**2)
+    sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / task.frame.worker_count))
+    return sample_share * max(_MIN_SAMPLING_RATE, sample_size / row_count)
+
+
 class LocalHessianSum:
     """Adds the results of `builder` over a worker's slices."""
 
-    def __init__(self, model: CurvatureModel, is_sampled: bool, row_count: int) -> None:
+    def __init__(self, model: CurvatureModel, sampling_rate: float, row_count: int) -> None:
         basis = model.frame.basis
-        # Determinant weights stay usable with a few times dimension squared rows in each estimate.
-        sample_size = max(_MIN_SAMPLE_SIZE, 4 * model.dimension**2)
-        sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / model.frame.worker_count))
         self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
         self.builder = HessianBuilder(
             basis.origins if model.is_precise else basis.centers,
@@ -56,7 +69,7 @@ class LocalHessianSum:
             model.transform if model.is_precise else None,
             model.solver.inverse_factor,
             self._leverage_limit,
-            sample_share * max(_MIN_SAMPLING_RATE, sample_size / max(row_count, 1)) if is_sampled else 1.0,
+            sampling_rate,
             row_count,
         )
         self._max_entry = np.inf if model.is_precise else _MAX_ENTRY

@@ -50,7 +50,7 @@ def plan_cold_start(state: OptimizerState, responses: Responses) -> OptimizerSta
     state = _require_pooling(state, has_reference=False, is_long=True)
     plan = _choose_kind(state, responses, get_method(state.settings).uses_reference, is_reference_stale=True)
     targets = {group: [gradient] for group in frame.group_shares}
-    return replace(state, plan=replace(plan, candidates=[point], targets=targets))
+    return replace(state, plan=replace(plan, candidates=[point], targets=targets, is_coarse=_may_be_coarse(state)))
 
 
 def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) -> OptimizerState:
@@ -85,7 +85,9 @@ def plan_step(
     if not get_method(state.settings).uses_reference:
         is_hessian_new = estimate.gap_estimate < GAP_TOLERANCE
     else:
-        is_hessian_new = needs_hessian or bool(setback) or _needs_hessian(state, estimate, is_slow)
+        is_hessian_new = (
+            needs_hessian or bool(setback) or responses.task.is_coarse or _needs_hessian(state, estimate, is_slow)
+        )
         is_unchanged = responses.task.frame is None and estimate.gap_estimate < GAP_TOLERANCE
         if not has_reference or is_unchanged or estimate.best_length == 0 or (was_rejected and not is_newton):
             lengths = [0.0]  # The Hessian is taken at the point itself, for a true Newton step from there.
@@ -102,8 +104,14 @@ def plan_step(
     if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
         state = replace(state, max_length=0.0)
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
+    plan = replace(plan, is_coarse=is_long and _may_be_coarse(state))
     targets = _predict_targets(estimate, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
+
+
+def _may_be_coarse(state: OptimizerState) -> bool:
+    """The long steps of a cold start are limited by the change of the curvature, and not by its sampling error."""
+    return not state.is_warm and state.setback_count == 0 and get_method(state.settings).uses_reference
 
 
 def _should_extrapolate(state: OptimizerState, estimate: StepEstimate, responses: Responses) -> bool:
@@ -131,7 +139,12 @@ def _find_setback(state: OptimizerState, responses: Responses) -> str:
         return ""
     if len(estimates) > 2 and estimates[-1] > estimates[-3] / _MIN_CONTRACTION:
         return "the estimated gap falls slowly: " + ", ".join(f"{estimate:.2g}" for estimate in estimates[-3:])
-    if state.pooling_reason or point.certificate is None or not responses.task.is_hessian_new:
+    if (
+        state.pooling_reason
+        or point.certificate is None
+        or not responses.task.is_hessian_new
+        or responses.task.is_coarse
+    ):
         return ""
     floor = point.certificate.floor_weight / math.fsum(responses.weights)
     return f"the workers' Hessians hold only {floor:.2g} of the reference's curvature" if floor < _MIN_FLOOR else ""

@@ -31,6 +31,7 @@ def build_task(state: OptimizerState) -> RoundTask:
         hessian_point=plan.candidates[0] if plan.is_hessian_new else state.hessian_point,
         is_hessian_new=plan.is_hessian_new,
         is_sampled=state.setback_count < EXACT_SETBACK_COUNT and not (settings.standard_errors and state.awaits_all),
+        is_coarse=plan.is_coarse,
         hessian_senders=plan.hessian_senders,
         targets=plan.targets,
         corrects_bias=get_method(settings).corrects_bias,

@@ -56,6 +56,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     lengths: list[float] = []
     """The multiple of the last step that each candidate takes from the newest point. Empty if there is no such step."""
     is_hessian_new: bool = False
+    is_coarse: bool = False
     hessian_senders: list[str] = []
     targets: dict[str, list[np.ndarray]] = {}
     is_awaited: bool = False

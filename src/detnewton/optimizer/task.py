@@ -104,6 +104,8 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     is_hessian_new: bool = False
     is_sampled: bool = True
     """A large worker may compute its Hessian from a sample of its rows."""
+    is_coarse: bool = False
+    """The sample may be far smaller, because the next round will replace this Hessian."""
     hessian_senders: list[str] = []
     """The workers that send their Hessian although the round is not pooled."""
     targets: dict[str, list[np.ndarray]] = {}

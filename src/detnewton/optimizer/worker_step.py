@@ -21,7 +21,7 @@ from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
-from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum
+from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
@@ -67,11 +67,11 @@ class WorkerStep:
         if task.frame and (task.kind is not RoundKind.GRADIENT or task.is_hessian_new):
             model = CurvatureModel(task.frame, decode_value(reference_blob, Reference) if reference_blob else None)
             assert task.hessian_point is not None
-            key = (task.hessian_point.tobytes(), task.is_sampled, model.transform.tobytes())
+            key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, model.transform.tobytes())
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
             source = (allocation_number, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
             if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
-                hessian_sum = LocalHessianSum(model, task.is_sampled, row_count)
+                hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum)
         if hessian_sum is not None:
             self._hessian, self._hessian_key, self._hessian_source = (
