@@ -10,6 +10,7 @@ from detnewton.errors import DetnewtonError, InputError
 from tests.coordinator.plain_http import send_request
 from tests.support import http
 from tests.support.commands import run_command
+from tests.support.deployment import run_deployment
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until
@@ -150,3 +151,20 @@ def test_candidate_of_another_label_cannot_replace_the_model(start_cluster, tmp_
         with pytest.raises(DetnewtonError, match="predicts the label 'label'"):
             publish_version(candidate.version)
     assert client.get_model().version == published.version
+
+
+def test_labels_are_known_after_a_restore(tmp_path):
+    columns, state_directory = build_columns(), tmp_path / "first/state/replica-0"
+    write_columns(tmp_path / "data/hour-0/part.parquet", columns | {"other": columns["label"][::-1].copy()})
+    (tmp_path / "data/hour-0/_SUCCESS").touch()
+    options = ["--data", tmp_path / "data", "--features=x*"]
+    with run_deployment(tmp_path / "first", options, [["--name", "pool-default"]]) as client:
+        client.wait_for_retrain(client.submit_retrain("hour-0"))
+        candidate = client.wait_for_retrain(client.submit_retrain("hour-0", l2=0.01, publish=False))
+    assert run_command("backup", "--state-directory", state_directory, "--output", tmp_path / "backup").returncode == 0
+    arguments = ["--data-directory", tmp_path / "restored/replica-0", "--minimum-version", 40]
+    assert run_command("restore", tmp_path / "backup", *arguments).returncode == 0
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], []) as client:
+        with pytest.raises(DetnewtonError, match="predicts the label 'label'"):
+            client.submit_retrain("hour-0", label="other")
+        assert client.promote_candidate(candidate.version).l2 == 0.01

@@ -18,6 +18,8 @@ from detnewton.nodes.coordinator.snapshot_order import is_older
 class PublishedModel:
     retrain_id: str
     snapshot: str
+    label: str | None = None
+    """None in a model of release 0.1.0."""
     is_republished: bool = False
     """An operator chose it: by a revert, an override or a promotion."""
 
@@ -83,7 +85,8 @@ class Admission:
                 )
 
     def _check_label(self) -> None:
-        other_label = self.queued[-1].get_label() if self.queued else self.model.label
+        published_label = (self.published and self.published.label) or self.model.label
+        other_label = self.queued[-1].get_label() if self.queued else published_label
         if other_label not in (None, self.record.label):
             raise ApiError(
                 ErrorCode.CONFLICT,

@@ -80,8 +80,10 @@ async def _enqueue_retrain(
     before_submit()
     published = None
     if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:
-        snapshot, is_republished = entry.decode_model().snapshot, entry.source_version is not None
-        published = PublishedModel(retrain_id=entry.retrain_id, snapshot=snapshot, is_republished=is_republished)
+        model, is_republished = entry.decode_model(), entry.source_version is not None
+        published = PublishedModel(
+            retrain_id=entry.retrain_id, snapshot=model.snapshot, label=model.label, is_republished=is_republished
+        )
     return term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
 
 
@@ -201,12 +203,14 @@ async def _republish_entry(term: LeaderTerm, entry: Entry, revision: int | None)
     if revision is not None:
         change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
         require_revision(revision, control.get_model(entry.model_name).publication_revision, control.revision, change)
-    source, label = await read_record(term.store, term.log, entry.retrain_id), control.get_model(entry.model_name).label
-    if source.state == RetrainState.CANDIDATE and label not in (None, source.get_label()):
+    source = await read_record(term.store, term.log, entry.retrain_id)
+    published, new_label = term.log.get_channel(Channel.PUBLISHED, entry.model_name), entry.decode_model().label
+    label = (published.decode_model().label if published else None) or control.get_model(entry.model_name).label
+    if source.state == RetrainState.CANDIDATE and label not in (None, new_label):
         raise ApiError(
             ErrorCode.CONFLICT,
             f"model {entry.model_name!r} predicts the label {label!r}, and candidate version {entry.version} predicts "
-            f"{source.get_label()!r}; to change the label, retrain with allow_label_change (--allow-label-change)",
+            f"{new_label!r}; to change the label, retrain with allow_label_change (--allow-label-change)",
         )
     return await term.save_republication(entry.version, source)
 
