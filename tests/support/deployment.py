@@ -15,7 +15,7 @@ def run_node(*arguments):
             yield
         finally:
             process.terminate()
-    assert process.returncode == 0
+    assert process.returncode == 0, f"{process.args} exited with status {process.returncode}"
 
 
 @contextlib.contextmanager
