@@ -1,6 +1,6 @@
 """Every curvature option on the same running cluster, with 150 ms added to each reply: rounds, bytes and seconds.
 
-python -m benchmarks.rivals --plot docs/rivals.png
+python -m benchmarks.rivals --plot rivals.png
 """
 
 import argparse

@@ -88,3 +88,34 @@ leader's write lock.
 
 A counter would restart after a restore, and workers ignore lower epochs. The epoch is the greater of the previous one
 plus one and the Unix time in milliseconds. Within one store the clock is irrelevant.
+
+## Release 0.1.0's measurements
+
+`python -m benchmarks.leader_failover` (commit `645a61e`, loopback, shared machine) loses the leader in the middle of a
+retrain, 20 times for each row. The limits are 5 s added and a 2 s read outage. Median / 90th percentile / worst seconds:
+
+| Fault | It also led etcd | Time added | Read outage on the other replicas |
+|---|---|---|---|
+| Killed | No | 0.22 / 0.46 / 0.53 | 0.05 / 0.09 / 0.15 |
+| Killed | Yes | 1.00 / 1.25 / 1.48 | 0.93 / 1.22 / 1.25 |
+| Paused | No | 1.99 / 2.12 / 2.38 | 0.07 / 0.11 / 0.17 |
+| Paused | Yes | 2.06 / 2.77 / 2.82 | 0.94 / 1.22 / 1.24 |
+
+At a load average of 141, two read outages lasted 2.1 and 2.5 s. `python -m benchmarks.consensus_failover
+--round-trip-ms N --fault F --role R` adds delay between the replicas. Median (worst) seconds of 15 trials, until the
+first write / of the read outage:
+
+| Lost | 80 ms | 200 ms |
+|---|---|---|
+| The leader, killed | 0.64 (0.70) / 0.19 (0.20) | 1.01 (1.56) / 0.43 (0.81) |
+| The leader, frozen | 2.27 (2.32) / 0.19 (0.23) | 2.63 (3.17) / 0.43 (0.69) |
+| The follower that leads etcd, frozen | 1.43 (1.80) / 1.09 (1.45) | **2.34 (6.06) / 2.22 (4.37)** |
+| Both roles at once (20 trials), which the leader avoids by moving etcd's | Not run | **2.87 (8.94) / 2.35 (8.18)** |
+
+`python -m benchmarks.month_of_retrains --retrains 1080 --manifest-shards 200` runs 45 days of hourly retrains at speed:
+
+| MiB after retrain | 270 | 540 | 900 | 1,080 |
+|---|---|---|---|---|
+| Replica | 56.0 | 58.4 | 60.5 | 60.7 |
+| Worker | 63.5 | 63.5 | 63.2 | 63.5 |
+| etcd's memory / database | 47 / 5.0 | 49 / 8.3 | 52 / 9.7 | 52 / 9.9 |

@@ -22,6 +22,7 @@ def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(se
     ("seed", "schedule"),
     [
         pytest.param(10690, "intermittent", id="the curvature along a separating column underflows"),
+        pytest.param(34181, "intermittent", id="only an absent shard has a column"),
         pytest.param(13768, "random", id="sentinels hide a timestamp's offset"),
         pytest.param(14297, "none", id="a blocked warm start is abandoned late"),
     ],

@@ -48,6 +48,7 @@ class HessianBuilder:
     A row's leverage is the squared norm of `whitening` times it. Threads may call `compute_hessian` at once.
     """
 
+    @np.errstate(over="ignore")
     def __init__(
         self,
         centers: np.ndarray,

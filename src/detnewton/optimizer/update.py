@@ -293,10 +293,7 @@ class _RoundUpdate:
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)
         if not np.abs(step * np.append(self._frame.basis.scales, 1.0)).max() < start.MAX_COEFFICIENT:
-            # The curvature along a separating direction has underflowed.
-            self._update_state(max_length=0.0)
-            self._decide(changes_basis=False)
-            return self._stay_at(point)
+            return self._refuse_unbounded_step(point)
         estimate = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
         has_moved = not np.array_equal(point.coefficients, self._task.points[-1])
         defers_average = estimate.best_length < 1 and has_moved and not self._state.has_deferred_average
@@ -318,6 +315,16 @@ class _RoundUpdate:
             self._drop_certificates()
             self._update_state(has_pooled=False, newton_point=None)
         return self._build_update(self._state.plan.candidates[0])
+
+    def _refuse_unbounded_step(self, origin: Point) -> Update:
+        """A direction has no curvature. If the Hessian of all rows agrees, it separates the labels."""
+        newton_point = self._state.newton_point
+        if self._method.may_pool and (newton_point is None or not np.array_equal(newton_point, origin.coefficients)):
+            self._state = planning.plan_awaited_round(self._state, origin.coefficients, "a direction has no curvature")
+        else:
+            self._update_state(max_length=0.0)
+        self._decide(changes_basis=False)
+        return self._stay_at(origin)
 
     def _choose_pairs(self, objective: float) -> list[SecantPair]:
         """Keep the newest pairs, as far back as they are short enough for one quadratic model to fit them all."""
