@@ -1,7 +1,7 @@
 """Eight penalties against one retrain, on a running cluster and locally, and their effect on the default model.
 
 Run from the repository root: taskset -c 0-3 python -m benchmarks.penalty_sweep
-Each repetition has two new hours. Times are those of the whole commands, or from submission to publication.
+Each repetition has three new hours. Times are those of the whole commands, or from submission to publication.
 """
 
 import argparse
@@ -45,16 +45,21 @@ def compare_local_times(location, output_path):
     print(f"local sweep {seconds:.2f} s = {seconds / train_seconds:.1f} x train ({train_seconds:.2f} s)")
 
 
-def measure_interference(cluster, swept_snapshot, snapshot, undisturbed):
-    client = cluster.client
-    options = ["--snapshot", swept_snapshot, "--standardize", "--state-directory", cluster.state_directory]
-    with subprocess.Popen([*COMMAND, "sweep", *options], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as sweep:
-        wait_until(lambda: (status := client.get_status().retrain) and status.round_count)
+def measure_interference(cluster, title, arguments, snapshot):
+    """Retrain the default model on `snapshot` while the command with `arguments` trains something else."""
+    client, command = cluster.client, [*COMMAND, *arguments, "--state-directory", cluster.state_directory]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+        wait_until(lambda: (status := client.get_status().retrain) and status.round_count and not status.finished_at)
         status = client.wait_for_retrain(client.submit_retrain(snapshot))
-    assert (sweep.returncode, client.get_model().retrain_id) == (0, status.id)
-    for name, item in ("alone", undisturbed), ("during a sweep", status):
-        rounds = " ".join(f"{overview.timings['gather']:.2f}" for overview in item.rounds)
-        print(f"  the default model's retrain {name}: {item.age_seconds:.2f} s, rounds {rounds}")
+    assert (process.returncode, client.get_model().retrain_id) == (0, status.id)
+    print_retrain(title, status)
+
+
+def print_retrain(title, status):
+    seconds = [overview.timings["gather"] for overview in status.rounds]
+    rounds = " ".join(f"{value:.2f}" for value in seconds)
+    outside_seconds = status.age_seconds - sum(seconds)
+    print(f"  default model {title}: {status.age_seconds:.2f} s, rounds {rounds}, {outside_seconds:.2f} s outside them")
 
 
 if __name__ == "__main__":
@@ -66,7 +71,7 @@ if __name__ == "__main__":
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as temporary_directory:
         root = Path(temporary_directory, "data")
-        hours = [f"hour-{hour}" for hour in range(1 + 2 * arguments.repeats)]
+        hours = [f"hour-{hour}" for hour in range(1 + 3 * arguments.repeats)]
         for hour, name in enumerate(hours):
             generate_shards(root / name, 16, arguments.rows, arguments.features, f"--hour={hour}", "--sizes=zipf")
         options = f"--workers={arguments.workers}", "--holdout-fraction=0.1"
@@ -74,8 +79,12 @@ if __name__ == "__main__":
         try:
             running_cluster.wait_until_ready()
             running_cluster.client.wait_for_retrain(running_cluster.client.submit_retrain(hours[0]))
-            for first, second in zip(hours[1::2], hours[2::2], strict=True):
-                measure_interference(running_cluster, first, second, compare_times(running_cluster, first))
+            for first, second, third in zip(hours[1::3], hours[2::3], hours[3::3], strict=True):
+                print_retrain("alone", compare_times(running_cluster, first))
+                sweep_arguments = "sweep", "--snapshot", first, "--standardize"
+                measure_interference(running_cluster, "during a sweep", sweep_arguments, second)
+                retrain_arguments = "retrain", second, "--model=other", "--cold-start", "--wait"
+                measure_interference(running_cluster, "during another model's retrain", retrain_arguments, third)
         finally:
             running_cluster.stop()
         for hour in hours[: arguments.repeats]:

@@ -135,3 +135,5 @@ sample of 80 rows for each feature serves them.
 | Sample every Hessian down to 50,000 rows | One more round, and the exponent falls to 0.8 in the rounds that matter |
 | Coarse after every step of an estimated gap above 5e-3 (chosen) | Two or three coarse Hessians |
 | Only the first two | The same rounds in all of 23 cold starts. I had blamed the third for one start of 8 rounds, wrongly |
+
+`train` on 2M x 400 then took 3.1 s. At 2M x 100 it takes 1.8 s against 0.1.0's 1.6 s, which is not yet explained.
