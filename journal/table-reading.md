@@ -69,3 +69,9 @@ Loading 500,000 x 100 written by PySpark, three runs each, in seconds:
 In a profile of the second case, Arrow's decoding of the nested column took 47%, and the conversion 39%. One row group's
 decoding uses one thread. On that table `train --l2 1e-3` took 3.7 s and MLlib's `fit` without standardization 10.2 s (one
 run each, 4 cores), and the coefficients differed by at most 1.1e-5.
+
+## Arrow files are not memory-mapped
+
+A test that rewrites files during a load once ended a worker with SIGBUS: a mapped page of a truncated file cannot be read, and
+Python cannot catch that. Local Arrow files are now read like remote ones. `train` on one uncompressed file of 1M x 100 took
+3.1 s against 2.5 to 2.7 s, on a busy machine, and unselected columns are now read too.

@@ -162,6 +162,8 @@ def _open_parquet(file: DataFile) -> TableFile:
 
 
 def _open_arrow(file: DataFile) -> TableFile:
+    """The file is not memory-mapped, since rewriting a mapped file ends its reader with SIGBUS."""
+
     def open_batches(source: pa.NativeFile) -> tuple[pa.Schema, Iterator[pa.RecordBatch]]:
         if source.read_at(6, 0) != b"ARROW1":
             source.seek(0)
@@ -170,16 +172,13 @@ def _open_arrow(file: DataFile) -> TableFile:
         reader = pa.ipc.open_file(source, options=pa.ipc.IpcReadOptions(use_threads=False))
         return reader.schema, map(reader.get_batch, range(reader.num_record_batches))
 
-    def open_source() -> pa.NativeFile:
-        return pa.memory_map(file.path) if file.is_local else file.open_input()
-
-    with open_source() as source:
+    with file.open_input() as source:
         schema, _ = open_batches(source)
     metadata = schema.metadata or {}
     separator = metadata.get(_DECIMAL_SEPARATOR_KEY)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
-        with open_source() as source:
+        with file.open_input() as source:
             batches = (batch.select(names) for batch in open_batches(source)[1])
             yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)), separator == b",")
 
