@@ -40,6 +40,11 @@ def is_cold_start_better(moments: ColumnMoments, point: np.ndarray, objective: f
     return objective > compute_entropy(compute_click_rate(moments)) * (1 + 1e-6 * (not point.any()))
 
 
+def has_newton_step(state: OptimizerState) -> bool:
+    """Return whether the reference was pooled from every split at the newest point."""
+    return state.newton_point is not None and np.array_equal(state.newton_point, state.points[-1].coefficients)
+
+
 def plan_cold_start(state: OptimizerState, responses: Responses) -> OptimizerState:
     """Plan a round at the intercept alone. Without offsets, the moments determine the gradient there."""
     frame, moments = state.frame, state.moments
@@ -64,7 +69,7 @@ def plan_step(
 ) -> tuple[OptimizerState, float]:
     """Return the state with its next plan, and the intercept shift of the first candidate."""
     model, point = estimate.quadratic.model, state.points[-1]
-    is_newton = state.newton_point is not None and np.array_equal(state.newton_point, point.coefficients)
+    is_newton = has_newton_step(state)
     if was_rejected:
         state = replace(state, max_length=resize_region(state, None) if is_newton and any(state.plan.lengths) else 1.0)
     estimates = [*state.gap_estimates, estimate.gap_estimate]

@@ -7,6 +7,7 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
+from detnewton.formats.reports import RoundKind
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.summation import sum_rows
 from detnewton.objective.basis import choose_origins
@@ -28,7 +29,7 @@ class RoundInputs(msgspec.Struct, frozen=True, eq=False):
     absent_weights: dict[str, float]
     """By site: an estimate of their training weight. It affects only speculation."""
     row_count: int = 0
-    """The training rows that have been loaded. It affects only the line search."""
+    """The training rows that have been loaded. It affects the line search, but not the step."""
 
 
 def add_terms(terms: np.ndarray) -> np.ndarray:
@@ -67,6 +68,10 @@ class Responses:
     @cached_property
     def _site_masks(self) -> dict[str, np.ndarray]:
         return {site: self.sites == site for site in sorted(set(self.sites))}
+
+    @property
+    def pools_every_split(self) -> bool:
+        return self.task.kind is RoundKind.POOLED and not self.inputs.absent_splits
 
     def list_moments(self) -> list[ColumnMoments]:
         return list(self._moments)

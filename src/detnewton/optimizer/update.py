@@ -146,7 +146,7 @@ class _RoundUpdate:
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
         state, task = replace(self._state, points=[optimum], pairs=[]), self._task
-        is_exact = task.kind is RoundKind.POOLED and not task.is_sampled and not self._responses.inputs.absent_splits
+        is_exact = self._responses.pools_every_split and not task.is_sampled
         if state.settings.standard_errors and not (
             is_exact and np.array_equal(task.candidates[0], optimum.coefficients)
         ):
@@ -167,8 +167,8 @@ class _RoundUpdate:
         if self._decision.adopts_hessians:
             self._check_columns()
             self._drop_certificates()
-            is_whole = is_pooled and not self._responses.inputs.absent_splits
-            self._update_state(has_pooled=is_pooled, newton_point=task.hessian_point if is_whole else None)
+            newton_point = task.hessian_point if self._responses.pools_every_split else None
+            self._update_state(has_pooled=is_pooled, newton_point=newton_point)
             if self._method.uses_reference:
                 self._update_state(pairs=[])
         if index is not None and is_pooled == self._decision.adopts_hessians and not self._is_beyond_precision:
@@ -184,8 +184,7 @@ class _RoundUpdate:
     def _check_columns(self) -> None:
         column = precision.find_dependent_column(self._model)
         self._is_beyond_precision = column is not None
-        is_whole = self._task.kind is RoundKind.POOLED and not self._responses.inputs.absent_splits
-        if column is None or not is_whole:
+        if column is None or not self._responses.pools_every_split:
             return
         self._update_state(dependent_column=self._state.feature_names[column])
         if self._state.settings.l2 == 0:
@@ -318,8 +317,7 @@ class _RoundUpdate:
 
     def _refuse_unbounded_step(self, origin: Point) -> Update:
         """A direction has no curvature. If the Hessian of all rows agrees, it separates the labels."""
-        newton_point = self._state.newton_point
-        if self._method.may_pool and (newton_point is None or not np.array_equal(newton_point, origin.coefficients)):
+        if self._method.may_pool and not planning.has_newton_step(self._state):
             self._state = planning.plan_awaited_round(self._state, origin.coefficients, "a direction has no curvature")
         else:
             self._update_state(max_length=0.0)

@@ -15,7 +15,7 @@ from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.gate import evaluate_gate
 from detnewton.retrain.instructions import Commit
-from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, count_training_rows
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.split_table import SplitTable
 
@@ -129,7 +129,7 @@ class ClosedRound:
             coverage=self.frozen.coverage.compute_share(is_included),
             missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
             retrain_id=checkpoint.retrain_id,
-            row_count=count_training_rows(table, self.round.included_splits),
+            row_count=self.inputs.row_count,
             encoding=checkpoint.encoding,
             format_version=ENCODED_FORMAT_VERSION if checkpoint.encoding else MODEL_FORMAT_VERSION,
         )
