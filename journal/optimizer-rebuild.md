@@ -109,6 +109,11 @@ A later run of 5,000 unseen problems found one more, and two exceptions:
 | With `l2 = 0`, a separating column's curvature underflowed, and the step reached 1e250 | Such a step ends the retrain |
 | With `l2 = 0`, a step along a dependent column was unbounded | A pooled round first confirms the dependence, and gives an input error |
 
+The first fix for the second row ended retrains too early when only an absent shard had the column (6 retrains in the next
+5,000 problems). Now the Hessian of all rows is pooled before the retrain gives up. On 4,600 generated problems each, with
+other seeds, extrapolation and these fixes took unconverged retrains from 258 to 232, and those over the round limit from 299
+to 396.
+
 Tried and dropped, by the total of rounds over the same problems:
 
 | Change | Result |
