@@ -127,7 +127,7 @@ class SimulatedWorker:
         task, contribution, hessian = evaluation.result()
         if request is self._request and self._allocation:
             self._send_progress(request, 1.0)
-            contribution = replace(contribution, worker=self._name, allocation_number=self._allocation.number)
+            contribution = replace(contribution, worker=self._name, part_number=self._allocation.number)
             hessian = hessian if task.expects_hessian(self._name) else None
             self.uplink.send_message(Submission(tag=request.tag, contributions=[contribution], hessian=hessian))
 

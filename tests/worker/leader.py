@@ -86,7 +86,7 @@ class ScriptedLeader:
             features = table.reindex(columns=self.allocation.feature_names, fill_value=0).to_numpy(np.float64)
             margins = features @ self.point[:-1] + self.point[-1]
             expected += decay * np.array([len(table), (np.logaddexp(0, margins) - table["label"] * margins).sum()])
-        assert (len(answers), answers[-1].allocation_number) == (answer_count, self.allocation.number)
+        assert (len(answers), answers[-1].part_number) == (answer_count, self.allocation.number)
         assert_allclose(answers[-1].terms[[Term.WEIGHT, Term.LOSS]], expected, rtol=1e-11)
         assert self.allocation.splits.keys() <= self.collect_reports("loaded").keys()
 

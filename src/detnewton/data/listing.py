@@ -15,7 +15,14 @@ from detnewton.data.columns import check_columns
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.row_ranges import read_split_spans
-from detnewton.data.snapshots import DataFile, find_shard_files, get_snapshot_uri, list_shard_files, resolve_uri
+from detnewton.data.snapshots import (
+    DataFile,
+    describe_file,
+    find_shard_files,
+    get_snapshot_uri,
+    list_shard_files,
+    resolve_uri,
+)
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
@@ -97,6 +104,12 @@ def list_snapshot_files(
                 if site is None or location.find_site(entry) in (site, EVERY_SITE):
                     files[entry] = file
     return {entry: files[entry] for entry in sorted(files)}
+
+
+def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:
+    """Return the file of a catalog's `entry`, without listing anything."""
+    [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
+    return describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version)
 
 
 def group_by_site(location: DataLocation, entries: Iterable[FileEntry]) -> dict[str, list[FileEntry]]:

@@ -33,6 +33,11 @@ class DataFile:
     format: FileFormat
 
     @property
+    def version(self) -> str:
+        """Changes whenever the file is written."""
+        return str(self.modification_time_ns or 0)
+
+    @property
     def is_local(self) -> bool:
         return isinstance(self.filesystem, fs.LocalFileSystem)
 
@@ -147,6 +152,15 @@ def find_files(uri: str) -> list[DataFile]:
     if not (files := _collect_files(filesystem, entry)):
         raise InputError(f"{path} has no .parquet, .arrow, .feather, .csv or .tsv file")
     return files
+
+
+def describe_file(directory_uri: str, path: str, size: int, version: str) -> DataFile:
+    """Return a file that was listed elsewhere, without any request. An empty `path` is `directory_uri` itself."""
+    if not path:
+        return find_files(directory_uri)[0]
+    filesystem, directory = resolve_uri(directory_uri)
+    file_format = parse_file_name(path.rpartition("/")[2])[1] or FileFormat.UNKNOWN
+    return DataFile(filesystem, f"{directory}/{path}", size, int(version), file_format)
 
 
 def list_directory_files(filesystem: fs.FileSystem, path: str) -> list[DataFile]:

@@ -6,8 +6,8 @@ MAX_ERROR_LENGTH = 2000
 """Of the cause that a worker reports for a file."""
 
 
-class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
-    """One data file. Copies on different machines have equal entries."""
+class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+    """One data file. Copies on different machines differ only in `version`."""
 
     age: int
     """The index of its snapshot in the window; 0 is the newest."""
@@ -17,18 +17,28 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, order=True):
     byte_count: int
     is_splittable: bool
     """A range of its rows can be read without reading the rows before it."""
+    version: str = ""
+    """With `byte_count`, the file's identity in one storage: `DataFile.version`."""
+    site: str = ""
+    """The only site that reads it, or "" for every site."""
 
 
-class Split(msgspec.Struct, frozen=True, array_like=True):
+class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Row range `part` of `part_count` nearly equal ranges of a file: the unit that is assigned, cached and counted."""
 
     file: FileEntry
     part: int = 0
     part_count: int = 1
+    packed_files: tuple[FileEntry, ...] = ()
+    """Further small files, whose rows follow those of `file`. `part_count` is then 1."""
+
+    @property
+    def files(self) -> tuple[FileEntry, ...]:
+        return self.file, *self.packed_files
 
     @property
     def byte_count(self) -> float:
-        return self.file.byte_count / self.part_count
+        return self.file.byte_count / self.part_count + sum(file.byte_count for file in self.packed_files)
 
 
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True):

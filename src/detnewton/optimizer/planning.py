@@ -220,7 +220,7 @@ def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
     for mask in responses.find_groups(frame).values():
         largest = np.argsort(-responses.weights * mask, kind="stable")[: math.ceil(mask.sum() / _WORKERS_PER_SENDER)]
         senders += [responses.workers[index] for index in largest]
-    return senders
+    return list(dict.fromkeys(senders))
 
 
 def _predict_targets(

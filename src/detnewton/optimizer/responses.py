@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 
 from detnewton.formats.reports import RoundKind
-from detnewton.numerics.moments import ColumnMoments
+from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.summation import sum_rows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.task import Contribution, ContributionLayout, Frame, RoundTask, Term, decode_moments
@@ -32,6 +32,10 @@ class RoundInputs(msgspec.Struct, frozen=True, eq=False):
     """The training rows that have been loaded. It affects the line search, but not the step."""
 
 
+def get_part_key(response: Response) -> tuple[str, int]:
+    return response.contribution.worker, response.contribution.part_number
+
+
 def add_terms(terms: np.ndarray) -> np.ndarray:
     """Combine rows of `Term` values."""
     total = sum_rows(terms)
@@ -40,13 +44,13 @@ def add_terms(terms: np.ndarray) -> np.ndarray:
 
 
 class Responses:
-    """Arrays have one row for each reporter of positive sample weight; the other reporters add nothing."""
+    """Arrays have one row for each part of positive sample weight; the other parts add nothing."""
 
     def __init__(self, task: RoundTask, inputs: RoundInputs) -> None:
         self.task = task
         self.inputs = inputs
         weighted = (response for response in inputs.responses if response.contribution.terms[Term.WEIGHT] > 0)
-        self._responses = sorted(weighted, key=lambda response: response.contribution.worker)
+        self._responses = sorted(weighted, key=get_part_key)
         self._contributions = [response.contribution for response in self._responses]
         self.workers = [contribution.worker for contribution in self._contributions]
         self.sites = np.array([response.site for response in self._responses], object)
@@ -70,11 +74,33 @@ class Responses:
         return {site: self.sites == site for site in sorted(set(self.sites))}
 
     @property
+    def with_curvature(self) -> "Responses":
+        """The parts that have whatever steps, Hessians and curvature floors the task asks for."""
+        return self._curvature_subset or self
+
+    @cached_property
+    def _curvature_subset(self) -> "Responses | None":
+        selected = [item for item in self._responses if self.task.needs_curvature(item.contribution.is_supplement)]
+        if len(selected) == len(self._responses):
+            return None
+        return Responses(self.task, msgspec.structs.replace(self.inputs, responses=selected))
+
+    @property
     def pools_every_split(self) -> bool:
         return self.task.kind is RoundKind.POOLED and not self.inputs.absent_splits
 
     def list_moments(self) -> list[ColumnMoments]:
         return list(self._moments)
+
+    def list_worker_moments(self) -> list[tuple[str, ColumnMoments]]:
+        """Return each worker's site and the moments of all its parts, in a starting round."""
+        parts = defaultdict(list)
+        for site, worker, moments in zip(self.sites, self.workers, self._moments, strict=True):
+            parts[site, worker].append(moments)
+        return [
+            (site, combine_moments(items, self.task.dimension - 1) if len(items) > 1 else items[0])
+            for (site, _), items in parts.items()
+        ]
 
     def sum_site_weights(self) -> dict[str, float]:
         """Return each site's weight, the absent splits' included."""
@@ -129,7 +155,7 @@ class Responses:
 
     def average_hessians(self, frame: Frame) -> dict[str, np.ndarray]:
         """Return the packed mean of the Hessians that each group sent."""
-        is_sender = np.array([self.task.expects_hessian(worker) for worker in self.workers], bool)
+        is_sender = np.array([self.task.expects_hessian(c.worker, c.is_supplement) for c in self._contributions], bool)
         means = {}
         for group, mask in self.find_groups(frame).items():
             sums = [total for site, total in sorted(self.inputs.hessian_sums.items()) if frame.get_group(site) == group]

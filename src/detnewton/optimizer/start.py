@@ -93,7 +93,8 @@ def build_frame(
     state: OptimizerState, reference: Reference | None, responses: Responses
 ) -> tuple[OptimizerState, Reference | None]:
     """Combine the starting round's moments. Return the state with its frame, and the reference if it still fits."""
-    parts = responses.list_moments()
+    worker_moments = responses.list_worker_moments()
+    parts = [part for _, part in worker_moments]
     moments = combine_moments(parts, len(state.feature_names))
     if not responses.inputs.absent_splits:
         check_classes(state.settings, moments)
@@ -106,7 +107,7 @@ def build_frame(
     groups, pooling_reason = [""], find_disparity(parts, penalty_variances, state.feature_names)
     if pooling_reason and len(set(responses.sites)) > 1:
         groups, parts_by_site = list(responses.sum_site_weights()), defaultdict(list)
-        for site, part in zip(responses.sites, parts, strict=True):
+        for site, part in worker_moments:
             parts_by_site[site].append(part)
         reasons = (find_disparity(item, penalty_variances, state.feature_names) for item in parts_by_site.values())
         pooling_reason = next(filter(None, reasons), "")
@@ -119,7 +120,7 @@ def build_frame(
         penalty=penalty,
         group_shares=dict.fromkeys(groups, 0.0),
         mean_curvature=mean_curvature,
-        worker_count=len(responses.workers),
+        worker_count=len(parts),
     )
     method = get_method(state.settings)
     if method.always_pools:

@@ -130,7 +130,7 @@ def _average_local_steps(
     model: CurvatureModel, local_steps: LocalSteps, group: str, exponent: float
 ) -> tuple[np.ndarray, np.ndarray]:
     """Return the determinant-weighted averages of one group's steps and of their targets, in the basis."""
-    responses, candidate = local_steps
+    responses, candidate = local_steps.responses.with_curvature, local_steps.candidate
     task, mask = responses.task, responses.find_groups(model.frame)[group]
     assert task.frame is not None
     weights = compute_weights(responses.weights[mask], responses.stack_log_determinants()[mask], exponent)

@@ -20,10 +20,10 @@ _MAX_MAGNITUDE = 1e250
 
 
 class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
-    """One worker's answer to one request, over the splits of one allocation."""
+    """One worker's sums over some splits, in answer to one request."""
 
     worker: str
-    allocation_number: int
+    part_number: int
     terms: np.ndarray
     """One row of `Term` for each of `RoundTask.points`, then for each pending point of which it owes a split."""
     moments: np.ndarray
@@ -34,6 +34,8 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """In a determinantal round, its local Newton step at each candidate, then the log-determinant of its estimate."""
     scores: np.ndarray
     """Validation statistics of each candidate and of the model in service."""
+    is_supplement: bool = False
+    """It is not its worker's first primary part, so it has no step, and no Hessian unless the round is pooled."""
 
     def get_arrays(self) -> tuple[np.ndarray, ...]:
         return self.terms, self.moments, self.curvature, self.steps, self.scores
@@ -129,8 +131,13 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     def points(self) -> list[np.ndarray]:
         return self.candidates if self.base is None else [*self.candidates, self.base]
 
-    def expects_hessian(self, worker: str) -> bool:
-        return self.kind in (RoundKind.POOLED, RoundKind.RENEWAL) or worker in self.hessian_senders
+    def needs_curvature(self, is_supplement: bool) -> bool:
+        """A pooled round must be able to give the Hessian of all rows, whichever parts cover them."""
+        return self.kind is RoundKind.POOLED or not is_supplement
+
+    def expects_hessian(self, worker: str, is_supplement: bool = False) -> bool:
+        is_sender = self.kind in (RoundKind.POOLED, RoundKind.RENEWAL) or worker in self.hessian_senders
+        return is_sender and self.needs_curvature(is_supplement)
 
 
 def encode_moments(moments: ColumnMoments) -> np.ndarray:
@@ -161,22 +168,23 @@ class ContributionLayout:
         """Return the indices of the pending points that lack one of `splits`."""
         return [index for index, missing in enumerate(self._missing_splits) if not missing.isdisjoint(splits)]
 
-    def compute_sizes(self, splits: Collection[int]) -> list[tuple[int, int]]:
+    def compute_sizes(self, splits: Collection[int], is_supplement: bool = False) -> list[tuple[int, int]]:
         """Return (length, bytes per value) for each of `Contribution.get_arrays`."""
         task, owed = self._task, self.find_owed_points(splits)
         has_moments = task.base is None or any(task.pending[index].is_start for index in owed)
         scored_count = len(task.candidates) + (task.current_point is not None)
+        has_steps = task.kind is RoundKind.DETERMINANTAL and not is_supplement
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
-            (len(CurvatureField) * task.is_hessian_new, 8),
-            ((len(task.candidates) * task.dimension + 1) * (task.kind is RoundKind.DETERMINANTAL), 8),
+            (len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement)), 8),
+            ((len(task.candidates) * task.dimension + 1) * has_steps, 8),
             (scored_count * task.score_bins.statistic_count * (task.score_center is not None), 4),
         ]
 
     def is_well_formed(self, contribution: Contribution, splits: Collection[int], weight_sum: float) -> bool:
         """`weight_sum` is the training weight that was reported for `splits`, after decay."""
         sizes = [(len(array), array.itemsize) for array in contribution.get_arrays()]
-        return sizes == self.compute_sizes(splits) and math.isclose(
+        return sizes == self.compute_sizes(splits, contribution.is_supplement) and math.isclose(
             contribution.terms[Term.WEIGHT], weight_sum, rel_tol=1e-9
         )

@@ -171,8 +171,9 @@ class _RoundUpdate:
             self._update_state(has_pooled=is_pooled, newton_point=newton_point)
             if self._method.uses_reference:
                 self._update_state(pairs=[])
-        if index is not None and is_pooled == self._decision.adopts_hessians and not self._is_beyond_precision:
-            certificate = convergence.build_certificate(self._responses, requested, self._model if is_pooled else None)
+        responses, is_usable = self._responses.with_curvature, index is not None and not self._is_beyond_precision
+        if is_usable and responses.workers and is_pooled == self._decision.adopts_hessians:
+            certificate = convergence.build_certificate(responses, requested, self._model if is_pooled else None)
         *older, newest = self._state.points
         if np.array_equal(task.hessian_point, newest.coefficients):
             newest = replace(newest, sums={g: s * (np.arange(len(s)) != Term.MOVEMENT) for g, s in newest.sums.items()})
@@ -342,8 +343,8 @@ class _RoundUpdate:
         return pairs
 
     def _choose_exponents(self, origin: Point) -> LocalSteps | None:
-        index, responses = self._decision.candidate, self._responses
-        if self._task.kind is not RoundKind.DETERMINANTAL or index is None:
+        index, responses = self._decision.candidate, self._responses.with_curvature
+        if self._task.kind is not RoundKind.DETERMINANTAL or index is None or not responses.workers:
             return None
         if not np.array_equal(self._task.candidates[index], origin.coefficients):
             return None

@@ -32,6 +32,7 @@ class WeightedRows:
     index: int
     rows: SplitRows
     decay: float
+    age: int = 0
 
 
 class _SliceResult(NamedTuple):
@@ -58,18 +59,23 @@ class WorkerStep:
         self,
         task: RoundTask,
         reference_blob: bytes | None,
-        allocation_number: int,
+        source_id: int,
         row_count: int,
         splits: Iterable[WeightedRows],
+        is_supplement: bool = False,
     ) -> tuple[Contribution, np.ndarray | None]:
-        """Return the contribution, and the packed Hessian sum if the task asks for it. `splits` is iterated once."""
+        """Return the contribution, and the packed Hessian sum if the task asks for it. `splits` is iterated once.
+
+        `source_id` becomes the part number, and is equal only for equal `splits`. A supplement needs its own instance.
+        """
         model = hessian_sum = None
-        if task.frame and (task.kind is not RoundKind.GRADIENT or task.is_hessian_new):
+        has_hessian = task.kind is not RoundKind.GRADIENT or task.is_hessian_new
+        if task.frame and has_hessian and task.needs_curvature(is_supplement):
             model = CurvatureModel(task.frame, decode_value(reference_blob, Reference) if reference_blob else None)
             assert task.hessian_point is not None
             key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, model.transform.tobytes())
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
-            source = (allocation_number, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
+            source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
             if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum)
@@ -88,12 +94,13 @@ class WorkerStep:
                 curvature = self._hessian.describe_curvature(model, group)
         contribution = Contribution(
             self._worker,
-            allocation_number,
+            source_id,
             terms.ravel(),
             encode_moments(moments) if moments else np.zeros(0),
             curvature,
             steps,
             compute_scores(task, validation),
+            is_supplement,
         )
         if model is None or not task.expects_hessian(self._worker):
             return contribution, None

@@ -175,6 +175,14 @@ class Rejection(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     detail: str = ""
 
 
+class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """The leader has accepted a part, which its worker then stops repeating."""
+
+    worker: str
+    tag: RoundTag
+    part_number: int
+
+
 WorkerMessage = Inventory | WorkerProgress | Submission
 
 

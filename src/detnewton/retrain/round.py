@@ -97,9 +97,9 @@ class Round:
         worker = self._readers.workers_by_name.get(contribution.worker)
         if worker is None or worker.inventory is None:
             return RejectionReason.NOT_ANNOUNCED
-        if not 0 < contribution.allocation_number <= len(worker.allocations):
+        if not 0 < contribution.part_number <= len(worker.allocations):
             return RejectionReason.STALE_ALLOCATION
-        splits = worker.allocations[contribution.allocation_number - 1]
+        splits = worker.allocations[contribution.part_number - 1]
         if not splits or not set(worker.splits).issuperset(splits):
             return RejectionReason.STALE_ALLOCATION
         if not self._readers.split_errors.keys().isdisjoint(splits):

@@ -215,7 +215,7 @@ def _check_coverage(stored, window, findings):
     """The rows are counted from the files, so two splits that share a row are detected whatever their indices."""
     summary, table = stored.record["summary"], stored.splits
     splits = (table[index] for _, indices, _ in stored.record["inputs"]["responses"] for index in indices)
-    row_counts = window.count_rows((file[0], file[1], part, part_count) for file, part, part_count in splits)
+    row_counts = window.count_rows((file[0], file[1], part, part_count) for file, part, part_count, *_ in splits)
     coverage, label = window.compute_coverage(row_counts), f"version {summary['version']}"
     findings.require(all(counts.max() <= 1 for counts in row_counts.values()), "P1", f"{label} counts a row twice")
     shards = sorted(name for name, counts in row_counts.items() if counts.all())

@@ -105,7 +105,7 @@ class ReplayedPoints:
         return sum(self.shares[group] * vectors[group] for group in vectors) / sum(map(self.shares.get, vectors))
 
     def _decode_response(self, response):
-        site, splits, (worker, _, values, moments, _, steps, _) = response
+        site, splits, (worker, _, values, moments, _, steps, *_) = response
         feature_count = len(self.origins)
         terms = convert_vector(values).reshape(-1, _GRADIENT_START + feature_count + 1)
         if self.task["frame"] is None:

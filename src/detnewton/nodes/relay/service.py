@@ -167,7 +167,7 @@ class Relay:
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
             state = self._workers[worker]
-            splits = state.splits if contribution.allocation_number == state.allocation_number else None
+            splits = state.splits if contribution.part_number == state.allocation_number else None
             answer = WorkerAnswer(contribution, submission.hessian, state.site, splits)
             reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()

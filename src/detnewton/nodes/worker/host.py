@@ -36,7 +36,7 @@ class ScanResult:
     hessian: np.ndarray | None
 
     def build_submission(self, allocation_number: int) -> Submission:
-        contribution = msgspec.structs.replace(self.contribution, allocation_number=allocation_number)
+        contribution = msgspec.structs.replace(self.contribution, part_number=allocation_number)
         return Submission(tag=self.tag, contributions=[contribution], hessian=self.hessian)
 
 
@@ -122,7 +122,7 @@ class SplitHost:
         half_life: float | None,
     ) -> ScanResult:
         def apply_row_weights(index: int, split: Split, rows: SplitRows) -> WeightedRows:
-            return WeightedRows(index, rows, compute_decay(split.file.age, half_life))
+            return WeightedRows(index, rows, compute_decay(split.file.age, half_life), split.file.age)
 
         task = decode_value(request.task, RoundTask)
         chunks = itertools.starmap(apply_row_weights, self.pipeline.read_scan(scan))

@@ -1,0 +1,26 @@
+"""What the leader knows of a retrain's snapshots before any worker has answered."""
+
+import msgspec
+
+from detnewton.formats.splits import ShardExpectation
+
+
+class Catalog(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    """One snapshot's shards and, where the leader can list them, their files with their versions. Every age is 0."""
+
+    snapshot: str
+    shards: list[ShardExpectation]
+    """Sorted by name, and their files by path."""
+    digest: str
+    """Changes with any file's path, size or version, and with the manifest."""
+    site_digests: dict[str, str] = {}
+    """By `FileEntry.site`: the listing digest of its files. A worker that finds the same reads the leader's storage."""
+
+
+class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    catalogs: list[Catalog]
+    """Newest first."""
+    feature_names: list[str] | None = None
+    """Of the newest snapshot, in file order. None if the leader could not read them, so that the workers must."""
+    row_group_byte_count: int = 0
+    """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""
