@@ -5,6 +5,8 @@ from typing import Self
 
 import msgspec
 
+MAX_LISTED_SHARD_COUNT = 1024
+
 
 class RoundKind(enum.StrEnum):
     DETERMINANTAL = "determinantal"
@@ -41,17 +43,17 @@ class MoveCause(enum.StrEnum):
     DISCONNECTED = "disconnected"
     SILENT = "silent"
     FAILED = "failed"
-    """The worker could not read the splits, or its contribution was invalid."""
+    """The worker sent an invalid contribution."""
     SLOW = "slow"
     """The worker was projected to finish well after its peers."""
 
 
 class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
-    """Splits that were taken from one worker at one time."""
+    """The backups of one worker's splits in one round."""
 
     round_number: int
     age_seconds: float
-    """The age of the retrain at the time of the move."""
+    """The age of the retrain when the first one started."""
     worker: str
     cause: MoveCause
     split_count: int
@@ -69,7 +71,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     reason: str
     """The recorded evidence for this round's kind."""
     shards: list[str]
-    """The shards that are counted in full."""
+    """The shards that are counted in full; at most `MAX_LISTED_SHARD_COUNT`, like `absent_shards`."""
     absent_shards: list[str]
     coverage: float
     """The smaller of the row share and the sample weight share, of the whole snapshot."""
@@ -80,7 +82,7 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     rejections: dict[str, int]
     contribution_bytes: int
     timings: dict[str, float]
-    """Seconds: `quorum` (request to minimum coverage) and `gather` (request to close)."""
+    """Seconds: from the request to the `median` worker's answer, to the `quorum`, and to the close (`gather`)."""
     slowest_shards: dict[str, float]
     """Response seconds of the slowest few workers of each site, by shard or, in a pool, by worker name."""
     worker_count: int = 0
@@ -91,7 +93,10 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     moves: list[SplitMove] = []
     """The last 100 of this round, oldest first."""
     reopen_count: int = 0
-    """How often the request was repeated, after splits had been moved or excluded."""
+    """How often the request was repeated, because the included splits had changed."""
+    unlisted_shard_count: int = 0
+    unlisted_absent_count: int = 0
+    """How many names `shards` and `absent_shards` omit."""
 
 
 class Metrics(msgspec.Struct, frozen=True, kw_only=True):
@@ -159,6 +164,8 @@ class Outcome(msgspec.Struct, frozen=True, kw_only=True):
     gate: GateReport | None = None
     shard_errors: dict[str, str] = {}
     """The cause for each of the model's `missing_shards`, or each shard that failed the retrain; at most 100."""
+    damaged_snapshots: dict[str, str] = {}
+    """The cause for each older snapshot without which the retrain could have continued."""
 
 
 class WorkerState(enum.StrEnum):

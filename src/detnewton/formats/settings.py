@@ -95,7 +95,9 @@ class TimingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     disconnect_grace_seconds: Annotated[float, Meta(ge=0)] = 5.0
     """Time after which a shard with no connected worker is declared missing."""
     straggler_timeout_seconds: Annotated[float, Meta(gt=0)] = 120.0
-    """Longest single wait for a connected but slow shard before it is declared missing."""
+    """Time after which data whose readers are all connected but silent is declared missing."""
+    minor_timeout_seconds: Annotated[float, Meta(gt=0)] = 10.0
+    """The same for data that is, in all, at most 2% of its snapshot's in its site."""
     deadline_seconds: Annotated[float, Meta(gt=0)] = 600.0
     """Retrain age after which slow shards are no longer awaited, as far as the minimum coverage allows."""
 

@@ -1,11 +1,11 @@
-"""The stored form of a retrain's split table, which is part of each checkpoint."""
+"""The stored form of a snapshot's splits, which checkpoints name by digest."""
 
 import msgspec
 
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
 
 
-class ShardRecord(msgspec.Struct, frozen=True, array_like=True):
+class ShardRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     age: int
     shard: str
     size: SplitSize
@@ -15,9 +15,15 @@ class ShardRecord(msgspec.Struct, frozen=True, array_like=True):
     """The leader listed its files. Otherwise the workers' inventories supply them."""
     lister: str = ""
     """The worker whose inventory, with the snapshot's marker, completed the list of its files."""
+    packed_shards: tuple[str, ...] = ()
+    """Further shards of one file each, which its only split packs. `size` includes theirs."""
+
+    @property
+    def names(self) -> tuple[str, ...]:
+        return self.shard, *self.packed_shards
 
 
-class SplitRecord(msgspec.Struct, frozen=True, array_like=True):
+class SplitRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     shard_index: int
     split: Split | None
     """None in a placeholder, which stands for the files of the shard that are not known yet."""
@@ -27,7 +33,7 @@ class SplitRecord(msgspec.Struct, frozen=True, array_like=True):
     site: str = ""
     """`worker` and `site` are those of the first load report, which is `summary`."""
     is_retired: bool = False
-    """A placeholder of a shard that is now complete, or a split of a file that has since grown."""
+    """Only in a table that a checkpoint holds itself: a record that a later one has replaced."""
 
 
 class StoredSplitTable(msgspec.Struct, frozen=True):

@@ -47,6 +47,11 @@ class ProfileSum:
         for name, counts in profile.category_counts.items():
             self._category_counts[name].update(counts)
 
+    def add_sum(self, other: "ProfileSum") -> None:
+        self._missing_columns |= other._missing_columns
+        for name, counts in other._category_counts.items():
+            self._category_counts[name].update(counts)
+
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
         indicator_count = len(self._missing_columns.intersection(column_names))

@@ -1,28 +1,15 @@
-"""The admission rule of one request (P1): exactly its tag, each worker once, each split once."""
+"""The admission rule of one request (P1): exactly its tag, each part once, one step for a worker, each split once."""
 
 from collections.abc import Callable
-from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.optimizer.responses import Response
+from detnewton.optimizer.responses import Response, get_part_key
 from detnewton.optimizer.task import Contribution, ContributionLayout, RoundTask, count_hessian_values, is_bounded
-from detnewton.retrain.messages import (
-    Rejection,
-    RejectionReason,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    reject_contribution,
-)
+from detnewton.retrain.messages import Part, RejectionReason, RoundRequest, RoundTag, Submission
 
-
-class Claim(NamedTuple):
-    """What a contribution covers, by the leader's own account of the allocation that it names."""
-
-    site: str
-    splits: list[int]
-    weight_sum: float
+Claim = tuple[str, float]
+"""By the leader's own account: the site of a part's worker, and the training weight of its splits."""
 
 
 def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
@@ -38,54 +25,68 @@ def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
 
 
 class Collector:
-    def __init__(self, request: RoundRequest, task: RoundTask) -> None:
+    def __init__(self, request: RoundRequest, task: RoundTask | None) -> None:
+        """`task` is None if the request asks for profiles."""
         self.request = request
-        self.responses: list[Response] = []
-        self.response_tags: list[RoundTag] = []
-        self.hessian_sums: dict[str, np.ndarray] = {}
+        self.tags: dict[tuple[str, int], RoundTag] = {}
+        """Of the accepted parts, by worker and part number."""
         self.covered_splits: set[int] = set()
-        self.workers: set[str] = set()
         self.byte_count = 0
         self.is_closed = False
         self._task = task
-        self._layout = ContributionLayout(task)
+        self._layout = ContributionLayout(task) if task else None
+        self._primary_parts: list[Response] = []
+        self._primary_splits: set[int] = set()
+        self._stepping_workers: set[str] = set()
+        self._backups: list[tuple[Response, np.ndarray | None]] = []
+        self._hessian_sums: dict[str, np.ndarray] = {}
 
     def add_submission(
-        self, submission: Submission, find_claim: Callable[[Contribution], Claim | RejectionReason]
-    ) -> list[Rejection]:
-        """Accept what is admissible, and return the rest's rejections."""
-        common_reason = compare_tags(submission.tag, self.request.tag) or self._check_hessian(submission.hessian)
-        accepted: list[Response] = []
-        rejections = []
-        for contribution in submission.contributions:
-            is_repeated = contribution.worker in self.workers
-            claim = common_reason or (RejectionReason.DUPLICATE_WORKER if is_repeated else find_claim(contribution))
-            reason = self._check_contribution(contribution, claim, submission) if isinstance(claim, Claim) else claim
-            if reason is not None:
-                rejections.append(reject_contribution(contribution, submission.tag, reason))
-            elif isinstance(claim, Claim):
-                accepted.append(Response(claim.site, claim.splits, contribution))
-                self.workers.add(contribution.worker)
-                self.covered_splits.update(claim.splits)
-        if submission.hessian is not None and (rejections or len({response.site for response in accepted}) > 1):
-            # The sum includes the Hessians of the rejected contributions, or of another site.
-            for response in accepted:
-                self.workers.remove(response.contribution.worker)
-                self.covered_splits.difference_update(response.splits)
-            reason = RejectionReason.OVERLAPPING_SUM
-            return rejections + [reject_contribution(item.contribution, submission.tag, reason) for item in accepted]
-        self._store_responses(accepted, submission)
-        return rejections
+        self, submission: Submission, find_claim: Callable[[str, Part], Claim | RejectionReason]
+    ) -> list[RejectionReason | None]:
+        """Accept what is admissible. Return, for each part, the reason if it is not."""
+        pairs, hessian = list(zip(submission.contributions, submission.parts, strict=True)), submission.hessian
+        if reason := compare_tags(submission.tag, self.request.tag) or self._check_hessian(hessian):
+            return [reason] * len(pairs)
+        reasons: list[RejectionReason | None] = []
+        for group in [[pair] for pair in pairs] if hessian is None else [pairs] * bool(pairs):
+            results = [self._check_part(*pair, hessian is not None, find_claim) for pair in group]
+            responses = [result for result in results if isinstance(result, Response)]
+            if len(responses) == len(group) and (len(group) == 1 or _may_be_summed(responses)):
+                self._store_responses(responses, group[0][1].is_backup, submission)
+                reasons += [None] * len(group)
+            else:
+                reasons += [RejectionReason.OVERLAPPING_SUM if isinstance(r, Response) else r for r in results]
+        return reasons
 
-    def _store_responses(self, responses: list[Response], submission: Submission) -> None:
-        self.responses += responses
-        self.response_tags += [submission.tag] * len(responses)
-        self.byte_count += sum(array.nbytes for response in responses for array in response.contribution.get_arrays())
-        if submission.hessian is not None and responses:
-            self.byte_count += submission.hessian.nbytes
-            if (site := responses[0].site) not in self.hessian_sums:
-                self.hessian_sums[site] = np.zeros(len(submission.hessian))
-            self.hessian_sums[site] += submission.hessian
+    def select_parts(self) -> tuple[list[Response], dict[str, np.ndarray]]:
+        """Close the request. Return every primary part, one backup for each split that they lack, and Hessian sums."""
+        self.is_closed, responses = True, list(self._primary_parts)
+        for response, hessian in self._backups:
+            if response.splits[0] not in self._primary_splits:
+                responses.append(response)
+                self._add_hessian(response.site, hessian)
+        return sorted(responses, key=get_part_key), dict(sorted(self._hessian_sums.items()))
+
+    def _store_responses(self, responses: list[Response], is_backup: bool, submission: Submission) -> None:
+        for response in responses:
+            self.tags[get_part_key(response)] = submission.tag
+            self.covered_splits.update(response.splits)
+            self.byte_count += sum(array.nbytes for array in response.contribution.get_arrays())
+        self.byte_count += 0 if submission.hessian is None else submission.hessian.nbytes
+        if is_backup:
+            self._backups.append((responses[0], submission.hessian))
+            return
+        self._primary_parts += responses
+        self._primary_splits.update(*(response.splits for response in responses))
+        self._stepping_workers.update(r.contribution.worker for r in responses if not r.contribution.is_supplement)
+        self._add_hessian(responses[0].site, submission.hessian)
+
+    def _add_hessian(self, site: str, hessian: np.ndarray | None) -> None:
+        if hessian is not None:
+            if site not in self._hessian_sums:
+                self._hessian_sums[site] = np.zeros(len(hessian))
+            self._hessian_sums[site] += hessian
 
     def _check_hessian(self, hessian: np.ndarray | None) -> RejectionReason | None:
         if self.is_closed:
@@ -96,12 +97,36 @@ class Collector:
             return RejectionReason.MALFORMED
         return None if is_bounded(hessian) else RejectionReason.NON_FINITE
 
-    def _check_contribution(self, item: Contribution, claim: Claim, submission: Submission) -> RejectionReason | None:
-        if not self.covered_splits.isdisjoint(claim.splits):
+    def _check_part(
+        self,
+        item: Contribution,
+        part: Part,
+        has_hessian: bool,
+        find_claim: Callable[[str, Part], Claim | RejectionReason],
+    ) -> Response | RejectionReason:
+        if (item.worker, item.part_number) in self.tags:
+            return RejectionReason.DUPLICATE_WORKER
+        if len(set(part.splits)) < len(part.splits) or (part.is_backup and not item.is_supplement):
+            return RejectionReason.MALFORMED
+        if isinstance(claim := find_claim(item.worker, part), RejectionReason):
+            return claim
+        if part.is_backup and not self.covered_splits.isdisjoint(part.splits):
             return RejectionReason.DUPLICATE_SHARD
+        is_second_step = not item.is_supplement and item.worker in self._stepping_workers
+        if is_second_step or not self._primary_splits.isdisjoint(part.splits):
+            return RejectionReason.STALE_ALLOCATION
         if not is_bounded(np.concatenate(item.get_arrays())):
             return RejectionReason.NON_FINITE
-        has_right_hessian = (submission.hessian is not None) == self._task.expects_hessian(item.worker)
-        if has_right_hessian and self._layout.is_well_formed(item, claim.splits, claim.weight_sum):
-            return None
-        return RejectionReason.MALFORMED
+        site, weight_sum = claim
+        if self._task and self._layout:
+            has_right_hessian = has_hessian == self._task.expects_hessian(item.worker, item.is_supplement)
+            if not (has_right_hessian and self._layout.is_well_formed(item, part.splits, weight_sum)):
+                return RejectionReason.MALFORMED
+        return Response(site, sorted(part.splits), item)
+
+
+def _may_be_summed(responses: list[Response]) -> bool:
+    splits = [index for response in responses for index in response.splits]
+    workers = {response.contribution.worker for response in responses if not response.contribution.is_supplement}
+    is_disjoint = len(set(splits)) == len(splits) and len(workers) == len(responses)
+    return is_disjoint and len({response.site for response in responses}) == 1

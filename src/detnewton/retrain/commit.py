@@ -1,64 +1,49 @@
 """From a closed round to the commit that records it."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property
+from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.reports import Outcome, RetrainState, RoundSummary
+from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
-from detnewton.optimizer.responses import RoundInputs
+from detnewton.optimizer.responses import RoundInputs, get_part_key
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.gate import evaluate_gate
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
-from detnewton.retrain.split_table import SplitTable
-
-
-class FrozenTable:
-    """A copy of the split table that a thread may read. Rounds share it while the table does not change."""
-
-    def __init__(self, table: SplitTable) -> None:
-        self.table = table.create_copy()
-
-    @cached_property
-    def blob(self) -> bytes:
-        return self.table.encode_blob()
-
-    @cached_property
-    def coverage(self) -> Coverage:
-        return Coverage(self.table)
+from detnewton.scheduler.split_table import SplitTable
 
 
 @dataclass(frozen=True, kw_only=True)
 class ClosedRound:
-    """Nothing that it refers to changes any more."""
-
     round: Round
     inputs: RoundInputs
-    frozen: FrozenTable
+    table: SplitTable
+    coverage: Coverage
     split_errors: dict[int, str]
     shard_errors: dict[str, str]
     worker_count: int
-    has_shared_files: bool
-    timings: dict[str, float]
-    rejection_counts: dict[str, int]
-    read_byte_counts: dict[str, int]
+    has_shared_files: Callable[[], bool]
+    summary_fields: dict[str, Any]
+    """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
     def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[Commit, Parent]:
         """`published` is this retrain's model if the round is its renewal. Raise InputError as `apply_round` does."""
         parent, collector = self.round.parent, self.round.collector
         update = apply_round(self.round.state, parent.reference, self.inputs)
+        table_blobs = [table.encode_blob() for table in self.table.tables]
         checkpoint = replace(
-            parent.checkpoint,
+            self.round.draft,
             optimizer=update.state,
-            split_table=self.frozen.blob,
-            included_splits=self.round.included_splits,
+            table_digests=[digest for digest, _ in table_blobs],
             split_errors=self.split_errors,
             worker_count=self.worker_count,
         )
@@ -75,9 +60,9 @@ class ClosedRound:
             spec_digest=compute_digest(spec_blob),
             parent_checkpoint_digest=parent.checkpoint_digest,
             checkpoint_digest=result.checkpoint_digest,
-            request=collector.request,
+            request=replace(collector.request, columns=b""),
             inputs=self.inputs,
-            response_tags=collector.response_tags,
+            response_tags=[collector.tags[get_part_key(response)] for response in self.inputs.responses],
             step=update.step,
             model=model,
             summary=self._build_summary(update, version),
@@ -85,12 +70,14 @@ class ClosedRound:
         )
         record_blob = encode_value(record)
         record_digest = compute_digest(record_blob)
-        blobs = {record_digest: record_blob, result.checkpoint_digest: checkpoint_blob}
+        blobs = {record_digest: record_blob, result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
         if reference_digest and update.reference_blob:
             blobs[reference_digest] = update.reference_blob
         if parent.checkpoint.optimizer.round_count == 0:
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
-        references = filter(None, (parent.checkpoint.optimizer.reference_digest, reference_digest))
+        references = filter(
+            None, (parent.checkpoint.optimizer.reference_digest, reference_digest, *parent.checkpoint.table_digests)
+        )
         commit = Commit(
             model=model,
             summary=record.summary,
@@ -108,8 +95,9 @@ class ClosedRound:
             if update.failure is None:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
+        included_splits = np.flatnonzero(self.round.is_included).tolist()
         report, baseline = evaluate_gate(
-            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline, self.has_shared_files
+            self.table, included_splits, update, checkpoint.gate_baseline, self.has_shared_files()
         )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
         if report and report.violations and update.state.settings.gate:
@@ -118,16 +106,16 @@ class ClosedRound:
         return replace(checkpoint, gate_baseline=baseline), outcome
 
     def _build_model(self, update: Update, version: int) -> Model:
-        checkpoint, table = self.round.parent.checkpoint, self.frozen.table
-        is_included = table.build_mask(self.round.included_splits)
+        checkpoint, table = self.round.parent.checkpoint, self.table
+        is_included = self.round.is_included
         return build_model(
             update,
             checkpoint.feature_names,
             version=version,
             snapshot=checkpoint.snapshots[0],
             older_snapshots=checkpoint.snapshots[1:],
-            coverage=self.frozen.coverage.compute_share(is_included),
-            missing_shards=list(table.group_by_name(table.columns.is_active & ~is_included)),
+            coverage=self.coverage.compute_share(is_included),
+            missing_shards=list(table.group_by_name(~is_included)),
             retrain_id=checkpoint.retrain_id,
             row_count=self.inputs.row_count,
             encoding=checkpoint.encoding,
@@ -135,9 +123,10 @@ class ClosedRound:
         )
 
     def _build_summary(self, update: Update, version: int) -> RoundSummary:
-        collector, table, plan = self.round.collector, self.frozen.table, self.round.state.plan
-        is_covered, tag = table.build_mask(collector.covered_splits), collector.request.tag
-        is_absent = table.find_shards(table.columns.is_active & ~is_covered)
+        collector, table, plan = self.round.collector, self.table, self.round.state.plan
+        is_covered, tag = self.round.is_included & ~table.build_mask(self.inputs.absent_splits), collector.request.tag
+        is_absent = table.find_shards(~is_covered)
+        shards, absent_shards = (table.list_shard_names(m, MAX_LISTED_SHARD_COUNT) for m in (~is_absent, is_absent))
         return RoundSummary(
             version=version,
             retrain_id=tag.retrain_id,
@@ -146,19 +135,16 @@ class ClosedRound:
             kind=plan.kind,
             uses_reference=collector.request.reference_digest is not None,
             reason=plan.reason,
-            shards=table.get_shard_names(~is_absent),
-            absent_shards=table.get_shard_names(is_absent),
-            coverage=self.frozen.coverage.compute_share(is_covered),
+            shards=shards,
+            absent_shards=absent_shards,
+            unlisted_shard_count=int(table.name_counts[~is_absent].sum()) - len(shards),
+            unlisted_absent_count=int(table.name_counts[is_absent].sum()) - len(absent_shards),
+            coverage=self.coverage.compute_share(is_covered),
             loss=convert_scalar(update.loss),
             gap_estimate=convert_scalar(update.gap_estimate),
             weights=update.weights,
-            rejections=self.rejection_counts,
             contribution_bytes=collector.byte_count,
-            timings=self.timings,
-            slowest_shards=self.round.find_slowest_workers(),
-            worker_count=len(self.inputs.responses),
-            read_byte_counts=self.read_byte_counts,
-            moved_split_count=self.round.moved_split_count,
-            moves=self.round.moves,
+            worker_count=len({response.contribution.worker for response in self.inputs.responses}),
             reopen_count=self.round.reopen_count,
+            **self.summary_fields,
         )

@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from detnewton.retrain.split_table import WEIGHT_TOLERANCE, SplitTable
+from detnewton.scheduler.snapshot_table import WEIGHT_TOLERANCE
+from detnewton.scheduler.split_table import SplitTable
 
 
 class Coverage:
@@ -13,12 +14,13 @@ class Coverage:
     """
 
     def __init__(self, table: SplitTable) -> None:
+        self.revision = table.revision
         self._table = table
-        columns, declared = table.columns, table.declared_sizes
-        self._is_unknown = np.isnan(columns.sizes)
-        self._sizes = np.where(self._is_unknown, 0.0, columns.sizes)
-        known = self._sum_by_shard(self._sizes, columns.is_active)
-        has_unknown = self._sum_by_shard(self._is_unknown, columns.is_active) > 0
+        declared = table.declared_sizes
+        self._is_unknown = np.isnan(table.sizes)
+        self._sizes = np.where(self._is_unknown, 0.0, table.sizes)
+        known = self._sum_by_shard(self._sizes, table.is_active)
+        has_unknown = self._sum_by_shard(self._is_unknown, table.is_active) > 0
         # A bound that the known splits already exceed is no bound.
         totals = np.where(has_unknown, np.where(declared >= known, declared, np.inf), known)
         is_short = known < declared * np.array([[1.0], [1 - WEIGHT_TOLERANCE]])
@@ -30,7 +32,7 @@ class Coverage:
 
     def compute_attainable_share(self, is_lost: np.ndarray) -> float:
         """Return the highest coverage that can be reached without the splits in `is_lost`."""
-        is_kept = self._table.columns.is_active & ~is_lost
+        is_kept = self._table.is_active & ~is_lost
         # The unknown part of a shard is attributed to its lost splits once all of its other splits are measured.
         is_settled = self._table.find_shards(is_lost) & (self._sum_by_shard(self._is_unknown, is_kept) == 0)
         remainders = self._totals - self._sum_by_shard(self._sizes, is_kept)
@@ -41,11 +43,17 @@ class Coverage:
             return 1.0
         return float(self._divide_by_totals(self._totals - lost).min())
 
+    def bound_size(self, mask: np.ndarray) -> np.ndarray:
+        """Return upper bounds on the row count and on the weight sum of the splits in `mask`."""
+        remainders = self._totals - self._sum_by_shard(self._sizes, ~mask)
+        has_unknown = self._sum_by_shard(self._is_unknown, mask) > 0
+        return np.asarray(np.where(has_unknown, remainders, self._sum_by_shard(self._sizes, mask)).sum(axis=1))
+
     def find_unbounded_shards(self) -> np.ndarray:
         return np.asarray(np.isinf(self._totals).any(axis=0))
 
     def _sum_by_shard(self, values: np.ndarray, mask: np.ndarray) -> np.ndarray:
-        shard_indices, shard_count = self._table.columns.shard_indices, len(self._table.shards)
+        shard_indices, shard_count = self._table.shard_indices, len(self._table.shards)
         return np.array([np.bincount(shard_indices, row * mask, shard_count) for row in values], float)
 
     def _divide_by_totals(self, parts: np.ndarray) -> np.ndarray:

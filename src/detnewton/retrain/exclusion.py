@@ -1,100 +1,128 @@
 """Which splits the objective omits. Only this retrain's evidence excludes one, and coverage (P3) overrides it."""
 
 import math
+from collections import defaultdict
 
 import numpy as np
 
 from detnewton.errors import InputError
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.formats.settings import TimingSettings
+from detnewton.retrain.availability import SplitStatus
 from detnewton.retrain.coverage import Coverage
-from detnewton.retrain.liveness import SplitStatus
-from detnewton.retrain.measuring import MeasurementQueue
-from detnewton.retrain.readers import Readers
+from detnewton.scheduler.scheduler import Scheduler
 
 _LISTED_ERROR_COUNT = 5
 _MAX_EXPLAINED_COUNT = 100
 """The causes are stored with the retrain in the replicated store, whose values must stay small."""
+_MINOR_SHARE = 0.02
+"""More of a site's data than this may be unusual, and is awaited for longer."""
 
 
 class InvalidDataError(InputError):
-    """Invalid splits put the minimum coverage out of reach."""
+    """Invalid splits end the retrain."""
 
-    def __init__(self, message: str, shard_errors: dict[str, str]) -> None:
+    def __init__(self, message: str, shard_errors: dict[str, str], damaged_snapshots: dict[str, str]) -> None:
         super().__init__(message)
-        self.shard_errors = shard_errors
+        self.outcome = Outcome(
+            state=RetrainState.FAILED,
+            reason=message,
+            is_input_error=True,
+            shard_errors=shard_errors,
+            damaged_snapshots=damaged_snapshots,
+        )
 
 
 class ExclusionPolicy:
-    """A file is excluded whole, and so is a shard that has workers of its own or lacks files."""
+    """A file is excluded whole, and so is a shard that has workers of its own."""
 
-    def __init__(self, readers: Readers, timing: TimingSettings, excluded_splits: set[int]) -> None:
+    def __init__(self, scheduler: Scheduler, timing: TimingSettings) -> None:
+        self.split_errors: dict[int, str] = {}
+        """Splits that are invalid whoever reads them."""
         self.invalid_splits: dict[int, str] = {}
+        self.lost_splits: set[int] = set()
         self.has_shortage = False
         """The splits that have a usable worker cannot reach the minimum coverage."""
-        self._readers = readers
-        self._table = readers.table
+        self._scheduler = scheduler
+        self._readers = scheduler.readers
+        self._table = scheduler.table
         self._timing = timing
         self._disconnect_grace = timing.disconnect_grace_seconds
-        self._lost_splits = excluded_splits
         self._overdue_splits: set[int] = set()
         self._readmitted_splits: set[int] = set()
-        self._unavailable_since = np.zeros(0)
+        self._unavailable_since, self._silent_since = np.full((2, len(self._table)), math.inf)
 
     def find_included(self) -> np.ndarray:
-        if not (excluded := self._lost_splits | self._overdue_splits | self.invalid_splits.keys()):
-            return self._table.columns.is_active.copy()
-        return np.asarray(self._table.columns.is_active & ~self._expand_mask(self._table.build_mask(excluded)))
+        return ~self._expand_mask(self._table.build_mask(self.lost_splits | self.invalid_splits.keys()))
 
-    def check_invalid_splits(self, coverage: Coverage, measurements: MeasurementQueue, now: float) -> None:
+    def update_invalid_splits(self) -> None:
+        shard_errors = {
+            i: error.message for i, error in self._table.find_shard_errors().items() if error.is_input_error
+        }
+        self.invalid_splits = shard_errors | self._readers.find_invalid_splits() | self.split_errors
+
+    def check_invalid_splits(self, coverage: Coverage, is_unmeasured: np.ndarray) -> None:
         """Raise `InvalidDataError`, unless a measurement may still show that the invalid splits are few enough."""
-        self.invalid_splits = self._readers.find_invalid_splits()
-        if not self.invalid_splits:
+        table, is_invalid = self._table, self._expand_mask(self._table.build_mask(self.invalid_splits))
+        damaged = {table.snapshots[age]: cause for i, cause in self.invalid_splits.items() if (age := table.get_age(i))}
+        may_continue = table.settings.minimum_coverage < 1 and not (damaged or is_invalid.all())
+        is_unbounded = (coverage.find_unbounded_shards() & table.find_shards(is_invalid)).any()
+        if may_continue and coverage.compute_attainable_share(is_invalid) >= table.settings.minimum_coverage:
             return
-        is_invalid = self._expand_mask(self._table.build_mask(self.invalid_splits))
-        measurements.add_splits(is_invalid, now)
-        minimum, is_unbounded = self._table.settings.minimum_coverage, coverage.find_unbounded_shards()
-        has_valid_splits = (self._table.columns.is_active & ~is_invalid).any()
-        if minimum < 1 and has_valid_splits:
-            if coverage.compute_attainable_share(is_invalid) >= minimum:
-                return
-            if measurements.has_unattempted(is_invalid) and (is_unbounded & self._table.find_shards(is_invalid)).any():
-                return
+        if may_continue and is_unbounded and (is_invalid & is_unmeasured).any():
+            return
         errors = self.explain_splits(is_invalid)
         message = "; ".join(list(dict.fromkeys(errors.values()))[:_LISTED_ERROR_COUNT])
-        if minimum < 1 and has_valid_splits and (is_unbounded & self._table.find_shards(is_invalid)).any():
+        if may_continue and is_unbounded:
             message += "; its size is unknown, so the coverage without it is too (see snapshots.max_shard_rows)"
-        raise InvalidDataError(message, errors)
+        raise InvalidDataError(message, errors, damaged)
 
     def exclude_unavailable(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
-        is_included, is_active = self.find_included(), self._table.columns.is_active
-        is_unavailable = is_included & (statuses == SplitStatus.UNAVAILABLE)
-        since = np.pad(self._unavailable_since, (0, len(statuses) - len(self._unavailable_since)), constant_values=now)
-        self._unavailable_since = np.where(is_unavailable, np.minimum(since, now), math.inf)
-        is_lost = is_unavailable | (is_active & ~is_included)
-        minimum = self._table.settings.minimum_coverage
-        self.has_shortage = (
-            bool(is_lost.any()) and coverage.compute_attainable_share(self._expand_mask(is_lost)) < minimum
-        )
-        if self.has_shortage:
-            # Every split is needed. Workers often return together, so the grace period starts when the shortage ends.
-            self._lost_splits, self._overdue_splits = set(), set()
-            self._unavailable_since[:] = math.inf
-        else:
-            self._lost_splits.update(np.flatnonzero(now >= self._unavailable_since + self._disconnect_grace).tolist())
+        is_unavailable = statuses == SplitStatus.UNAVAILABLE
+        is_lost, had_shortage = is_unavailable | ~self.find_included(), self.has_shortage
+        self.has_shortage = bool(is_lost.any()) and not self._is_dispensable(is_lost, coverage)
+        if had_shortage and not self.has_shortage:
+            self._unavailable_since[:] = math.inf  # Workers often return together, so the others get a new grace.
+        self._unavailable_since = np.where(is_unavailable, np.minimum(self._unavailable_since, now), math.inf)
+        evidence_times = np.full(len(statuses), now)
+        for index, failures in self._readers.failures.items():
+            if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.
+                evidence_times[index] = failures.last_time
+        is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
+        if not self.has_shortage:
+            self.lost_splits.update(np.flatnonzero(is_due).tolist())
+            return
+        self.lost_splits = set()
+        newest, *older = np.split(is_due, self._table.offsets[1:-1])
+        names = [name for name, flags in zip(self._table.snapshots[1:], older, strict=True) if flags.all()]
+        if names and not newest.all():
+            cause = "no worker has any of its files"
+            raise InvalidDataError(f"snapshot {names[0]!r}: {cause}", {}, dict.fromkeys(names, cause))
+
+    def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
+        since = np.minimum(self._silent_since, now - self._scheduler.clock.timeout)
+        self._silent_since = np.where(is_silent := statuses == SplitStatus.SILENT, since, math.inf)
+        is_due = now >= self._silent_since + self._timing.straggler_timeout_seconds
+        if (is_minor_due := now >= self._silent_since + self._timing.minor_timeout_seconds).any():
+            is_due |= is_minor_due & self._find_minor_splits(is_silent | ~self.find_included(), coverage)
+        self.exclude_overdue(is_due, coverage)
 
     def exclude_overdue(self, is_overdue: np.ndarray, coverage: Coverage) -> None:
-        is_lost = self._expand_mask(is_overdue | ~self.find_included())
-        if coverage.compute_attainable_share(is_lost) >= self._table.settings.minimum_coverage:
-            self._overdue_splits.update(np.flatnonzero(is_overdue).tolist())
+        if is_overdue.any() and self._is_dispensable(is_overdue | ~self.find_included(), coverage):
+            self._overdue_splits.update(indices := np.flatnonzero(is_overdue).tolist())
+            self.lost_splits.update(indices)
 
     def readmit_splits(self, is_needed: bool) -> None:
-        """Include the lost splits that have a reader again: once each, or whenever the coverage `is_needed`."""
-        candidates = self._lost_splits if is_needed else self._lost_splits - self._readmitted_splits
-        returned = {index for index in candidates if self._has_returned(index)}
-        self._lost_splits -= returned
+        """Include the lost splits that have a sound reader again: once each, or whenever the coverage `is_needed`."""
+        candidates = self.lost_splits if is_needed else self.lost_splits - self._readmitted_splits
+        returned = {
+            index
+            for index in candidates - self._table.find_shard_errors().keys()
+            if (is_needed or not self._readers.is_unreadable(index))
+            and any(w.is_responsive and (is_needed or not w.is_late) for w in self._readers.list_readers(index))
+        }
+        self.lost_splits -= returned
         self._readmitted_splits |= returned
-        if is_needed:
-            self._overdue_splits = set()
         if returned and 2 * self._disconnect_grace <= self._timing.straggler_timeout_seconds:
             # The grace period was too short, and each change of the included splits may restart the optimizer.
             self._disconnect_grace *= 2
@@ -107,27 +135,44 @@ class ExclusionPolicy:
         """Return a cause for each name that `SplitTable.group_by_name` gives to `mask`, up to a limit."""
         causes = {}
         for name, indices in list(self._table.group_by_name(mask).items())[:_MAX_EXPLAINED_COUNT]:
-            errors = (self.invalid_splits.get(index) or self._readers.find_error(index) for index in indices)
             default = "no connected worker could read it"
             if not self._overdue_splits.isdisjoint(indices):
-                default = "its only worker was silent for straggler_timeout_seconds, or could not meet the deadline"
-            causes[name] = next(filter(None, errors), f"shard {name!r}: {default}")
+                default = "its readers were silent beyond the timeout, or could not meet the deadline"
+            causes[name] = next(filter(None, map(self.find_error, indices)), f"shard {name!r}: {default}")
         return causes
 
-    def _has_returned(self, index: int) -> bool:
-        record = self._table.records[index]
-        if record.split is not None:
-            return self._readers.has_reader(index)
-        siblings = (i for i in self._table.shard_splits[record.shard_index] if self._table.records[i].split)
-        return any(self._table.records[i].summary is None and self._readers.has_reader(i) for i in siblings)
+    def find_error(self, index: int) -> str | None:
+        table = self._table
+        shard_error = table.tables[table.get_age(index)].shard_errors.get(table.records[index].shard_index)
+        return self.invalid_splits.get(index) or (
+            shard_error.message if shard_error else self._readers.find_error(index)
+        )
+
+    def _is_dispensable(self, is_lost: np.ndarray, coverage: Coverage) -> bool:
+        minimum = self._table.settings.minimum_coverage
+        return minimum < 1 and coverage.compute_attainable_share(self._expand_mask(is_lost)) >= minimum
+
+    def _find_minor_splits(self, is_lost: np.ndarray, coverage: Coverage) -> np.ndarray:
+        """Return those of `is_lost` that are, in all, a minor share of their snapshot in each site that may have them."""
+        table, is_minor = self._table, is_lost.copy()
+        unlisted = [worker for worker in self._scheduler.workers.values() if worker.inventory is None]
+        groups = defaultdict(list)
+        for index in np.flatnonzero(is_lost).tolist():
+            readers = [worker for volume in self._readers.get_volumes(index) for worker in volume.workers]
+            for site in {worker.site for worker in readers or unlisted}:
+                groups[table.get_age(index), site].append(index)
+        sites, ages = np.array([record.site for record in table.records], object), table.ages[table.shard_indices]
+        for (age, site), indices in groups.items():
+            others = np.nansum(table.sizes[:, (sites == site) & (ages == age) & ~is_lost], axis=1)
+            is_minor[indices] &= all(coverage.bound_size(table.build_mask(indices)) * (1 / _MINOR_SHARE - 1) <= others)
+        return is_minor
 
     def _expand_mask(self, mask: np.ndarray) -> np.ndarray:
-        table, columns = self._table, self._table.columns
-        mask = mask & columns.is_active
-        is_whole = table.find_shards(mask & columns.is_placeholder)
-        is_whole[list(self._readers.shard_workers)] = True
-        has_excluded_split = np.bincount(columns.file_indices[mask], minlength=len(mask)) > 0
-        is_excluded = (
-            has_excluded_split[columns.file_indices] | (is_whole & table.find_shards(mask))[columns.shard_indices]
-        )
-        return np.asarray(is_excluded & columns.is_active)
+        table, expanded, is_whole = self._table, mask.copy(), np.zeros(len(self._table.shards), bool)
+        for index in np.flatnonzero(mask & ~table.is_placeholder).tolist():
+            split = table.get_split(index)
+            if split.part_count > 1:
+                expanded[index - split.part : index - split.part + split.part_count] = True
+            if any(volume.workers[0].shard for volume in self._readers.get_volumes(index) if not volume.is_shared):
+                is_whole[table.shard_indices[index]] = True
+        return np.asarray(expanded | is_whole[table.shard_indices])

@@ -23,7 +23,7 @@ from detnewton.numerics.metrics import (
 )
 from detnewton.numerics.summation import sum_rows
 from detnewton.optimizer.result import Convergence
-from detnewton.retrain.split_table import SplitTable
+from detnewton.scheduler.split_table import SplitTable
 
 _SIGNIFICANT_DEVIATION_COUNT = 4.0
 _MAX_CLICK_RATIO = 4.0
@@ -57,7 +57,7 @@ def evaluate_gate(
     """
     settings, sampling_rate = table.settings, table.settings.negative_sampling_rate
     sample, site_samples = _summarize_samples(table, included_splits)
-    newest_splits = [index for index in included_splits if table.ages[table.records[index].shard_index] == 0]
+    newest_splits = [index for index in included_splits if index < table.offsets[1]]
     newest, newest_by_site = _summarize_samples(table, newest_splits)
     if has_shared_files:
         newest_by_site = {}
@@ -115,9 +115,9 @@ def evaluate_gate(
 
 
 def _summarize_samples(table: SplitTable, included_splits: list[int]) -> tuple[_Sample, dict[str, _Sample]]:
-    terms_by_site, decays = defaultdict(list), table.decays.tolist()
-    for record in (table.records[index] for index in included_splits):
-        if (summary := record.summary) and (decay := decays[record.shard_index]) * summary.training_weight_sum > 0:
+    terms_by_site, decays = defaultdict(list), table.decays[table.shard_indices].tolist()
+    for record, decay in ((table.records[index], decays[index]) for index in included_splits):
+        if (summary := record.summary) and decay * summary.training_weight_sum > 0:
             weights = decay * summary.training_weight_sum, decay * summary.click_weight_sum
             terms_by_site[record.site].append((*weights, decay**2 * summary.squared_weight_sum))
     if not terms_by_site:

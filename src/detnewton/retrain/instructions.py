@@ -3,8 +3,10 @@
 import msgspec
 
 from detnewton.formats.reports import Outcome, RoundSummary
+from detnewton.formats.splits import Split
 from detnewton.model import Model
-from detnewton.retrain.messages import Allocation, RoundRequest
+from detnewton.retrain.messages import Acknowledgement, Rejection, RoundRequest
+from detnewton.scheduler.messages import Allocation
 
 
 class Allocate(msgspec.Struct, frozen=True):
@@ -20,6 +22,19 @@ class Broadcast(msgspec.Struct, frozen=True):
     reference_blob: bytes | None
 
 
+class Reply(msgspec.Struct, frozen=True):
+    """Send each reply to its worker."""
+
+    replies: list[Acknowledgement | Rejection]
+
+
+class Measure(msgspec.Struct, frozen=True):
+    """Read the sizes of splits that no worker has loaded. Pass a result for each, known or not, to `set_split_sizes`."""
+
+    splits: dict[int, tuple[str, Split]]
+    """By key, with their snapshots."""
+
+
 class CloseRound(msgspec.Struct, frozen=True):
     """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
 
@@ -30,7 +45,7 @@ class Finish(msgspec.Struct, frozen=True):
     outcome: Outcome
 
 
-Instruction = Allocate | Broadcast | CloseRound | Finish
+Instruction = Allocate | Broadcast | Reply | Measure | CloseRound | Finish
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):

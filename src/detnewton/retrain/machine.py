@@ -1,188 +1,148 @@
 """The retrain state machine: events in, instructions out.
 
-    LISTING -> (profiles) -> OPEN -> CLOSED -> (commit confirmed) -> READY -> OPEN -> ... -> (renewal) -> FINISHED
+    inventories -> plan -> (profiles) -> round -> commit -> round -> ... -> (renewal) -> finished
 
-`Readers` tracks who can read each split, and `RoundSupervisor` runs each round. `Collector` enforces P1, `Coverage`
-enforces P3, and the optimizer computes the step. This module only sequences them.
+A plan is a split table with its `Supervisor`. It is replaced only if the files turn out to be others, which starts the
+optimizer again at its best point. The optimizer computes each step. This module only sequences them.
 """
 
-import enum
 import math
+from collections import deque
+from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.codec import encode_value
+from detnewton.formats.catalog import Window
+from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.gate_baseline import decode_baseline
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
-from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
+from detnewton.formats.splits import SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
-from detnewton.retrain.commit import ClosedRound, FrozenTable
+from detnewton.retrain.commit import ClosedRound
 from detnewton.retrain.exclusion import InvalidDataError
-from detnewton.retrain.instructions import CloseRound, Commit, Finish, Instruction
-from detnewton.retrain.messages import (
-    PROGRESS_INTERVAL_SECONDS,
-    Assignment,
-    Inventory,
-    Rejection,
-    RejectionReason,
-    Submission,
-    WorkerIdentity,
-    WorkerMessage,
-    WorkerProgress,
-    reject_contribution,
-)
-from detnewton.retrain.profiling import ProfileCollector
-from detnewton.retrain.readers import Readers
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Commit, Finish, Instruction, Measure, Reply
+from detnewton.retrain.inventories import choose_feature_names
+from detnewton.retrain.members import Members
+from detnewton.retrain.messages import Assignment
+from detnewton.retrain.profiling import ProfileRound
 from detnewton.retrain.records import Checkpoint, Parent
 from detnewton.retrain.round import Round
-from detnewton.retrain.split_table import SplitTable
-from detnewton.retrain.supervisor import RoundSupervisor
-from detnewton.retrain.waiting import InventoryWait, Verdict
+from detnewton.retrain.supervisor import Assessment, Supervisor
+from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
+from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.scheduler import Scheduler
+from detnewton.scheduler.split_table import SplitTable
 
-_CHECK_SECONDS = 0.01
-_CHECK_SECONDS_PER_ITEM = 2e-6
-"""The interval between checks grows with their cost, in which a worker counts like 15 splits."""
+_STEP_SECONDS = 0.01
+_STEP_SECONDS_PER_WORKER = 2e-5
+_CHECK_SECONDS_PER_SPLIT = 5e-6
+"""The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
+_REPORTS_PER_SECOND = 4000
+_RENEWAL_SECONDS = 10.0
 
 
-class _Phase(enum.Enum):
-    LISTING = enum.auto()
-    READY = enum.auto()
-    OPEN = enum.auto()
-    CLOSED = enum.auto()
-    FINISHED = enum.auto()
+@dataclass(frozen=True, kw_only=True)
+class RetrainStart:
+    """What a retrain starts or resumes from. A checkpoint that cannot be read is ignored."""
+
+    retrain_id: str
+    spec: RetrainSpec
+    window: Window
+    epoch: int
+    age_seconds: float = 0.0
+    attempt: int = 1
+    published_model: Model | None = None
+    initial_model: Model | None = None
+    """Overrides `published_model` as the warm start."""
+    checkpoint: bytes | None = None
+    table_blobs: Mapping[str, bytes] = field(default_factory=dict)
+    """Those that `checkpoint` names. Without them, the splits are planned again."""
+    previous_checkpoint: bytes | None = None
+    """The last published retrain's."""
+    reference_blob: bytes | None = None
+    """The one that `checkpoint`, or else `previous_checkpoint`, names."""
 
 
 class RetrainMachine:
-    """One retrain under one leader epoch. `now` is monotonic seconds. Not thread-safe, except as `build_commit` says.
+    """One retrain under one leader epoch. `now` is monotonic seconds. Not thread-safe.
 
-    Call `poll` until it returns None after every batch of events, and at least every 50 ms. It is mostly free.
+    Pass the workers' events to `members`. Call `poll` until it returns None after each batch, and at least every 50 ms.
     """
 
     def __init__(
-        self,
-        spec: RetrainSpec,
-        timing: TimingSettings,
-        *,
-        retrain_id: str,
-        snapshots: list[str],
-        shards: list[ShardExpectation],
-        site_files: dict[str, list[FileEntry]],
-        listing_digests: dict[str, str],
-        epoch: int,
-        now: float,
-        age_seconds: float = 0.0,
-        attempt: int = 1,
-        published_model: Model | None = None,
-        initial_model: Model | None = None,
-        checkpoint: bytes | None = None,
-        previous_checkpoint: bytes | None = None,
-        reference_blob: bytes | None = None,
+        self, start: RetrainStart, timing: TimingSettings, planner: Planner, worker_count: int, now: float
     ) -> None:
-        """Start a retrain, or resume it from `checkpoint`, whose split table then replaces `shards`.
-
-        `site_files` is what `Inventory.files = None` stands for, with the keys of `listing_digests`. `initial_model`
-        overrides `published_model` as the warm start. `previous_checkpoint` is the last published retrain's.
-        `reference_blob` is the one that `checkpoint`, or else `previous_checkpoint`, names. A checkpoint that cannot
-        be read is ignored.
-        """
-        self._spec = spec
-        self._attempt = attempt
+        settings, catalogs = start.spec.settings, start.window.catalogs
+        self._start = start
         self._timing = timing
-        self._published_model = published_model
-        self._initial_model = initial_model or (published_model if spec.settings.warm_start else None)
-        self._previous_checkpoint = previous_checkpoint
-        self._reference_blob = reference_blob
-        self._parent = _load_parent(checkpoint, reference_blob)
-        resumed = self._parent.checkpoint if self._parent else None
-        self._table = resumed.decode_table() if resumed else SplitTable.create(shards, snapshots, spec.settings)
+        self._planner = planner
+        self._deadline = now - start.age_seconds + timing.deadline_seconds
+        self._parent = _load_parent(start.checkpoint, start.reference_blob)
         self.assignment = Assignment(
-            retrain_id=retrain_id,
-            epoch=epoch,
-            snapshots=self._table.snapshots,
-            data_settings=spec.settings.get_data_settings(),
-            half_life=spec.settings.half_life,
-            listing_digests=listing_digests,
-            needs_fingerprints=any(shard.fingerprint for shard in self._table.shards if shard.age == 0),
+            retrain_id=start.retrain_id,
+            epoch=start.epoch,
+            snapshots=[catalog.snapshot for catalog in catalogs],
+            data_settings=settings.get_data_settings(),
+            half_life=settings.half_life,
+            number=planner.start_retrain(),
+            site_digests=[c.site_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
+            needs_feature_names=self._parent is None and start.window.feature_names is None,
+            report_seconds=max(PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
         )
-        self._readers = Readers(self._table, site_files, resumed.split_errors if resumed else {})
-        active_splits = set(np.flatnonzero(self._table.columns.is_active).tolist())
-        excluded_splits = active_splits.difference(resumed.included_splits) if resumed else set()
-        self._supervisor = RoundSupervisor(
-            self._readers, timing, excluded_splits=excluded_splits, epoch=epoch, submit_time=now - age_seconds, now=now
-        )
-        self._instructions = self._supervisor.instructions
-        self._inventory_wait = InventoryWait(self._readers, timing, resumed.worker_count if resumed else 0, now)
-        self._phase = _Phase.LISTING
-        self._profiles: ProfileCollector | None = None
+        self.members = Members(self.assignment, planner, timing, now - start.age_seconds, now)
+        self._instructions: deque[Instruction] = deque()
+        self._unpacked_paths: set[str] = set()
+        self._round: Round | None = None
+        """None between rounds."""
+        self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
+        """Set from the close of a round until its commit is confirmed."""
         self._built: tuple[Commit, Parent] | None = None
         self._final_commit: Commit | None = None
-        self._progress: Progress | None = None
-        self._check_time = self._poll_time = -math.inf
+        self._is_over = False
+        self._measured_sizes: dict[int, SplitSize] = {}
+        self._step_time = self._check_time = -math.inf
 
     @property
     def is_finished(self) -> bool:
-        return self._phase is _Phase.FINISHED and not self._instructions
-
-    def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
-        worker = self._readers.register_worker(identity)
-        worker.set_connected(True, now)
-        self._supervisor.allocator.refresh_worker(worker)
-        self._inventory_wait.record_connection(worker, is_late=self._poll_time > -math.inf, now=now)
-
-    def disconnect_worker(self, name: str, now: float) -> None:
-        if worker := self._readers.workers_by_name.get(name):
-            worker.set_connected(False, now)
-            self._supervisor.allocator.refresh_worker(worker)
-            self._inventory_wait.awaited_workers.discard(worker)
-
-    def handle_message(self, message: WorkerMessage, now: float) -> list[Rejection]:
-        if isinstance(message, Submission):
-            rejections = self._handle_submission(message, now)
-        else:
-            reason = self._handle_report(message, now)
-            rejections = [Rejection(reason=reason, worker=message.worker)] if reason else []
-        for rejection in rejections:
-            self._supervisor.reporter.rejection_counts[rejection.reason.value] += 1
-        return rejections
+        return self._is_over and not self._instructions
 
     def poll(self, now: float) -> Instruction | None:
-        self._poll_time = now
-        if not self._instructions and now >= self._check_time and self._phase not in (_Phase.CLOSED, _Phase.FINISHED):
-            interval = _CHECK_SECONDS + _CHECK_SECONDS_PER_ITEM * (len(self._table) + 15 * len(self._readers.workers))
-            self._check_time, self._progress = now + min(interval, PROGRESS_INTERVAL_SECONDS), None
-            try:
-                self._advance_retrain(now)
-            except InputError as error:
-                errors = error.shard_errors if isinstance(error, InvalidDataError) else {}
-                state = RetrainState.FAILED
-                self._finish_retrain(Outcome(state=state, reason=str(error), is_input_error=True, shard_errors=errors))
+        members = self.members
+        if not self._instructions:
+            if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
+                self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
+                self._check_time = -math.inf if members.is_urgent else self._check_time
+                members.is_urgent, members.has_started = False, True
+                try:
+                    self._advance_retrain(now)
+                except InputError as error:
+                    cause = error if isinstance(error, InvalidDataError) else InvalidDataError(str(error), {}, {})
+                    self._finish_retrain(cause.outcome)
+            self._send_allocations()
+            if replies := members.take_replies():
+                self._instructions.append(Reply(replies))
         return self._instructions.popleft() if self._instructions else None
 
-    def list_unmeasured_splits(self, now: float) -> dict[int, Split]:
-        """Return the splits whose sizes are needed. Pass a result for each, known or not, to `set_split_sizes`."""
-        return self._supervisor.measurements.take_splits()
-
     def set_split_sizes(self, sizes: dict[int, SplitSize]) -> None:
-        self._supervisor.measurements.set_sizes(sizes, self._poll_time)
+        """Answer a `Measure` instruction."""
+        self._measured_sizes |= sizes
 
     def build_commit(self, version: int) -> Commit:
-        """Combine the closed round into `version`. May run in a thread while the other methods are called.
-
-        Raise InputError if the data has no unique optimum; the retrain has then failed.
-        """
-        assert self._phase is _Phase.CLOSED and self._closed is not None, f"no closed round in phase {self._phase}"
+        """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
+        assert self._closed is not None, "no round is closed"
         published = self._final_commit.model if self._final_commit else None
-        self._built = self._closed.build_commit(self._spec, version, published)
+        self._built = self._closed.build_commit(self._start.spec, version, published)
         return self._built[0]
 
-    def confirm_commit(self, now: float) -> None:
+    def confirm_commit(self) -> None:
         """Continue from the last built commit. After a published one, the renewal may follow.
 
         The next round may open while that commit is being saved, but must not be built until it is saved.
@@ -190,160 +150,195 @@ class RetrainMachine:
         """
         assert self._built is not None, "no commit has been built"
         (commit, self._parent), self._built = self._built, None
-        is_last = self._final_commit is not None
+        self._is_over = self._final_commit is not None
         if commit.outcome is not None:
             self._final_commit = commit
-            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._spec.publish
-            is_last = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
-        self._phase, self._check_time = _Phase.FINISHED if is_last else _Phase.READY, now
-        self._progress = None
+            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
+            self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
+        self._round, self._closed, self.members.is_urgent = None, None, True
 
     def get_progress(self, now: float) -> Progress:
-        """Return the state as of the last check."""
-        if self._progress is None:
-            supervisor, is_waiting = self._supervisor, self._phase in (_Phase.LISTING, _Phase.OPEN)
-            coverage = supervisor.get_coverage()
-            self._progress = supervisor.reporter.build_progress(supervisor.round, coverage, is_waiting, now)
-            if self._profiles is not None:
-                self._progress = self._profiles.describe_progress(self._progress)
-        return self._progress
-
-    def _handle_report(self, message: Inventory | WorkerProgress, now: float) -> RejectionReason | None:
-        if message.retrain_id != self.assignment.retrain_id:
-            return RejectionReason.WRONG_RETRAIN
-        worker = self._readers.workers_by_name.get(message.worker)
-        if worker is None or not worker.is_connected:
-            return None
-        worker.record_message(now)
-        if isinstance(message, WorkerProgress):
-            if message.epoch != self.assignment.epoch:
-                return RejectionReason.WRONG_EPOCH
-            self._supervisor.add_report(worker, message, now)
-            if self._profiles is not None:
-                self._profiles.add_report(worker, message, now)
-            return None
-        if reason := self._readers.add_inventory(worker, message):
-            return reason
-        self._supervisor.allocator.refresh_worker(worker)
-        if self._phase is _Phase.LISTING and self._inventory_wait.record_inventory(worker):
-            self._check_time = now
-        return None
-
-    def _handle_submission(self, submission: Submission, now: float) -> list[Rejection]:
-        for contribution in submission.contributions:
-            if worker := self._readers.workers_by_name.get(contribution.worker):
-                worker.record_message(now)
-        if (current := self._supervisor.round) is None:
-            reason = RejectionReason.WRONG_ROUND
-            if submission.tag.retrain_id != self.assignment.retrain_id:
-                reason = RejectionReason.WRONG_RETRAIN
-            elif submission.tag.epoch != self.assignment.epoch:
-                reason = RejectionReason.WRONG_EPOCH
-            return [reject_contribution(item, submission.tag, reason) for item in submission.contributions]
-        old_count = len(current.collector.covered_splits)
-        rejections = self._supervisor.add_submission(current, submission, now)
-        if old_count < self._supervisor.allocator.get_split_count() <= len(current.collector.covered_splits):
-            self._check_time = now
-        return rejections
+        return self.members.reporter.build_progress(self.members.supervisor, self._assessment, now)
 
     def _advance_retrain(self, now: float) -> None:
-        supervisor, current = self._supervisor, self._supervisor.round
-        if self._final_commit is None:
-            supervisor.exclusion.check_invalid_splits(supervisor.get_coverage(), supervisor.measurements, now)
-        if self._phase is _Phase.LISTING and not self._finish_listing(now):
+        members = self.members
+        is_planning = members.needs_plan and self._final_commit is None
+        if is_planning and members.inventory_wait.is_over(members.workers.values(), now):
+            self._plan_splits(now)
             return
-        if self._phase is not _Phase.OPEN or current is None:
-            assert self._parent is not None
-            supervisor.open_round(self._parent, self._final_commit is not None, now)
-            self._phase = _Phase.OPEN
-        elif self._final_commit is None:
-            if supervisor.check_round(current, now):
-                self._close_round(current, now)
-        else:
-            assert self._closed is not None and self._final_commit.outcome is not None
-            verdict = supervisor.check_renewal(current, self._closed.frozen, now)
-            if verdict is Verdict.CLOSE:
-                self._close_round(current, now)
-            elif verdict is Verdict.ABANDON:
-                self._finish_retrain(self._final_commit.outcome)
+        if (supervisor := members.supervisor) is None or supervisor.collector is None:
+            return
+        if supervisor.collector.is_closed:
+            self._open_round(supervisor, now)
+            return
+        supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
+        if now < self._check_time:
+            return
+        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), PROGRESS_INTERVAL_SECONDS)
+        if self._final_commit is not None:
+            self._check_renewal(supervisor, self._final_commit, now)
+            return
+        supervisor.set_split_sizes(self._measured_sizes, now)
+        self._measured_sizes = {}
+        supervisor.exclusion.update_invalid_splits()
+        if self._discard_tables(supervisor):
+            self._plan_splits(now)
+            return
+        self._assessment = supervisor.assess_request(now)
+        if members.profiles and (encoding := members.profiles.collect_encoding(self._assessment, self._timing, now)):
+            self._parent = self._create_parent(encoding.list_feature_names(), encoding)
+            self._plan_splits(now)
+        elif self._round and not is_planning:
+            self._check_round(supervisor, self._round, self._assessment, now)
 
-    def _finish_listing(self, now: float) -> bool:
-        if self._profiles is not None:
-            return self._finish_profiling(self._profiles, now)
-        self._readers.check_pool_errors()
-        if not self._inventory_wait.is_over(now):
-            return False
-        is_resumed = self._parent is not None
-        if not is_resumed:
-            if (feature_names := self._readers.choose_feature_names()) is None:
-                return False
-            if self._spec.settings.needs_encoding:
-                self._profiles = ProfileCollector(
-                    self._readers, self._supervisor, self.assignment, self._timing, feature_names, now
-                )
-            else:
-                self._parent = self._create_parent(feature_names)
-        self._supervisor.allocator.assign_files(may_divide=not is_resumed)
-        return self._profiles is None
+    def _discard_tables(self, supervisor: Supervisor) -> bool:
+        """Return whether a table is outdated, or has packed a file that is to be excluded with others."""
+        table, exclusion, snapshots = supervisor.table, supervisor.exclusion, supervisor.outdated_snapshots
+        for index in exclusion.invalid_splits.keys() | (
+            exclusion.lost_splits & supervisor.scheduler.readers.failures.keys()
+        ):
+            if (split := table.records[index].split) and split.packed_files:
+                self._unpacked_paths.update(file.path for file in split.files)
+                snapshots.add(table.snapshots[table.get_age(index)])
+        for snapshot in snapshots:
+            self._planner.forget_snapshot(snapshot)
+        return bool(snapshots)
 
-    def _finish_profiling(self, profiles: ProfileCollector, now: float) -> bool:
-        if (encoding := profiles.collect_encoding(now)) is None:
-            return False
-        self._initial_model = self._initial_model and self._initial_model.change_encoding(encoding)
-        self._published_model = self._published_model and self._published_model.change_encoding(encoding)
-        self._parent, self._profiles = self._create_parent(encoding.list_feature_names(), encoding), None
-        return True
+    def _plan_splits(self, now: float) -> None:
+        members, workers, previous = self.members, self.members.workers, self.members.supervisor
+        if previous and previous.collector and not members.profiles:
+            for worker in workers.values():
+                known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
+                worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
+        resumed = None if previous else self._resume_table()
+        table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
+        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
+        supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
+        members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
+        if self._parent is None:
+            names = self._start.window.feature_names
+            names = choose_feature_names(workers.values(), table) if names is None else names
+            if names is None or not any(worker.is_usable for worker in workers.values()):
+                # This plan only explains the delay. The next inventory replaces it.
+                supervisor.set_included(supervisor.is_included, now)
+                self._assessment = supervisor.assess_request(now)
+                return
+            if table.settings.needs_encoding:
+                members.profiles = ProfileRound(supervisor, self.assignment, names, now)
+                self._send_allocations()
+                self._instructions.append(Broadcast(members.profiles.request, None))
+                return
+            self._parent = self._create_parent(names)
+        checkpoint = self._parent.checkpoint
+        if resumed:
+            supervisor.resume_exclusions(checkpoint.excluded_splits, checkpoint.split_errors)
+        table.set_columns(compute_digest(encode_value((checkpoint.optimizer.feature_names, checkpoint.encoding))))
+        self._open_round(supervisor, now)
+
+    def _build_table(self, previous_layout_id: str) -> tuple[SplitTable, str]:
+        assignment, workers = self.assignment, [worker for worker in self.members.workers.values() if worker.inventory]
+        tables = self._planner.plan_tables(self._start.window, assignment.data_settings, workers, self._unpacked_paths)
+        layout_id = compute_digest(encode_value((assignment.epoch, assignment.number, previous_layout_id)))[:16]
+        return SplitTable(tables, assignment.snapshots, self._start.spec.settings), layout_id
+
+    def _resume_table(self) -> tuple[SplitTable, str] | None:
+        checkpoint, blobs = self._parent.checkpoint if self._parent else None, self._start.table_blobs
+        if checkpoint is None or not checkpoint.table_digests or not blobs.keys() >= set(checkpoint.table_digests):
+            return None
+        table = checkpoint.decode_table(blobs.__getitem__)
+        for catalog, item in zip(self._start.window.catalogs, table.tables, strict=True):
+            self._planner.adopt_table(catalog, self.assignment.data_settings, item, checkpoint.worker_count)
+        return table, checkpoint.layout_id
 
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
-        previous, baseline = _load_parent(self._previous_checkpoint, self._reference_blob), None
+        start, settings = self._start, self._start.spec.settings
+        previous, baseline = _load_parent(start.previous_checkpoint, start.reference_blob), None
         with suppress(msgspec.DecodeError):
-            baseline = decode_baseline(self._previous_checkpoint or b"")
+            baseline = decode_baseline(start.previous_checkpoint or b"")
+        models = start.initial_model or (start.published_model if settings.warm_start else None), start.published_model
+        initial_model, published_model = (m.change_encoding(encoding) if m and encoding else m for m in models)
         state = create_state(
-            self._spec.settings,
+            settings,
             sorted(feature_names),
-            initial_model=self._initial_model,
-            published_model=self._published_model,
+            initial_model=initial_model,
+            published_model=published_model,
             previous=previous.checkpoint.optimizer if previous else None,
         )
-        table = self._table
         checkpoint = Checkpoint(
-            retrain_id=self.assignment.retrain_id,
-            snapshots=table.snapshots,
+            retrain_id=start.retrain_id,
+            snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
-            split_table=SplitTable(table.shards, [], table.snapshots, table.settings).encode_blob(),
             gate_baseline=baseline,
-            attempt=self._attempt,
+            attempt=start.attempt,
             encoding=encoding,
         )
-        return Parent.load(encode_value(checkpoint), self._reference_blob)
+        return Parent.load(encode_value(checkpoint), start.reference_blob)
 
-    def _close_round(self, current: Round, now: float) -> None:
-        supervisor, frozen = self._supervisor, self._closed.frozen if self._closed else None
-        if frozen is None or (frozen.table.revision != self._table.revision and not current.is_renewal):
-            frozen = FrozenTable(self._table)
-        is_excluded = self._table.columns.is_active & ~self._table.build_mask(current.included_splits)
-        quorum_time = now if supervisor.round_wait.quorum_time is None else supervisor.round_wait.quorum_time
-        rejection_counts, read_byte_counts = supervisor.reporter.take_counts()
+    def _open_round(self, supervisor: Supervisor, now: float) -> None:
+        """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""
+        assert self._parent is not None
+        is_renewal, reopen_count = self._final_commit is not None, self._round.reopen_count + 1 if self._round else 0
+        if not reopen_count:
+            self.members.reporter.round_start_time = self.members.reporter.advance_time = now
+            if not is_renewal:
+                supervisor.exclusion.readmit_splits(is_needed=False)
+        is_included, epoch = supervisor.exclusion.find_included(), self.assignment.epoch
+        self._round = Round(self._parent, supervisor.layout_id, is_included, epoch, reopen_count, is_renewal)
+        supervisor.open_request(self._round.collector, is_included, [], now)
+        self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
+        self._send_allocations()
+        self._instructions.append(Broadcast(request, self._parent.reference_blob if request.reference_digest else None))
+
+    def _check_round(self, supervisor: Supervisor, current: Round, assessment: Assessment, now: float) -> None:
+        is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
+        if np.array_equal(is_included, current.is_included):
+            if supervisor.may_close(assessment, current.state.plan.is_awaited, now):
+                self._close_round(supervisor, current, now)
+        elif current.change_splits(is_included):
+            supervisor.set_included(is_included, now)
+            self.members.is_urgent = True
+        else:
+            self._open_round(supervisor, now)
+
+    def _check_renewal(self, supervisor: Supervisor, final_commit: Commit, now: float) -> None:
+        """A renewal has no backups, and is abandoned if it lacks the coverage."""
+        assert self._round is not None and final_commit.outcome is not None
+        assessment = supervisor.assess_request(now)
+        is_timed_out = now >= self.members.reporter.round_start_time + _RENEWAL_SECONDS
+        if supervisor.quorum_time < math.inf:
+            if is_timed_out or not supervisor.scheduler.has_punctual_work():
+                self._close_round(supervisor, self._round, now)
+        elif is_timed_out or not any(w.has_work and w.is_connected for w in self.members.workers.values()):
+            self._finish_retrain(final_commit.outcome)
+
+    def _close_round(self, supervisor: Supervisor, current: Round, now: float) -> None:
         self._closed = ClosedRound(
             round=current,
-            inputs=current.build_inputs(supervisor.allocator.get_owner),
-            frozen=frozen,
+            inputs=current.build_inputs(supervisor.scheduler),
+            table=supervisor.table,
+            coverage=supervisor.get_coverage(),
             split_errors=supervisor.exclusion.invalid_splits,
-            shard_errors=supervisor.exclusion.explain_splits(is_excluded),
-            worker_count=sum(worker.is_usable for worker in self._readers.workers),
-            has_shared_files=self._readers.has_shared_files(),
-            timings={"quorum": quorum_time - current.start_time, "gather": now - current.start_time},
-            rejection_counts=rejection_counts,
-            read_byte_counts=read_byte_counts,
+            shard_errors=supervisor.exclusion.explain_splits(~current.is_included),
+            worker_count=sum(worker.is_usable for worker in self.members.workers.values()),
+            has_shared_files=supervisor.scheduler.readers.has_shared_files,
+            summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
-        self._phase = _Phase.CLOSED
         self._instructions.append(CloseRound())
 
+    def _send_allocations(self) -> None:
+        if (supervisor := self.members.supervisor) is None or supervisor.collector is None:
+            return
+        digest = supervisor.collector.request.tag.request_digest
+        if allocations := supervisor.scheduler.take_allocations(supervisor.layout_id, digest):
+            self._instructions.append(Allocate(allocations))
+        if splits := supervisor.take_unmeasured_splits():
+            self._instructions.append(Measure(splits))
+
     def _finish_retrain(self, outcome: Outcome) -> None:
-        self._phase = _Phase.FINISHED
+        self._is_over = True
         self._instructions.append(Finish(outcome))
 
 

@@ -1,165 +1,173 @@
-"""The live view of a retrain: what it waits for, and what each worker is doing."""
+"""The live view of a retrain: what it waits for, what each worker is doing, and how each round went."""
 
-from collections import Counter, deque
+import heapq
+import math
+from collections import Counter, defaultdict, deque
+from typing import Any
 
 import numpy as np
 
-from detnewton.formats.reports import Progress, RetrainState, SplitMove, WorkerActivity, WorkerState
+from detnewton.formats.reports import (
+    MAX_LISTED_SHARD_COUNT,
+    Progress,
+    RetrainState,
+    SplitMove,
+    WorkerActivity,
+    WorkerState,
+)
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.allocator import Move
-from detnewton.retrain.coverage import Coverage
-from detnewton.retrain.exclusion import ExclusionPolicy
-from detnewton.retrain.liveness import SplitStatus
-from detnewton.retrain.projection import MAX_SLOWNESS
-from detnewton.retrain.readers import Readers
-from detnewton.retrain.round import Round
-from detnewton.retrain.workers import Worker
+from detnewton.retrain.availability import SplitStatus
+from detnewton.retrain.supervisor import Assessment, Supervisor
+from detnewton.scheduler.workers import Worker
 
 _STALL_SECONDS = 3.0
 """A retrain in which nothing has advanced for this long is DELAYED."""
 _LISTED_NAME_COUNT = 5
-_LISTED_MOVE_COUNT = 100
+_LISTED_ITEM_COUNT = 100
 _STATUS_TEXTS = {
     SplitStatus.UNAVAILABLE: "have no usable worker",
+    SplitStatus.SILENT: "have only silent workers",
     SplitStatus.OVERDUE: "are overdue",
-    SplitStatus.LATE: "have a slow or silent worker",
+    SplitStatus.SLOW: "have only slow workers",
 }
 
 
 class ProgressReporter:
-    def __init__(
-        self, readers: Readers, exclusion: ExclusionPolicy, timing: TimingSettings, submit_time: float, now: float
-    ) -> None:
+    def __init__(self, workers: dict[str, Worker], timing: TimingSettings, submit_time: float, now: float) -> None:
         self.rejection_counts: Counter[str] = Counter()
-        self._readers = readers
-        self._table = readers.table
-        self._exclusion = exclusion
+        self.advance_time = now
+        self.round_start_time = now
+        self._workers = workers
         self._timing = timing
         self._submit_time = submit_time
-        self._advance_time = now
-        self._statuses = np.zeros(0, np.int8)
-        self._moves: deque[SplitMove] = deque(maxlen=_LISTED_MOVE_COUNT)
+        self._backups: deque[SplitMove] = deque(maxlen=_LISTED_ITEM_COUNT)
         self._taken_rejection_counts: Counter[str] = Counter()
         self._taken_byte_counts: Counter[str] = Counter()
 
-    def record_advance(self, now: float) -> None:
-        self._advance_time = now
-
-    def record_statuses(self, statuses: np.ndarray, now: float) -> None:
-        self._statuses = statuses
-        if (statuses == SplitStatus.EXPECTED).any():
-            self._advance_time = now
-
-    def record_moves(self, current: Round, moves: list[Move], now: float) -> None:
-        for move in moves:
-            current.moved_split_count += len(move.recipients)
-            report = SplitMove(
-                round_number=current.number,
-                age_seconds=now - self._submit_time,
-                worker=move.worker.name,
-                cause=move.cause,
-                split_count=len(move.recipients),
-                byte_count=round(self._table.columns.byte_counts[list(move.recipients)].sum()),
-                recipient_count=len(set(move.recipients.values())),
-            )
-            self._moves.append(report)
-            current.moves = [*current.moves, report][-_LISTED_MOVE_COUNT:]
-
-    def take_counts(self) -> tuple[dict[str, int], dict[str, int]]:
-        """Return the rejections by reason and the bytes read by worker, since the last call."""
-        byte_counts = Counter({worker.name: worker.read_byte_count for worker in self._readers.workers})
-        counts = dict(self.rejection_counts - self._taken_rejection_counts), dict(byte_counts - self._taken_byte_counts)
+    def summarize_round(self, supervisor: Supervisor, now: float) -> dict[str, Any]:
+        """Return the fields of a `RoundSummary` that describe what has happened since the last call."""
+        byte_counts = Counter({name: worker.read_byte_count for name, worker in self._workers.items()})
+        backups, start_time, site_times = self._describe_backups(supervisor), self.round_start_time, defaultdict(list)
+        for worker in self._workers.values():
+            if worker.answer_time < math.inf or (worker.primaries and worker.is_connected):
+                site_times[worker.site].append((min(worker.answer_time, now) - start_time, worker.shard or worker.name))
+        end_times = {"median": supervisor.scheduler.clock.median_time, "quorum": supervisor.quorum_time, "gather": now}
+        fields = {
+            "timings": {name: min(time, now) - start_time for name, time in end_times.items()},
+            "slowest_shards": {name: time for times in site_times.values() for time, name in heapq.nlargest(3, times)},
+            "rejections": dict(self.rejection_counts - self._taken_rejection_counts),
+            "read_byte_counts": dict(byte_counts - self._taken_byte_counts),
+            "moved_split_count": sum(backup.split_count for backup in backups),
+            "moves": backups[-_LISTED_ITEM_COUNT:],
+        }
         self._taken_rejection_counts, self._taken_byte_counts = self.rejection_counts.copy(), byte_counts
-        return counts
+        self._backups += backups
+        supervisor.scheduler.backup_log.clear()
+        return fields
 
-    def build_progress(self, current: Round | None, coverage: Coverage, is_waiting: bool, now: float) -> Progress:
-        """`current` is None while the workers list their files. `is_waiting` is False between rounds."""
-        table = self._table
-        is_covered = table.build_mask(current.collector.covered_splits if current else ())
-        is_awaited = self._exclusion.find_included() & ~is_covered & is_waiting
-        if current is None:
-            is_awaited &= ~table.build_mask(filter(self._readers.has_reader, np.flatnonzero(is_awaited).tolist()))
-        awaited_shards, share = table.get_shard_names(table.find_shards(is_awaited)), coverage.compute_share(is_covered)
-        reason = "committing" if current else "waiting for the workers' inventories"
-        if awaited_shards:
-            action = "be listed by a worker" if current is None else "load" if current.number == 1 else "report"
-            reason = f"waiting for {len(awaited_shards)} shards to {action} ({list_names(awaited_shards)})"
-        timeout = self._timing.straggler_grace_seconds if self._exclusion.has_shortage else _STALL_SECONDS
-        is_delayed = is_waiting and now - self._advance_time >= timeout
-        errors = self._find_errors(table.columns.is_active & ~is_covered)
+    def build_progress(self, supervisor: Supervisor | None, assessment: Assessment | None, now: float) -> Progress:
+        """`assessment` is None before the first request, and between rounds."""
+        collector = supervisor.collector if supervisor else None
+        number, is_waiting = (
+            collector.request.tag.round_number if collector else 0,
+            not (collector and collector.is_closed),
+        )
+        has_shortage = supervisor is not None and supervisor.exclusion.has_shortage
+        timeout = self._timing.straggler_grace_seconds if has_shortage else _STALL_SECONDS
+        is_delayed = is_waiting and now - self.advance_time >= timeout
+        reasons = ["waiting for the workers' inventories" if is_waiting else "committing"]
+        awaited_shards, errors, worker_errors = list[str](), dict[str, str](), dict[Worker, str]()
+        if supervisor and assessment and is_waiting:
+            table = supervisor.table
+            is_awaited = table.find_shards(assessment.statuses != SplitStatus.COVERED)
+            awaited_shards = table.list_shard_names(is_awaited, MAX_LISTED_SHARD_COUNT)
+            action = ("show their categories and missing cells", "load", "report")[min(number, 2)]
+            subject = (
+                f"{table.name_counts[is_awaited].sum()} shards to {action if collector else 'be listed by a worker'}"
+            )
+            reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
+            errors = _find_errors(supervisor, (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included)
+            failures = supervisor.scheduler.readers.failures.values()
+            worker_errors = {worker: cause.message for item in failures for worker, cause in item.causes.items()}
+            if is_delayed:
+                if assessment.share < (minimum := table.settings.minimum_coverage):
+                    reasons = [f"coverage is {assessment.share:.1%}, below {minimum:.0%}: {reasons[0]}"]
+                reasons += _explain_delay(supervisor, assessment.statuses)
+        activities = [_describe_worker(worker, worker_errors.get(worker, "")) for worker in self._workers.values()]
         if is_delayed:
-            if share < (minimum := table.settings.minimum_coverage):
-                reason = f"coverage is {share:.1%}, below {minimum:.0%}: {reason}"
-            causes = self._explain_delay(is_awaited, coverage.find_unbounded_shards() & (current is not None))
-            worker_errors = (worker.inventory.error for worker in self._readers.workers if worker.inventory)
-            reason = "; ".join([reason, *causes, *list(filter(None, [*errors.values(), *worker_errors]))[:1]])
+            reasons += list(filter(None, [*errors.values(), *(activity.error for activity in activities)]))[:1]
         return Progress(
             state=RetrainState.DELAYED if is_delayed else RetrainState.RUNNING,
-            reason=reason,
-            round_number=current.number if current else 0,
-            coverage=share,
+            reason="; ".join(reasons),
+            round_number=number,
+            coverage=assessment.share if assessment else 0.0,
             awaited_shards=awaited_shards,
             shard_errors=errors,
             rejections=dict(self.rejection_counts),
-            workers=[_describe_worker(worker) for worker in self._readers.workers],
-            moves=list(self._moves),
+            workers=activities,
+            moves=[*self._backups, *(self._describe_backups(supervisor) if supervisor else ())][-_LISTED_ITEM_COUNT:],
         )
 
-    def _explain_delay(self, is_awaited: np.ndarray, is_unbounded: np.ndarray) -> list[str]:
-        """`is_awaited` is by split, and `is_unbounded` by shard."""
-        table, statuses = self._table, np.pad(self._statuses, (0, len(is_awaited) - len(self._statuses)))
-        masks = {text: table.find_shards(is_awaited & (statuses == status)) for status, text in _STATUS_TEXTS.items()}
-        masks["have an unknown size and no upper bound"] = is_unbounded
+    def _describe_backups(self, supervisor: Supervisor) -> list[SplitMove]:
         return [
-            f"{mask.sum()} shards {text} ({list_names(table.get_shard_names(mask))})"
-            for text, mask in masks.items()
-            if mask.any()
+            SplitMove(
+                round_number=supervisor.collector.request.tag.round_number if supervisor.collector else 0,
+                age_seconds=start_time - self._submit_time,
+                worker=worker.name,
+                cause=cause,
+                split_count=len(recipients),
+                byte_count=round(supervisor.table.byte_counts[list(recipients)].sum()),
+                recipient_count=len(set(recipients.values())),
+            )
+            for worker, (cause, start_time, recipients) in supervisor.scheduler.backup_log.items()
         ]
-
-    def _find_errors(self, mask: np.ndarray) -> dict[str, str]:
-        readers, table = self._readers, self._table
-        shard_indices = set(readers.shard_problems)
-        shard_indices.update(*(indices for worker, indices in readers.worker_shards.items() if worker.error))
-        indices = {*readers.failures, *readers.split_errors}.union(*(table.shard_splits[i] for i in shard_indices))
-        return {
-            table.shard_names[table.records[index].shard_index]: error
-            for index in sorted(indices, reverse=True)
-            if mask[index]
-            and not (table.records[index].summary and readers.has_reader(index))
-            and (error := readers.find_error(index))
-        }
 
 
 def list_names(names: list[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + ", ..." * (len(names) > _LISTED_NAME_COUNT)
 
 
-def _describe_worker(worker: Worker) -> WorkerActivity:
-    errors = [worker.error, worker.inventory.error if worker.inventory else ""]
+def _explain_delay(supervisor: Supervisor, statuses: np.ndarray) -> list[str]:
+    table = supervisor.table
+    masks = {text: table.find_shards(statuses == status) for status, text in _STATUS_TEXTS.items()}
+    masks["have an unknown size and no upper bound"] = supervisor.get_coverage().find_unbounded_shards()
+    return [
+        f"{table.name_counts[mask].sum()} shards {text} ({list_names(table.list_shard_names(mask, _LISTED_ITEM_COUNT))})"
+        for text, mask in masks.items()
+        if mask.any()
+    ]
+
+
+def _find_errors(supervisor: Supervisor, mask: np.ndarray) -> dict[str, str]:
+    groups, find_error = supervisor.table.group_by_name(mask, _LISTED_ITEM_COUNT), supervisor.exclusion.find_error
+    errors = {name: next(filter(None, map(find_error, groups[name])), "") for name in list(groups)[:_LISTED_ITEM_COUNT]}
+    return {name: error for name, error in errors.items() if error}
+
+
+def _describe_worker(worker: Worker, read_error: str) -> WorkerActivity:
+    error = worker.error or (worker.inventory.error if worker.inventory else "") or read_error
     return WorkerActivity(
         worker=worker.name,
-        site=worker.identity.site,
-        state=_classify_worker(worker),
-        split_count=len(worker.splits),
-        byte_count=round(worker.workload.total[0]),
-        completed_share=worker.workload.completed_share,
-        busy_seconds=worker.workload.busy_seconds,
+        site=worker.site,
+        state=_classify_worker(worker, has_failed=bool(worker.error or (error and not worker.has_read))),
+        split_count=len(worker.primaries),
+        byte_count=round(worker.load),
+        completed_share=1 - worker.outstanding_byte_count / worker.load if worker.primaries else 0.0,
+        busy_seconds=worker.elapsed_seconds,
         read_byte_count=worker.read_byte_count,
-        error=next(filter(None, [*errors, *(failure.message for failure in worker.failures.values())]), ""),
+        error=error,
     )
 
 
-def _classify_worker(worker: Worker) -> WorkerState:
+def _classify_worker(worker: Worker, has_failed: bool) -> WorkerState:
     if not worker.is_connected:
         return WorkerState.DISCONNECTED
     if worker.inventory is None:
         return WorkerState.LISTING
-    if worker.error or worker.is_blocked or (worker.inventory.error and not worker.splits):
+    if has_failed:
         return WorkerState.FAILED
     if worker.is_silent:
         return WorkerState.SILENT
-    if worker.has_answered:
-        return WorkerState.ANSWERED
-    if not worker.splits:
-        return WorkerState.IDLE
-    return WorkerState.SLOW if worker.slowness > MAX_SLOWNESS else WorkerState.WORKING
+    if not worker.has_work:
+        return WorkerState.ANSWERED if worker.answered_splits else WorkerState.IDLE
+    return WorkerState.SLOW if worker.is_late or worker.is_stalled else WorkerState.WORKING

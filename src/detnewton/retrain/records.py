@@ -3,6 +3,8 @@
 They contain the optimizer's state, so they cannot be defined in `formats`, which lies below the optimizer.
 """
 
+from collections.abc import Callable
+from functools import partial
 from typing import Self, TypeVar
 
 import msgspec
@@ -16,12 +18,13 @@ from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.responses import RoundInputs
-from detnewton.optimizer.start import change_splits
+from detnewton.optimizer.start import change_splits, restart_optimizer
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.step import StepRecord
 from detnewton.optimizer.task import RoundTask
 from detnewton.retrain.messages import RoundRequest, RoundTag
-from detnewton.retrain.split_table import SplitTable
+from detnewton.scheduler.snapshot_table import SnapshotTable
+from detnewton.scheduler.split_table import SplitTable
 
 T = TypeVar("T")
 
@@ -35,19 +38,27 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     feature_names: list[str]
     """In file order. The optimizer's are sorted."""
     optimizer: OptimizerState
-    split_table: bytes
+    split_table: bytes = b""
     included_splits: list[int] = []
-    """The splits of the objective in that round."""
+    """A checkpoint has `split_table` and `included_splits`, or else the next three fields."""
+    table_digests: list[str] = []
+    """Of the `SnapshotTable` of each snapshot."""
+    layout_id: str = ""
+    """Split indices keep their meaning while this does not change."""
+    excluded_splits: list[int] = []
+    """Those that the objective omits in that round."""
     split_errors: dict[int, str] = {}
     """The cause for each split whose content was refused."""
     worker_count: int = 0
     gate_baseline: GateBaseline | None
     attempt: int = 1
-    """Through the request digest, it separates the tags of attempts, which number their allocations independently."""
+    """Through the request digest, it separates the tags of attempts."""
     encoding: Encoding | None = None
 
-    def decode_table(self) -> SplitTable:
-        return SplitTable.decode_blob(self.split_table, self.snapshots, self.optimizer.settings)
+    def decode_table(self, read_blob: Callable[[str], bytes]) -> SplitTable:
+        settings, blobs = self.optimizer.settings, list(map(read_blob, self.table_digests)) or [self.split_table]
+        decode_blob = partial(SnapshotTable.decode_blob, is_weighted=settings.weight is not None)
+        return SplitTable(list(map(decode_blob, self.snapshots, blobs)), self.snapshots, settings)
 
 
 class RoundRecord(msgspec.Struct, frozen=True, kw_only=True, eq=False):
@@ -86,19 +97,29 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             raise DetnewtonError(f"the checkpoint's reference {reference_digest} is missing or corrupt")
         return cls(checkpoint, checkpoint_blob, digest, decode_value(reference_blob, Reference), reference_blob)
 
-    def derive_state(self, included_splits: list[int]) -> OptimizerState:
-        """Return the optimizer's state for a round whose objective has `included_splits`."""
-        old, new = set(self.checkpoint.included_splits), set(included_splits)
-        return change_splits(self.checkpoint.optimizer, sorted(new - old), sorted(old - new))
+    def derive_state(self, result: Checkpoint) -> OptimizerState:
+        """Return the optimizer's state for a round whose objective has the splits of `result`."""
+        old = self.checkpoint
+        if result.layout_id != old.layout_id and old.optimizer.frame is not None:
+            return restart_optimizer(old.optimizer, "the files have changed")
 
-    def build_request(self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int) -> RoundRequest:
+        def list_added(before: Checkpoint, after: Checkpoint) -> list[int]:
+            readmitted = set(before.excluded_splits).difference(after.excluded_splits)
+            return sorted(readmitted | set(after.included_splits).difference(before.included_splits))
+
+        return change_splits(old.optimizer, list_added(old, result), list_added(result, old))
+
+    def build_request(
+        self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int, layout_id: str
+    ) -> RoundRequest:
         encoded_task = encode_value(task)
-        digest = compute_digest(encode_value((self.checkpoint_digest, reopen_count, encoded_task)))
+        digest = compute_digest(encode_value((self.checkpoint_digest + layout_id, reopen_count, encoded_task)))
         return RoundRequest(
             tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),
             dimension=task.dimension,
             reference_digest=state.reference_digest,
             task=encoded_task,
+            layout_id=layout_id,
         )
 
 
@@ -120,8 +141,3 @@ def find_file_order(feature_names: list[str]) -> np.ndarray:
     """Return the index of each of `feature_names` in the sorted order."""
     indices = {name: index for index, name in enumerate(sorted(feature_names))}
     return np.array([indices[name] for name in feature_names], np.intp)
-
-
-def count_training_rows(table: SplitTable, splits: list[int]) -> int:
-    summaries = (table.records[index].summary for index in splits)
-    return sum(summary.training_row_count for summary in summaries if summary)

@@ -5,7 +5,6 @@ from collections.abc import Callable
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
 from detnewton.errors import AuditError
 from detnewton.formats.codec import compute_digest, decode_value, encode_value
@@ -16,12 +15,14 @@ from detnewton.model import Model
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.replay import verify_step
 from detnewton.optimizer.request import build_task
+from detnewton.optimizer.responses import get_part_key
 from detnewton.optimizer.start import plan_renewal
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.task import ContributionLayout
+from detnewton.optimizer.task import ContributionLayout, RoundTask
 from detnewton.retrain.coverage import Coverage
+from detnewton.retrain.messages import RoundRequest
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored, find_file_order
-from detnewton.retrain.split_table import SplitTable
+from detnewton.scheduler.split_table import SplitTable
 
 
 class VerifiedRound(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,15 +50,21 @@ def verify_record(record_digest: str, read_blob: Callable[[str], bytes]) -> Veri
         record = decode_stored(read_verified_blob(record_digest), RoundRecord)
         spec = decode_value(read_verified_blob(record.spec_digest), RetrainSpec)
         parent, result = read_checkpoint(record.parent_checkpoint_digest), read_checkpoint(record.checkpoint_digest)
-        parent_table, table = parent.checkpoint.decode_table(), result.checkpoint.decode_table()
+        checkpoint, table = result.checkpoint, result.checkpoint.decode_table(read_verified_blob)
+        if parent.checkpoint.split_table or parent.checkpoint.table_digests:
+            is_same_layout = parent.checkpoint.layout_id == checkpoint.layout_id
+            _verify_continuity(parent.checkpoint.decode_table(read_verified_blob), table, is_same_layout)
     except msgspec.DecodeError as error:
         raise AuditError(f"record {record_digest} or a blob that it names is malformed: {error}") from error
-    included_splits = result.checkpoint.included_splits
-    state = parent.derive_state(included_splits)
+    is_excluded = table.build_mask(checkpoint.excluded_splits)
+    included_splits = checkpoint.included_splits or np.flatnonzero(~is_excluded).tolist()
+    state = parent.derive_state(checkpoint)
     if record.summary.kind is RoundKind.RENEWAL:
         state = plan_renewal(state) or state
-    _verify_table(spec, parent_table, table)
-    _verify_admission(record, parent, state, table, included_splits)
+    summary, task = record.summary, build_task(state)
+    request = parent.build_request(state, task, summary.epoch, summary.reopen_count, checkpoint.layout_id)
+    _verify_table(spec, table)
+    _verify_admission(record, request, task, table, included_splits)
     _verify_coverage(record, spec, table, included_splits)
     _verify_model(record, parent, state, result)
     return VerifiedRound(
@@ -73,47 +80,58 @@ def _require(condition: bool, message: str) -> None:
         raise AuditError(message)
 
 
-def _verify_table(spec: RetrainSpec, parent_table: SplitTable, table: SplitTable) -> None:
-    _require(table.settings == spec.settings, "P3: the checkpoint's settings are not the retrain's")
-    old_shards, shards = ([replace(shard, lister="") for shard in item.shards] for item in (parent_table, table))
-    _require(old_shards == shards, "P3: the shards are not those of the parent checkpoint")
-    for entry in (entry for entry in spec.manifest if not entry.is_upper_bound):
-        index = table.shard_indices.get((0, entry.shard))
-        is_equal = index is not None and shards[index].size == SplitSize(entry.row_count, entry.weight_sum)
-        _require(is_equal, f"P3: the size of shard {entry.shard!r} is not the manifest's")
+def _verify_continuity(parent_table: SplitTable, table: SplitTable, is_same_layout: bool) -> None:
+    old_names, names = (item.list_shard_names(np.ones(len(item.shards), bool)) for item in (parent_table, table))
+    old_sizes, sizes = (item.declared_sizes for item in (parent_table, table))
+    is_same = old_names == names and np.allclose(np.nansum(old_sizes, 1), np.nansum(sizes, 1), rtol=1e-12, atol=0)
+    _require(is_same, "P3: the shards are not those of the parent checkpoint")
+    if not is_same_layout:
+        return
+    _require(np.array_equal(old_sizes, sizes, equal_nan=True), "P3: the shards are not those of the parent checkpoint")
     _require(len(table) >= len(parent_table), "P1: the split table has lost splits")
     for index, (old, new) in enumerate(zip(parent_table.records, table.records, strict=False)):
         is_same = (old.shard_index, old.split) == (new.shard_index, new.split) and old.summary in (None, new.summary)
         _require(is_same, f"P1: split {index} is not the parent checkpoint's")
+
+
+def _verify_table(spec: RetrainSpec, table: SplitTable) -> None:
+    _require(table.settings == spec.settings, "P3: the checkpoint's settings are not the retrain's")
+    entries = {entry.shard: entry for entry in spec.manifest if not entry.is_upper_bound}
+    for shard in (shard for shard, age in zip(table.shards, table.ages, strict=True) if age == 0):
+        if found := [entries.pop(name) for name in shard.names if name in entries]:
+            size = SplitSize(sum(entry.row_count for entry in found), math.fsum(entry.weight_sum for entry in found))
+            _require(shard.size == size, f"P3: the size of shard {shard.shard!r} is not the manifest's")
+    _require(not entries, f"P3: the split table lacks shard {next(iter(entries), '')!r} of the manifest")
     parts: dict[tuple[int, str], list[tuple[int, int]]] = {}
-    for record in table.records:
+    for record, age in zip(table.records, table.ages[table.shard_indices].tolist(), strict=True):
         if record.split and not record.is_retired:
-            key = (record.split.file.age, record.split.file.path)
-            parts.setdefault(key, []).append((record.split.part, record.split.part_count))
+            for file in record.split.files:
+                parts.setdefault((age, file.path), []).append((record.split.part, record.split.part_count))
     for (_, path), found in parts.items():
         is_partition = sorted(found) == [(part, len(found)) for part in range(len(found))]
         _require(is_partition, f"P1: the splits of {path} do not have each of its rows once")
 
 
 def _verify_admission(
-    record: RoundRecord, parent: Parent, state: OptimizerState, table: SplitTable, included_splits: list[int]
+    record: RoundRecord, request: RoundRequest, task: RoundTask, table: SplitTable, included_splits: list[int]
 ) -> None:
-    summary, responses, task = record.summary, record.inputs.responses, build_task(state)
-    request = parent.build_request(state, task, summary.epoch, summary.reopen_count)
+    summary, responses = record.summary, record.inputs.responses
     _require(encode_value(request) == encode_value(record.request), "P1: the request does not follow from the parent")
     is_same_round = (summary.retrain_id, summary.round_number) == (request.tag.retrain_id, request.tag.round_number)
     _require(is_same_round and summary.kind is task.kind, "P1: the summary is another round's")
-    _require(len({r.contribution.worker for r in responses}) == len(responses), "P1: a worker is counted twice")
+    workers = [response.contribution.worker for response in responses if not response.contribution.is_supplement]
+    is_once = len(set(workers)) == len(workers) and len(set(map(get_part_key, responses))) == len(responses)
+    _require(is_once, "P1: a worker is counted twice")
     _require(record.response_tags == [request.tag] * len(responses), "P1: a contribution has another tag")
     splits = [index for response in responses for index in response.splits]
     _require(len(set(splits)) == len(splits), "P1: a split is counted twice")
     is_partition = sorted(splits + record.inputs.absent_splits) == included_splits
     _require(is_partition, "P1: the covered and the absent splits are not the included ones, once each")
-    is_active = table.columns.is_active
+    is_active = table.is_active
     _require(all(0 <= i < len(table) and is_active[i] for i in included_splits), "P1: an included split does not exist")
     layout = ContributionLayout(task)
     for response in responses:
-        weight_sum = math.fsum(table.columns.training_weights[response.splits].tolist())
+        weight_sum = math.fsum(table.training_weights[response.splits].tolist())
         is_consistent = layout.is_well_formed(response.contribution, response.splits, weight_sum)
         _require(is_consistent, f"P1: the contribution of {response.contribution.worker!r} is not of its splits")
 
@@ -124,9 +142,13 @@ def _verify_coverage(record: RoundRecord, spec: RetrainSpec, table: SplitTable, 
     share, minimum = coverage.compute_share(is_covered), max(MINIMUM_COVERAGE, spec.settings.minimum_coverage)
     _require(share >= minimum, f"P3: coverage {share:.6f} is below {minimum}")
     _require(math.isclose(share, record.summary.coverage), f"P3: the summary misstates coverage {share:.6f}")
-    shards = table.get_shard_names(~table.find_shards(table.columns.is_active & ~is_covered))
-    _require(shards == record.summary.shards, "P3: the summary misstates which shards are counted")
-    missing_shards = list(table.group_by_name(table.columns.is_active & ~is_included))
+    is_counted, listed = ~table.find_shards(table.is_active & ~is_covered), record.summary.shards
+    is_complete = len(listed) + record.summary.unlisted_shard_count == table.name_counts[is_counted].sum()
+    _require(
+        is_complete and listed == table.list_shard_names(is_counted, len(listed)),
+        "P3: the summary misstates which shards are counted",
+    )
+    missing_shards = list(table.group_by_name(table.is_active & ~is_included))
     is_declared = math.isclose(coverage.compute_share(is_included), record.model.coverage)
     _require(is_declared and missing_shards == record.model.missing_shards, "P3: the model misstates what it includes")
 

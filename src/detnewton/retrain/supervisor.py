@@ -1,214 +1,174 @@
-"""Runs one round after another: keeps the splits with working owners, and decides when each round has enough.
+"""Runs one request after another on one split table, and decides when each has enough.
 
-`Allocator` chooses the owners, `LivenessMonitor` detects their failures, `ExclusionPolicy` says what the objective
-includes, and `RoundWait` when to close.
+`Scheduler` distributes the work, `Collector` admits the parts, and `ExclusionPolicy` says what the objective includes.
 """
 
 import math
-from collections import deque
+from typing import NamedTuple
 
 import numpy as np
 
 from detnewton.formats.settings import TimingSettings
-from detnewton.retrain.allocator import Allocator
-from detnewton.retrain.commit import FrozenTable
+from detnewton.formats.splits import Split, SplitSize, SplitSummary
+from detnewton.retrain.availability import SplitStatus, classify_splits
+from detnewton.retrain.collector import Claim, Collector
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.exclusion import ExclusionPolicy
-from detnewton.retrain.instructions import Allocate, Broadcast, Instruction
-from detnewton.retrain.liveness import LivenessMonitor, SplitStatus
-from detnewton.retrain.measuring import MeasurementQueue
-from detnewton.retrain.messages import (
-    PROGRESS_INTERVAL_SECONDS,
-    Allocation,
-    Rejection,
-    RejectionReason,
-    Submission,
-    WorkerProgress,
-)
-from detnewton.retrain.progress import ProgressReporter
-from detnewton.retrain.projection import CostModel
-from detnewton.retrain.readers import Readers
-from detnewton.retrain.records import Parent
-from detnewton.retrain.round import Round
-from detnewton.retrain.waiting import RoundWait, Verdict
-from detnewton.retrain.workers import Worker
+from detnewton.retrain.messages import Part, RejectionReason, Submission
+from detnewton.scheduler.scheduler import Scheduler
 
-_RENEWAL_SECONDS = 10.0
+_MEASUREMENT_RETRY_SECONDS = 5.0
 
 
-class RoundSupervisor:
-    """Appends the messages for the workers to `instructions`."""
+class Assessment(NamedTuple):
+    statuses: np.ndarray
+    """Each split's `SplitStatus`. An excluded one counts as COVERED."""
+    share: float
+    """The coverage so far."""
 
-    def __init__(
-        self,
-        readers: Readers,
-        timing: TimingSettings,
-        *,
-        excluded_splits: set[int],
-        epoch: int,
-        submit_time: float,
-        now: float,
-    ) -> None:
-        self.instructions: deque[Instruction] = deque()
-        self.round: Round | None = None
-        self.allocator = Allocator(readers)
-        self.exclusion = ExclusionPolicy(readers, timing, excluded_splits)
-        self.measurements = MeasurementQueue(readers.table)
-        self.reporter = ProgressReporter(readers, self.exclusion, timing, submit_time, now)
-        self.round_wait = RoundWait(timing, False, now)
-        self._readers = readers
-        self._table = readers.table
+    def has_status(self, *statuses: SplitStatus) -> bool:
+        return any((self.statuses == status).any() for status in statuses)
+
+
+class Supervisor:
+    def __init__(self, scheduler: Scheduler, layout_id: str, timing: TimingSettings, deadline: float) -> None:
+        self.scheduler = scheduler
+        self.table = scheduler.table
+        self.layout_id = layout_id
+        self.exclusion = ExclusionPolicy(scheduler, timing)
+        self.collector: Collector | None = None
+        self.is_included = np.ones(len(self.table), bool)
+        self.counted_splits: set[int] = set()
+        """Their summaries are this retrain's. The others may be those of files that have since been replaced."""
+        self.outdated_snapshots: set[str] = set()
+        self.quorum_time = math.inf
         self._timing = timing
-        self._epoch = epoch
-        self._costs = CostModel()
-        self._liveness = LivenessMonitor(readers, timing, submit_time + timing.deadline_seconds)
-        self._coverage = (self._table.revision, Coverage(self._table))
-        self._is_included = np.zeros(0, bool)
-        self._rebalance_time = -math.inf
+        self._deadline = deadline
+        self._coverage = Coverage(self.table)
+        self._is_settled = np.zeros(len(self.table), bool)
+        self._activity_time = -math.inf
+        self._measurement_times = np.full(len(self.table), -math.inf)
+        self._unmeasured_splits: list[int] = []
 
     def get_coverage(self) -> Coverage:
-        if self._coverage[0] != self._table.revision:
-            self._coverage = (self._table.revision, Coverage(self._table))
-        return self._coverage[1]
+        if self._coverage.revision != self.table.revision:
+            self._coverage = Coverage(self.table)
+        return self._coverage
 
-    def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> None:
-        self._readers.add_report(worker, report)
-        if report.loaded:
-            self.allocator.record_loads(worker, report.loaded)
-        round_number, done_bytes = self.round.number if self.round else 0, worker.workload.done_bytes
-        worker.record_progress(report, round_number, now)
-        if report.round_number == round_number:
-            self._liveness.record_response(worker, now)
-        if worker.workload.done_bytes > done_bytes and not worker.is_blocked:
-            self.reporter.record_advance(now)
+    def resume_exclusions(self, excluded_splits: list[int], split_errors: dict[int, str]) -> None:
+        self.exclusion.lost_splits, self.exclusion.split_errors = set(excluded_splits), dict(split_errors)
+        self.exclusion.update_invalid_splits()
+        self.counted_splits = set(range(len(self.table)))
 
-    def add_submission(self, current: Round, submission: Submission, now: float) -> list[Rejection]:
-        workers, accepted_count = self._readers.workers_by_name, len(current.collector.responses)
-        rejections = current.add_submission(submission, now)
-        for response in current.collector.responses[accepted_count:]:
-            self._liveness.record_response(workers[response.contribution.worker], now)
-            self.reporter.record_advance(now)
-        for rejection in (rejection for rejection in rejections if rejection.worker in workers):
-            worker = workers[rejection.worker]
-            if rejection.reason in (RejectionReason.DUPLICATE_SHARD, RejectionReason.DUPLICATE_WORKER):
-                worker.record_answer(now - current.request_time)
-            elif rejection.reason in (RejectionReason.NON_FINITE, RejectionReason.MALFORMED):
-                worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {rejection.reason}"
-                self.allocator.refresh_worker(worker)
-        return rejections
+    def open_request(
+        self, collector: Collector, is_included: np.ndarray, settled_splits: list[int], now: float
+    ) -> None:
+        """`settled_splits` count as covered without any part."""
+        self.collector, self.quorum_time, self._activity_time = collector, math.inf, now
+        self._is_settled = self.table.build_mask(settled_splits)
+        self.set_included(is_included, now)
+        self.scheduler.start_request(now)
 
-    def open_round(self, parent: Parent, is_renewal: bool, now: float) -> None:
-        if not is_renewal:
-            self.exclusion.readmit_splits(is_needed=False)
-            self._update_included()
-        self.round = Round(parent, self._readers, self._list_included(), self._epoch, is_renewal, now)
-        self.reporter.record_advance(now)
-        self._send_request(self.round, now)
+    def set_included(self, is_included: np.ndarray, now: float) -> None:
+        self.is_included = is_included
+        self.scheduler.set_included(is_included & ~self._is_settled, now)
 
-    def check_round(self, current: Round, now: float) -> bool:
-        """Move, exclude and reopen as necessary. Return True if the round should be closed."""
-        if self._apply_exclusions(current, now):
+    def add_submission(self, submission: Submission, now: float) -> list[RejectionReason | None]:
+        assert self.collector is not None
+        reasons = self.collector.add_submission(submission, self._find_claim)
+        for contribution, part, reason in zip(submission.contributions, submission.parts, reasons, strict=True):
+            if (worker := self.scheduler.workers.get(contribution.worker)) is None:
+                continue
+            if reason is None:
+                self.scheduler.add_part(worker, part.splits, part.is_backup, part.is_kept, now)
+                self.counted_splits.update(part.splits)
+                worker.read_byte_count, self._activity_time = max(worker.read_byte_count, part.read_byte_count), now
+            elif reason is RejectionReason.STALE_ALLOCATION:
+                self.scheduler.repeat_allocation(worker)
+            elif reason in (RejectionReason.NON_FINITE, RejectionReason.MALFORMED):
+                worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {reason}"
+        return reasons
+
+    def assess_request(self, now: float) -> Assessment:
+        """Raise `InvalidDataError` if invalid splits end the retrain."""
+        table, coverage = self.table, self.get_coverage()
+        is_open = table.build_mask([*self.scheduler.uncovered_splits, *table.find_shard_errors()])
+        is_open = (is_open | table.is_placeholder) & self.is_included
+        statuses = classify_splits(self.scheduler, is_open, self._deadline - now)
+        is_doubtful = (statuses < SplitStatus.EXPECTED) | ~self.exclusion.find_included()
+        is_unknown = np.isnan(table.sizes).any(axis=0) & ~table.is_exact[table.shard_indices] & ~table.is_placeholder
+        is_due = is_doubtful & is_unknown & (now >= self._measurement_times + _MEASUREMENT_RETRY_SECONDS)
+        self._unmeasured_splits += np.flatnonzero(is_due).tolist()
+        self._measurement_times[is_due] = math.inf
+        if self.exclusion.invalid_splits:
+            self.exclusion.check_invalid_splits(coverage, is_unknown & np.isinf(self._measurement_times))
+        share = coverage.compute_share(self.is_included & ~is_open)
+        self.quorum_time = min(self.quorum_time, now) if share >= table.settings.minimum_coverage else math.inf
+        return Assessment(statuses, share)
+
+    def update_exclusions(self, assessment: Assessment, is_awaited: bool, now: float) -> np.ndarray:
+        """Return the splits that should be included from now on."""
+        exclusion, statuses, coverage = self.exclusion, assessment.statuses, self.get_coverage()
+        exclusion.exclude_unavailable(statuses, coverage, now)
+        exclusion.exclude_silent(statuses, coverage, now)
+        if assessment.has_status(SplitStatus.EXPECTED):
+            self._activity_time = now
+        if self.quorum_time == math.inf and now > self._activity_time + self._timing.minor_timeout_seconds:
+            exclusion.readmit_splits(is_needed=True)
+        elif is_awaited and self._is_grace_over(now):
+            is_overdue = statuses <= SplitStatus.OVERDUE if now > self._deadline else statuses == SplitStatus.OVERDUE
+            exclusion.exclude_overdue(is_overdue, coverage)
+        return exclusion.find_included()
+
+    def may_close(self, assessment: Assessment, is_awaited: bool, now: float) -> bool:
+        """Coverage (P3) overrides every timeout."""
+        if (assessment.statuses == SplitStatus.COVERED).all():
+            return self.quorum_time < math.inf
+        if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
-        statuses, coverage = self._rebalance_splits(current, now), self.get_coverage()
-        self.reporter.record_statuses(statuses, now)
-        self.exclusion.exclude_unavailable(statuses, coverage, now)
-        has_quorum = coverage.compute_share(statuses == SplitStatus.COVERED) >= self._table.settings.minimum_coverage
-        if not has_quorum:
-            self._request_measurements(statuses, now - current.start_time, now)
-            if now - current.request_time > self._timing.straggler_timeout_seconds:
-                self.exclusion.readmit_splits(is_needed=True)
-        if self._apply_exclusions(current, now):
-            return False
-        max_wait = self.exclusion.compute_max_wait()
-        verdict = self.round_wait.choose_verdict(statuses[self._is_included], has_quorum, max_wait, now)
-        if verdict is Verdict.REOPEN:
-            current.open_request(current.included_splits, now)
-            self._send_request(current, now)
-        elif verdict is Verdict.EXCLUDE_OVERDUE:
-            self.exclusion.exclude_overdue(self._is_included & (statuses == SplitStatus.OVERDUE), coverage)
-        return verdict is Verdict.CLOSE
+        # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
+        is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
+        return is_timed_out or not assessment.has_status(SplitStatus.UNAVAILABLE)
 
-    def check_renewal(self, current: Round, frozen: FrozenTable, now: float) -> Verdict:
-        """Nothing is moved for a renewal, and its table is the published one. ABANDON if it lacks the coverage."""
-        projection = self._costs.project_workers(self._readers.workers)
-        statuses = self._liveness.classify_splits(current, projection, now)[: len(frozen.table)]
-        share = frozen.coverage.compute_share(statuses == SplitStatus.COVERED)
-        has_quorum, statuses = share >= self._table.settings.minimum_coverage, statuses[current.included_splits]
-        is_pending = np.isin(statuses, (SplitStatus.LATE, SplitStatus.EXPECTED)).any()
-        is_over = not is_pending or now >= current.start_time + _RENEWAL_SECONDS
-        if self.round_wait.choose_verdict(statuses, has_quorum, 0.0, now) is Verdict.CLOSE:
-            return Verdict.CLOSE
-        return (Verdict.CLOSE if has_quorum else Verdict.ABANDON) if is_over else Verdict.WAIT
+    def take_unmeasured_splits(self) -> dict[int, tuple[str, Split]]:
+        """Return, by key, the splits whose unknown size may keep a round from its coverage, with their snapshots."""
+        table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
+        return {table.keys[i]: (table.snapshots[table.get_age(i)], table.get_split(i)) for i in indices}
 
-    def _rebalance_splits(self, current: Round, now: float) -> np.ndarray:
-        """Return each split's `SplitStatus`."""
-        projection = self._costs.project_workers(self._readers.workers)
-        self._liveness.mark_silent_workers(now)
-        moves = self.allocator.update_owners(projection, now)
-        if not moves and now >= self._rebalance_time:
-            self._rebalance_time = now + PROGRESS_INTERVAL_SECONDS / 2
-            moves = self.allocator.rebalance_workers(projection)
-        self.reporter.record_moves(current, moves, now)
-        self._send_allocations(current, now)
-        return self._liveness.classify_splits(current, projection, now)
+    def set_split_sizes(self, sizes: dict[int, SplitSize], now: float) -> None:
+        for key, size in sizes.items():
+            if (index := self.table.indices_by_key.get(key)) is not None:
+                self._measurement_times[index] = now
+                if self.table.records[index].summary is None:
+                    self.table.set_size(index, size)
 
-    def _list_included(self) -> list[int]:
-        indices: list[int] = np.flatnonzero(self._is_included).tolist()
-        return indices
+    def _is_grace_over(self, now: float) -> bool:
+        """Late workers get a grace period after the last one that was on schedule has answered."""
+        return now >= max(self.quorum_time, self._activity_time) + self._timing.straggler_grace_seconds
 
-    def _update_included(self) -> bool:
-        """Return whether the included splits have changed."""
-        is_included = self.exclusion.find_included()
-        if np.array_equal(is_included, self._is_included):
-            return False
-        old_splits, self._is_included = self._list_included(), is_included
-        self.allocator.set_included(is_included)
-        return old_splits != self._list_included()
+    def _find_claim(self, name: str, part: Part) -> Claim | RejectionReason:
+        table, worker = self.table, self.scheduler.workers.get(name)
+        if worker is None or not self.scheduler.is_allocated(worker, part.splits, part.is_backup):
+            return RejectionReason.STALE_ALLOCATION
+        for index in part.summaries.keys() & part.splits:
+            record, summary = table.records[index], part.summaries[index]
+            if not _is_plausible(summary):
+                return RejectionReason.MALFORMED
+            if record.summary is None:
+                table.set_summary(index, summary, name, worker.site)
+            elif record.summary.content_hash != summary.content_hash:
+                if index in self.counted_splits:
+                    cause = f"workers {record.worker!r} and {name!r} loaded different rows"
+                    self.exclusion.split_errors[index] = f"file {table.get_split(index).file.path}: {cause}"
+                else:
+                    self.outdated_snapshots.add(table.snapshots[table.get_age(index)])
+                return RejectionReason.STALE_ALLOCATION
+        if self.collector and not self.collector.request.task:
+            return (worker.site, 0.0) if part.profiles.keys() == set(part.splits) else RejectionReason.MALFORMED
+        weight_sum = math.fsum(table.training_weights[part.splits].tolist())
+        return RejectionReason.NOT_ANNOUNCED if math.isnan(weight_sum) else (worker.site, weight_sum)
 
-    def _apply_exclusions(self, current: Round, now: float) -> bool:
-        """Return True if a change of the included splits has reopened the round."""
-        if not self._update_included():
-            return False
-        if current.change_splits(self._list_included()):
-            self._send_allocations(current, now)
-            return False
-        current.open_request(self._list_included(), now)
-        self._send_request(current, now)
-        return True
 
-    def _request_measurements(self, statuses: np.ndarray, elapsed_seconds: float, now: float) -> None:
-        """Measure the splits that nobody is loading. A new round's workers first get the time to report."""
-        is_early = elapsed_seconds < self._timing.straggler_grace_seconds
-        if (is_absent := statuses <= (SplitStatus.UNAVAILABLE if is_early else SplitStatus.LATE)).any():
-            self.measurements.add_splits(is_absent & self._table.columns.is_active, now)
-
-    def _send_request(self, current: Round, now: float) -> None:
-        self._costs.start_request(current.reopen_count > 0, current.state.plan.is_hessian_new)
-        self._liveness.start_request(current.reopen_count > 0, now)
-        self.round_wait = RoundWait(self._timing, current.state.plan.is_awaited, now)
-        for worker in self._readers.workers:
-            worker.start_request(now)
-        if not current.is_renewal:
-            moves = self.allocator.offload_excess(self._costs.project_workers(self._readers.workers))
-            self.reporter.record_moves(current, moves, now)
-            self._send_allocations(current, now)
-            self.reporter.record_statuses(self._rebalance_splits(current, now), now)
-        request = current.collector.request
-        reference_blob = current.parent.reference_blob if request.reference_digest else None
-        self.instructions.append(Broadcast(request, reference_blob))
-
-    def _send_allocations(self, current: Round, now: float) -> None:
-        allocations = [
-            Allocation(
-                retrain_id=current.collector.request.tag.retrain_id,
-                epoch=self._epoch,
-                worker=worker.name,
-                number=len(worker.allocations),
-                feature_names=current.state.feature_names,
-                splits={index: self._table.get_split(index) for index in worker.splits},
-                encoding=current.parent.checkpoint.encoding,
-            )
-            for worker in self.allocator.commit_changes(now)
-        ]
-        if allocations:
-            self.instructions.append(Allocate(allocations))
+def _is_plausible(summary: SplitSummary) -> bool:
+    sums = (summary.weight_sum, summary.training_weight_sum, summary.squared_weight_sum, summary.click_weight_sum)
+    return all(0 <= value < math.inf for value in sums) and 0 <= summary.training_row_count <= summary.row_count

@@ -1,0 +1,65 @@
+"""Whether each split of an open request will be reported: that depends on its best reader, whoever has it now."""
+
+import enum
+from functools import cache
+
+import numpy as np
+
+from detnewton.scheduler.readers import Volume, list_shard_names
+from detnewton.scheduler.scheduler import Scheduler
+from detnewton.scheduler.workers import Worker
+
+_MIN_EVIDENCE_SECONDS = 5.0
+"""A worker's progress is extrapolated to the deadline only after it has worked for this long."""
+
+
+class SplitStatus(enum.IntEnum):
+    UNAVAILABLE = 0
+    """No connected worker can read it."""
+    SILENT = 1
+    OVERDUE = 2
+    """No reader can finish by the deadline."""
+    SLOW = 3
+    EXPECTED = 4
+    COVERED = 5
+
+
+def classify_splits(scheduler: Scheduler, is_open: np.ndarray, remaining_seconds: float) -> np.ndarray:
+    """`is_open` marks the splits that are awaited. The others count as COVERED."""
+    table, readers = scheduler.table, scheduler.readers
+
+    @cache
+    def classify_volume(volume: Volume) -> SplitStatus:
+        usable = (worker for worker in volume.workers if worker.is_usable)
+        return max((_classify_worker(worker, remaining_seconds) for worker in usable), default=SplitStatus.UNAVAILABLE)
+
+    statuses = np.full(len(table), SplitStatus.EXPECTED, np.int8)
+    for index in scheduler.list_doubtful_splits():
+        statuses[index] = max(map(classify_volume, readers.get_volumes(index)), default=SplitStatus.UNAVAILABLE)
+    for index, failures in readers.failures.items():
+        untried = (worker for worker in readers.list_readers(index) if worker not in failures.causes)
+        if readers.is_unreadable(index):
+            statuses[index] = SplitStatus.UNAVAILABLE
+        elif all(worker.is_silent for worker in untried):
+            statuses[index] = SplitStatus.SILENT
+    statuses[table.is_placeholder | table.build_mask(table.find_shard_errors())] = SplitStatus.UNAVAILABLE
+    # A worker whose inventory is outstanding may be a reader.
+    if unlisted := [worker for worker in scheduler.workers.values() if worker.is_connected and not worker.inventory]:
+        names, has_pool = {n for w in unlisted for n in list_shard_names(w)}, any(w.shard is None for w in unlisted)
+        for index in np.flatnonzero(statuses == SplitStatus.UNAVAILABLE).tolist():
+            if index not in readers.failures and (has_pool or table.shards[table.shard_indices[index]].shard in names):
+                statuses[index] = SplitStatus.SILENT
+    statuses[~is_open] = SplitStatus.COVERED
+    return statuses
+
+
+def _classify_worker(worker: Worker, remaining_seconds: float) -> SplitStatus:
+    if worker.is_silent:
+        return SplitStatus.SILENT
+    if not (worker.is_late or worker.is_stalled):
+        return SplitStatus.EXPECTED
+    has_evidence = worker.elapsed_seconds >= _MIN_EVIDENCE_SECONDS and worker.completed_byte_count > 0
+    seconds = (
+        worker.elapsed_seconds * worker.outstanding_byte_count / worker.completed_byte_count if has_evidence else 0
+    )
+    return SplitStatus.OVERDUE if seconds > remaining_seconds else SplitStatus.SLOW

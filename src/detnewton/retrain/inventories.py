@@ -1,0 +1,71 @@
+"""The start of a retrain: when enough inventories have arrived to plan the splits, and which features they show."""
+
+import math
+from collections import Counter
+from collections.abc import Collection
+
+import numpy as np
+
+from detnewton.errors import InputError
+from detnewton.formats.settings import TimingSettings
+from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.workers import Worker
+
+_FEW_OUTSTANDING_SHARE = 0.1
+_FEW_OUTSTANDING_SECONDS = 0.1
+_MOST_OUTSTANDING_SECONDS = 2.5
+
+
+class InventoryWait:
+    """A plan that lacks an inventory may read cached splits again, so it waits while they keep arriving."""
+
+    def __init__(self, timing: TimingSettings, now: float) -> None:
+        self._timing = timing
+        self._awaited_workers: set[Worker] = set()
+        self._first_time = self._inventory_time = now
+        self._connection_time = -math.inf
+
+    def record_connection(self, worker: Worker, is_late: bool, now: float) -> None:
+        """If a pool's worker connects after the retrain's start, others are probably starting too."""
+        self._awaited_workers.add(worker)
+        if is_late and worker.shard is None:
+            self._connection_time = now
+
+    def record_inventory(self, worker: Worker, now: float) -> bool:
+        """Return whether it was the last that was outstanding."""
+        self._first_time, self._inventory_time = min(self._first_time, now), now
+        self._awaited_workers.discard(worker)
+        return not self._awaited_workers
+
+    def is_over(self, workers: Collection[Worker], now: float) -> bool:
+        share = sum(worker.is_connected for worker in self._awaited_workers) / len(workers) if workers else 1.0
+        quiet_seconds = grace = self._timing.straggler_grace_seconds
+        if share <= _FEW_OUTSTANDING_SHARE:
+            quiet_seconds = min(grace, _FEW_OUTSTANDING_SECONDS) * (share > 0)
+        elif share > 0.5:
+            quiet_seconds = _MOST_OUTSTANDING_SECONDS
+        end_time = max(self._inventory_time + quiet_seconds, self._connection_time + grace)
+        if now < min(end_time, self._first_time + max(grace, self._timing.disconnect_grace_seconds)):
+            return False
+        self._first_time = math.inf
+        return True
+
+
+def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list[str] | None:
+    """Return the names that most bytes have, in their most common order; None until half of the data has a reader."""
+    inventories = {worker: worker.inventory for worker in workers if worker.is_connected}
+    errors = [inventory.error for inventory in inventories.values() if inventory and inventory.is_input_error]
+    if errors and len(errors) == len(inventories):
+        raise InputError(errors[0])
+    weights = np.nan_to_num(table.declared_sizes[0]) + table.name_counts
+    if 2 * weights[table.find_shards(table.is_placeholder)].sum() > weights.sum():
+        return None
+    byte_counts: Counter[tuple[str, ...]] = Counter()
+    set_byte_counts: Counter[frozenset[str]] = Counter()
+    for worker in sorted(inventories, key=lambda worker: worker.name):
+        if (inventory := worker.inventory) and (names := inventory.feature_names) is not None:
+            byte_count = (1 + sum(file.byte_count for file in worker.holdings[0].files or ())) * bool(names)
+            byte_counts[tuple(names)] += byte_count
+            set_byte_counts[frozenset(names)] += byte_count
+    best = max(byte_counts, key=lambda names: (set_byte_counts[frozenset(names)], byte_counts[names]), default=None)
+    return None if best is None else list(best)

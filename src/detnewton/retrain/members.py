@@ -1,0 +1,130 @@
+"""The workers of one retrain: passes their connections and messages on, and collects the replies."""
+
+from detnewton.formats.settings import TimingSettings
+from detnewton.retrain.collector import compare_tags
+from detnewton.retrain.inventories import InventoryWait
+from detnewton.retrain.messages import (
+    Acknowledgement,
+    Assignment,
+    Rejection,
+    RejectionReason,
+    RoundTag,
+    Submission,
+    WorkerIdentity,
+    WorkerMessage,
+    reject_contribution,
+)
+from detnewton.retrain.profiling import ProfileRound
+from detnewton.retrain.progress import ProgressReporter
+from detnewton.retrain.supervisor import Supervisor
+from detnewton.scheduler.messages import Inventory, WorkerProgress
+from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.readers import list_shard_names
+from detnewton.scheduler.workers import Worker
+
+
+class Members:
+    def __init__(
+        self, assignment: Assignment, planner: Planner, timing: TimingSettings, submit_time: float, now: float
+    ) -> None:
+        self.workers: dict[str, Worker] = {}
+        self.supervisor: Supervisor | None = None
+        self.profiles: ProfileRound | None = None
+        self.reporter = ProgressReporter(self.workers, timing, submit_time, now)
+        self.inventory_wait = InventoryWait(timing, now)
+        self.needs_plan = True
+        self.is_urgent = False
+        """An event may allow the next step at once."""
+        self.has_started = False
+        self._assignment = assignment
+        self._planner = planner
+        self._replies: list[Acknowledgement | Rejection] = []
+
+    def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
+        """It may be a new process, with other files and an empty cache."""
+        worker = self.workers.setdefault(identity.name, Worker(identity.name, identity.site, identity.shard))
+        worker.is_connected, worker.inventory, worker.error, worker.progress_time = True, None, "", now
+        worker.record_contact(now)
+        worker.reset_progress()
+        self.inventory_wait.record_connection(worker, self.has_started, now)
+
+    def disconnect_worker(self, name: str) -> None:
+        if worker := self.workers.get(name):
+            worker.is_connected = False
+
+    def handle_message(self, message: WorkerMessage, now: float) -> None:
+        names = [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
+        for name in self.workers.keys() & names:
+            self.workers[name].record_contact(now)
+        if isinstance(message, Submission):
+            self._handle_submission(message, now)
+        elif message.retrain_id != self._assignment.retrain_id:
+            self._reject_message(Rejection(reason=RejectionReason.WRONG_RETRAIN, worker=message.worker))
+        elif (worker := self.workers.get(message.worker)) and worker.is_connected:
+            if isinstance(message, WorkerProgress):
+                self._handle_report(worker, message, now)
+            elif reason := self._handle_inventory(worker, message, now):
+                self._reject_message(Rejection(reason=reason, worker=worker.name))
+
+    def take_replies(self) -> list[Acknowledgement | Rejection]:
+        replies, self._replies = self._replies, []
+        return replies
+
+    def has_new_files(self, worker: Worker) -> bool:
+        pairs = zip(self.supervisor.table.tables if self.supervisor else (), worker.holdings, strict=False)
+        return worker.inventory is not None and any(h.files and t.match_holding(h).has_new_files for t, h in pairs)
+
+    def _handle_inventory(self, worker: Worker, inventory: Inventory, now: float) -> RejectionReason | None:
+        if inventory.assignment_number != self._assignment.number:
+            return None
+        if (holdings := self._planner.resolve_holdings(inventory, self._assignment.snapshots)) is None:
+            return RejectionReason.NOT_ANNOUNCED
+        names = list_shard_names(worker)
+        if names and any(item.files is None or any(f.shard not in names for f in item.files) for item in holdings):
+            return RejectionReason.UNAUTHORIZED
+        worker.set_inventory(inventory, holdings)
+        self.is_urgent |= self.inventory_wait.record_inventory(worker, now)
+        if self.supervisor is None or self.supervisor.collector is None:
+            self.needs_plan = True
+        else:
+            self.needs_plan |= self.has_new_files(worker)
+            self.supervisor.scheduler.update_worker(worker, now)
+        return None
+
+    def _handle_report(self, worker: Worker, report: WorkerProgress, now: float) -> None:
+        if worker.inventory is None and report.has_inventory:
+            # The leader forgets an inventory at a disconnection, which the worker may not have noticed.
+            self._reject_message(Rejection(reason=RejectionReason.NOT_ANNOUNCED, worker=worker.name))
+        supervisor = self.supervisor
+        if supervisor is None or (collector := supervisor.collector) is None or collector.is_closed:
+            return
+        if report.request_digest == collector.request.tag.request_digest:
+            worker.record_report(report)
+            has_advanced = supervisor.scheduler.add_report(worker, report, now)
+            has_failures = bool(supervisor.scheduler.readers.failures)
+            if has_advanced or (worker.has_work and not (worker.is_late or worker.is_stalled or has_failures)):
+                self.reporter.advance_time = now
+
+    def _handle_submission(self, submission: Submission, now: float) -> None:
+        supervisor, tag = self.supervisor, submission.tag
+        if supervisor is None or supervisor.collector is None:
+            expected = RoundTag(self._assignment.retrain_id, tag.round_number, self._assignment.epoch, "")
+            reasons: list[RejectionReason | None] = [
+                compare_tags(tag, expected) or RejectionReason.WRONG_REQUEST for _ in submission.parts
+            ]
+        else:
+            was_open = bool(supervisor.scheduler.uncovered_splits)
+            reasons = supervisor.add_submission(submission, now)
+            self.is_urgent |= was_open and not supervisor.scheduler.uncovered_splits
+        for item, part, reason in zip(submission.contributions, submission.parts, reasons, strict=True):
+            if reason is not None:
+                self._reject_message(reject_contribution(item, tag, reason))
+                continue
+            self._replies.append(Acknowledgement(worker=item.worker, tag=tag, part_number=item.part_number))
+            self.reporter.advance_time = now
+            if self.profiles is not None:
+                self.profiles.add_part(part)
+
+    def _reject_message(self, rejection: Rejection) -> None:
+        self.reporter.rejection_counts[rejection.reason.value] += 1
+        self._replies.append(rejection)

@@ -1,0 +1,57 @@
+"""How files become splits: large ones are divided, and small ones are packed. See journal/scheduler.md."""
+
+import math
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from detnewton.formats.splits import FileEntry, Split
+
+_SPLITS_PER_WORKER = 16
+"""Enough for a lost worker's share to be spread over its peers."""
+_EFFICIENT_BYTES = 64 * 2**20
+"""A split of this size amortises its fixed costs. Smaller ones serve only the balance."""
+_MIN_SPLIT_BYTES = 64 * 2**10
+_MAX_LOAD_RATIO = 1.2
+_MAX_PACKED_COUNT = 256
+
+
+class Division(NamedTuple):
+    share_byte_count: float = math.inf
+    """One worker's share of the snapshot. The default divides no file."""
+    row_group_byte_count: int = 0
+    """0 if it is unknown."""
+
+    def compute_target(self) -> float:
+        """Return a split's size. It is a power of 2, so that a new leader mostly finds the splits that are cached."""
+        share = self.share_byte_count
+        target = max(share / _SPLITS_PER_WORKER, min(_EFFICIENT_BYTES, 2 * share / _SPLITS_PER_WORKER), 1.0)
+        return target if math.isinf(target) else math.exp2(round(math.log2(target)))
+
+    def build_splits(self, files: Iterable[FileEntry]) -> Iterator[Split]:
+        """`files` are in path order, and have the same readers."""
+        target, pack, pack_byte_count = self.compute_target(), list[FileEntry](), 0
+        pack_limit = min(target, _EFFICIENT_BYTES)
+        for file in files:
+            if 2 * file.byte_count > pack_limit:
+                part_count = self._count_parts(file, target)
+                yield from (Split(file, part, part_count) for part in range(part_count))
+                continue
+            if pack_byte_count + file.byte_count > pack_limit or len(pack) == _MAX_PACKED_COUNT:
+                yield Split(pack[0], packed_files=tuple(pack[1:]))
+                pack, pack_byte_count = [], 0
+            pack.append(file)
+            pack_byte_count += file.byte_count
+        if pack:
+            yield Split(pack[0], packed_files=tuple(pack[1:]))
+
+    def _count_parts(self, file: FileEntry, target: float) -> int:
+        """Each part decodes every row group that it overlaps, so one is cut only if it exceeds a worker's share."""
+        if not file.is_splittable:
+            return 1
+        part_count = round(file.byte_count / target)
+        group_count = math.ceil(file.byte_count / (self.row_group_byte_count or _EFFICIENT_BYTES))
+        if part_count > 1 and 2 * part_count > group_count:
+            part_count = group_count
+        if (share_count := file.byte_count / max(self.share_byte_count, _MIN_SPLIT_BYTES)) > _MAX_LOAD_RATIO:
+            part_count = max(part_count, math.ceil(share_count - 0.01))
+        return max(part_count, 1)

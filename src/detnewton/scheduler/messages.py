@@ -1,0 +1,111 @@
+"""Messages between the scheduler and a worker. Each states its sender's whole state, so a newer one replaces it."""
+
+import enum
+
+import msgspec
+import xxhash
+
+from detnewton.formats.codec import encode_value
+from detnewton.formats.splits import FileEntry, Split, SplitSize
+
+PROGRESS_INTERVAL_SECONDS = 0.2
+"""A busy worker reports at this interval, or at a multiple of it in a large cluster."""
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """A worker's files of one snapshot."""
+
+    files: list[FileEntry] | None = None
+    """None if it reads the storage that the leader has listed."""
+    is_marked: bool = False
+    digest: str = ""
+
+
+class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
+    """What a worker can read. It answers an assignment, and is sent again whenever that changes."""
+
+    retrain_id: str
+    assignment_number: int
+    worker: str
+    holdings: list[Holding | str]
+    """By age. Text is the digest of a holding in the worker's previous inventory."""
+    cached_keys: list[int] = []
+    """Of the splits that it has in memory, or is loading."""
+    feature_names: list[str] | None = None
+    """Of its files of the newest snapshot, if the assignment asks for them."""
+    row_group_byte_count: int = 0
+    thread_count: int = 1
+    capacity: int = 0
+    """The file bytes that fit in its memory."""
+    error: str = ""
+    """Why it could not list its files, or read any schema."""
+    is_input_error: bool = False
+
+
+class Role(enum.IntEnum):
+    PRIMARY = 0
+    COVERED = 1
+    """A primary split for which a backup has answered. The worker omits it, unless it has begun to evaluate it."""
+    ANSWERED = 2
+    """A primary split that is in an accepted part of this worker, or of an earlier process of its name."""
+    BACKUP = 3
+
+
+class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One attempt at one split."""
+
+    index: int
+    """In the retrain's split table."""
+    attempt: int
+    """The number of the allocation that first had it."""
+    role: Role
+    age: int
+    key: int
+    split: Split | None
+    """None if the worker knows the split of `key`, and need not report a summary that it has reported before."""
+
+
+class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """A worker's tasks, in the order of loading. In a later request, the backups end and the others are PRIMARY."""
+
+    worker: str
+    number: int
+    layout_id: str
+    """Of the split table that the indices refer to."""
+    request_digest: str
+    tasks: list[Task]
+
+
+class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
+    message: str
+    """Names the file, the column and the cause."""
+    is_input_error: bool
+    """True for invalid content, and False for a cause that may pass."""
+    size: SplitSize = SplitSize()
+    attempt: int = 0
+
+
+class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True):
+    retrain_id: str
+    worker: str
+    request_digest: str
+    has_inventory: bool = True
+    """False while it lists its files."""
+    allocation_number: int = 0
+    """Of the newest allocation that it has received."""
+    completed_byte_count: float = 0.0
+    """The file bytes of its primary splits that need no more work for this request."""
+    backup_byte_count: float = 0.0
+    """The same for its running backups."""
+    elapsed_seconds: float = 0.0
+    """Since it received the request."""
+    read_byte_count: int = 0
+    """Read from storage under this assignment."""
+    capacity: int = 0
+    failures: dict[int, SplitFailure] = {}
+    """By split index. A failure ends its attempt."""
+
+
+def compute_split_key(snapshot: str, split: Split) -> int:
+    """Return a name for `split` that is the same in every retrain and under every leader."""
+    return xxhash.xxh3_64_intdigest(encode_value((snapshot, split)))

@@ -1,0 +1,165 @@
+"""Builds each snapshot's table from its catalog and the workers' holdings, and keeps both for later retrains."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from detnewton.formats.catalog import Catalog, Window
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.split_table import ShardRecord, SplitRecord
+from detnewton.formats.splits import ShardExpectation, Split, SplitSize
+from detnewton.scheduler.division import Division
+from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
+from detnewton.scheduler.snapshot_table import SnapshotTable
+from detnewton.scheduler.workers import Worker
+
+_RETAINED_RETRAIN_COUNT = 8
+"""A table is kept until this many retrains in a row have not used it."""
+
+
+class Planner:
+    """One for each leader term."""
+
+    def __init__(self) -> None:
+        self.retrain_count = 0
+        self._tables: dict[tuple[str, str, DataSettings], tuple[SnapshotTable, int, int]] = {}
+        """With the number of workers that each was built for, and the last retrain that used it."""
+        self._holdings: dict[str, dict[str, Holding]] = {}
+        """By worker and snapshot."""
+
+    def start_retrain(self) -> int:
+        """Return its number."""
+        self.retrain_count += 1
+        oldest = self.retrain_count - _RETAINED_RETRAIN_COUNT
+        self._tables = {key: entry for key, entry in self._tables.items() if entry[2] >= oldest}
+        return self.retrain_count
+
+    def resolve_holdings(self, inventory: Inventory, snapshots: list[str]) -> list[Holding] | None:
+        """Return the holdings by age, or None if the inventory names one that is unknown."""
+        previous, holdings = self._holdings.get(inventory.worker, {}), {}
+        for snapshot, item in zip(snapshots, inventory.holdings, strict=False):
+            old = previous.get(snapshot)
+            if isinstance(item, Holding):
+                holdings[snapshot] = item
+                if old and old.files and item.files and not set(old.files) <= set(item.files):
+                    self.forget_snapshot(snapshot)
+            elif old and old.digest == item:
+                holdings[snapshot] = old
+        self._holdings[inventory.worker] = holdings
+        return list(holdings.values()) if len(holdings) == len(snapshots) else None
+
+    def forget_snapshot(self, snapshot: str) -> None:
+        self._tables = {key: entry for key, entry in self._tables.items() if key[0] != snapshot}
+
+    def adopt_table(self, catalog: Catalog, settings: DataSettings, table: SnapshotTable, worker_count: int) -> None:
+        """Keep a table that an earlier leader has stored."""
+        for shard_index in range(len(table.shards)):
+            table.check_exact_size(shard_index)
+        self._tables[catalog.snapshot, catalog.digest, settings] = table, worker_count, self.retrain_count
+
+    def plan_tables(
+        self, window: Window, settings: DataSettings, workers: list[Worker], unpacked_paths: Collection[str]
+    ) -> list[SnapshotTable]:
+        """`workers` have inventories. A split that would pack one of `unpacked_paths` is replaced by its files."""
+        self._holdings = {w.name: self._holdings[w.name] for w in workers if w.name in self._holdings}
+        row_group_byte_counts = [worker.inventory.row_group_byte_count for worker in workers if worker.inventory]
+        row_group_byte_count, tables = window.row_group_byte_count or max(row_group_byte_counts, default=0), []
+        for age, catalog in enumerate(window.catalogs):
+            holdings = {worker: worker.holdings[age] for worker in workers if worker.holdings[age].files}
+            key = catalog.snapshot, catalog.digest, settings
+            table, worker_count, _ = self._tables.get(key, (None, 0, 0))
+            is_too_coarse = age == 0 and len(workers) >= 2 * worker_count
+            if table is None or is_too_coarse or any(table.match_holding(h).has_new_files for h in holdings.values()):
+                builder, worker_count = _TableBuilder(catalog, holdings), len(workers)
+                division = Division(builder.count_bytes() / max(worker_count, 1), row_group_byte_count)
+                table = builder.build_table(division, unpacked_paths, settings.weight is not None)
+            self._tables[key] = table, worker_count, self.retrain_count
+            tables.append(table)
+        return tables
+
+
+class _TableBuilder:
+    def __init__(self, catalog: Catalog, holdings: dict[Worker, Holding]) -> None:
+        self._catalog = catalog
+        self._holdings = holdings
+        self._shards = {shard.shard: shard for shard in catalog.shards}
+        self._files = {file.path: file for shard in catalog.shards for file in shard.files or ()}
+        self._holders: dict[str, tuple[Worker, ...]] = defaultdict(tuple)
+        self._listers: dict[str, tuple[str, list[tuple[str, int]]]] = {}
+        """By shard: the first worker with its credential that found the marker, and that worker's files."""
+        self._errors: dict[str, str] = {}
+        for worker in sorted(holdings, key=lambda worker: worker.name):
+            self._add_holding(worker, holdings[worker])
+
+    def count_bytes(self) -> int:
+        return sum(file.byte_count for file in self._files.values())
+
+    def _add_holding(self, worker: Worker, holding: Holding) -> None:
+        """A shard that the leader could not list is complete with a marker, or once its rows have an exact count."""
+        files, is_complete = holding.files or [], holding.is_marked and worker.shard is not None
+        for file in files:
+            self._holders[file.path] += (worker,)
+            shard, old = self._shards.get(file.shard), self._files.get(file.path)
+            is_usable = shard is not None and shard.files is None and (is_complete or not shard.is_upper_bound)
+            # Of two copies the larger counts, because the other may be half written.
+            if is_usable and (old is None or file.byte_count > old.byte_count):
+                self._files[file.path] = replace(file, version="")
+        if is_complete and (shard := self._shards.get(files[0].shard)) and shard.files is None:
+            sizes = [(file.path, file.byte_count) for file in files]
+            lister, listed_sizes = self._listers.setdefault(shard.shard, (worker.name, sizes))
+            if sizes != listed_sizes:
+                self._errors[shard.shard] = f"workers {lister!r} and {worker.name!r} have different files"
+
+    def build_table(self, division: Division, unpacked_paths: Collection[str], is_weighted: bool) -> SnapshotTable:
+        shard_splits: dict[str, list[Split]] = {name: [] for name in self._shards}
+        for split in self._build_splits(division):
+            is_unpacked = split.packed_files and unpacked_paths and any(f.path in unpacked_paths for f in split.files)
+            for item in map(Split, split.files) if is_unpacked else (split,):
+                shard_splits[item.file.shard].append(item)
+                for file in item.packed_files:
+                    if file.shard != item.file.shard:
+                        del shard_splits[file.shard]
+        shards, records = [], []
+        for shard_index, (name, splits) in enumerate(shard_splits.items()):
+            splits.sort(key=lambda split: split.file.path)
+            packed_names = tuple(
+                file.shard for split in splits[:1] for file in split.packed_files if file.shard != name
+            )
+            shards.append(self._build_shard(self._shards[name], packed_names))
+            records += [SplitRecord(shard_index, split) for split in splits] or [SplitRecord(shard_index, None)]
+        table = SnapshotTable(self._catalog.snapshot, shards, records, is_weighted)
+        for name, cause in self._errors.items():
+            failure = SplitFailure(message=f"shard {name!r}: {cause}", is_input_error=True)
+            table.shard_errors[table.shard_indices[name]] = failure
+        for holding in self._holdings.values():
+            table.accept_holding(holding)
+        return table
+
+    def _build_splits(self, division: Division) -> Iterable[Split]:
+        """A split packs files of one shard, or else shards that are one file each and whose sizes are of one kind."""
+        groups = defaultdict(list)
+        for path in sorted(self._files):
+            file = self._files[path]
+            shard, is_nested = self._shards[file.shard], path.count("/") > file.shard.count("/")
+            kind = shard.shard if is_nested else (shard.is_upper_bound, shard.files is None)
+            groups[self._holders.get(path, ()), file.site, kind].append(file)
+        for (holders, _, _), files in groups.items():
+            # A worker with a shard's credential starts to load before it is allocated anything.
+            is_preloaded = any(worker.shard is not None for worker in holders)
+            yield from (Division() if is_preloaded else division).build_splits(files)
+
+    def _build_shard(self, shard: ShardExpectation, packed_names: tuple[str, ...]) -> ShardRecord:
+        size, lister = shard.size, self._listers.get(shard.shard, ("",))[0]
+        if packed_names:
+            sizes = [size, *(self._shards[name].size for name in packed_names)]
+            row_counts = [size.row_count for size in sizes if size.row_count is not None]
+            weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
+            size = SplitSize(
+                sum(row_counts) if len(row_counts) == len(sizes) else None,
+                math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
+            )
+        return ShardRecord(
+            0, shard.shard, size, shard.is_upper_bound, "", shard.files is not None, lister, packed_names
+        )

@@ -1,0 +1,169 @@
+"""Which workers can read each split of a table, and which have failed to."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.workers import Worker
+
+_CONFIRMING_FAILURE_COUNT = 3
+"""A split is unreadable once this many workers that read others have failed it. It is still offered to every reader."""
+
+
+@dataclass(eq=False, slots=True)
+class Volume:
+    """Splits of one snapshot with their readers: a site's files in the leader's storage, or one worker's copies."""
+
+    offset: int
+    table_indices: list[int]
+    workers: list[Worker]
+    is_shared: bool
+    queue: dict[int, None] = field(default_factory=dict)
+    """Its splits that have no primary. The last is dealt first."""
+
+    def list_splits(self) -> Iterable[int]:
+        return map(self.offset.__add__, self.table_indices)
+
+
+@dataclass(slots=True)
+class ReadFailures:
+    """Of one split."""
+
+    causes: dict[Worker, SplitFailure] = field(default_factory=dict)
+    counts: Counter[Worker] = field(default_factory=Counter)
+    last_time: float = 0.0
+
+
+class Readers:
+    """A snapshot's volumes are built on demand, so one that is wholly cached costs nothing."""
+
+    def __init__(self, table: SplitTable, workers: dict[str, Worker]) -> None:
+        self.table = table
+        self.failures: dict[int, ReadFailures] = {}
+        self._workers = workers
+        self._volumes: dict[int, dict[Worker | str, Volume]] = {}
+        """By age, then by worker or by site."""
+        self._split_volumes: dict[int, list[Volume]] = defaultdict(list)
+
+    def update_worker(self, worker: Worker) -> list[Volume]:
+        """Take in the worker's new inventory. Return the volumes that are new."""
+        return [volume for age in self._volumes if (volume := self._add_worker(worker, age))]
+
+    def get_volumes(self, index: int) -> list[Volume]:
+        if index not in self._split_volumes:
+            self._get_age_volumes(self.table.get_age(index))
+        return self._split_volumes[index]
+
+    def list_worker_volumes(self, worker: Worker) -> list[Volume]:
+        """Return those of its volumes that have queued splits, newest first."""
+        found = []
+        for age, volumes in sorted(self._volumes.items()):
+            keys = (worker.site, "") if worker.holdings[age].files is None else (worker,)
+            found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
+        return found
+
+    def list_age_volumes(self, mask: np.ndarray) -> list[Volume]:
+        """Return every volume of the snapshots that have a split in `mask`."""
+        ages = np.unique(self.table.ages[self.table.find_shards(mask)]).tolist()
+        return [volume for age in ages for volume in self._get_age_volumes(age).values()]
+
+    def list_readers(self, index: int) -> list[Worker]:
+        """Return the usable workers with a copy of the split that has not proved invalid."""
+        causes = self.failures[index].causes if index in self.failures else {}
+        refusing = [worker for worker, cause in causes.items() if cause.is_input_error]
+        volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
+        return [worker for volume in volumes for worker in volume.workers if worker.is_usable]
+
+    def count_failures(self, worker: Worker, index: int) -> int:
+        return self.failures[index].counts[worker] if index in self.failures else 0
+
+    def add_failure(self, worker: Worker, index: int, failure: SplitFailure, now: float) -> None:
+        failures = self.failures.setdefault(index, ReadFailures())
+        failures.causes[worker], failures.last_time = failure, now
+        failures.counts[worker] += 1
+
+    def clear_failures(self, index: int) -> None:
+        """The split has been read. A copy that is invalid stays so."""
+        if index in self.failures and not any(cause.is_input_error for cause in self.failures[index].causes.values()):
+            del self.failures[index]
+
+    def is_unreadable(self, index: int) -> bool:
+        causes = self.failures[index].causes if index in self.failures else {}
+        confirming_count = sum(worker.has_read and not cause.is_input_error for worker, cause in causes.items())
+        return confirming_count >= _CONFIRMING_FAILURE_COUNT or causes.keys() >= set(self.list_readers(index))
+
+    def find_invalid_splits(self) -> dict[int, str]:
+        """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
+        errors = {}
+        for index, failures in self.failures.items():
+            refusals = {worker.name: cause.message for worker, cause in failures.causes.items() if cause.is_input_error}
+            record, volumes = self.table.records[index], self.get_volumes(index)
+            # Another copy was valid when it was loaded, and its worker may return.
+            has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
+            if refusals and not has_valid_copy and not self.list_readers(index):
+                errors[index] = next(iter(refusals.values()))
+        return errors
+
+    def find_error(self, index: int) -> str | None:
+        """Return the most specific error that was reported for the split."""
+        if index in self.failures:
+            return max(self.failures[index].causes.values(), key=lambda cause: cause.is_input_error).message
+        age, split = self.table.get_age(index), self.table.records[index].split
+        name = self.table.shards[self.table.shard_indices[index]].shard
+        for worker in self._workers.values():
+            if worker.inventory is None or worker.shard is None or name not in list_shard_names(worker):
+                continue
+            holding = worker.holdings[age]
+            if error := worker.error or worker.inventory.error:
+                return error
+            if split is None:
+                cause = "found no _SUCCESS marker, so it may lack files" if holding.files else "has none of its files"
+                return f"shard {name!r}: worker {worker.name!r} {cause}"
+            if not any(worker in volume.workers for volume in self.get_volumes(index)):
+                file = f"{split.file.path} with {split.file.byte_count} bytes"
+                return f"shard {name!r}: the files have changed or are incomplete: worker {worker.name!r} has no {file}"
+        return None
+
+    def has_shared_files(self) -> bool:
+        """Return whether several sites can read one file of the newest snapshot."""
+        sites = {volume: {worker.site for worker in volume.workers} for volume in self._get_age_volumes(0).values()}
+        groups = {tuple(self._split_volumes[index]) for index in range(self.table.offsets[1])}
+        return any(len(set().union(*map(sites.__getitem__, volumes))) > 1 for volumes in groups)
+
+    def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
+        if age not in self._volumes:
+            self._volumes[age] = {}
+            for site, indices in self.table.tables[age].site_splits.items():
+                self._add_volume(age, site, Volume(self.table.offsets[age], indices, [], is_shared=True))
+            for worker in self._workers.values():
+                if worker.inventory is not None:
+                    self._add_worker(worker, age)
+        return self._volumes[age]
+
+    def _add_worker(self, worker: Worker, age: int) -> Volume | None:
+        volumes, holding = self._volumes[age], worker.holdings[age]
+        if old := volumes.pop(worker, None):
+            for index in old.list_splits():
+                self._split_volumes[index].remove(old)
+        for shared in (volumes[site] for site in {worker.site, ""} if site in volumes):
+            if (worker in shared.workers) != (holding.files is None):
+                (shared.workers.append if holding.files is None else shared.workers.remove)(worker)
+        if holding.files is None:
+            return None
+        indices = self.table.tables[age].match_holding(holding).indices
+        return self._add_volume(age, worker, Volume(self.table.offsets[age], indices, [worker], is_shared=False))
+
+    def _add_volume(self, age: int, key: Worker | str, volume: Volume) -> Volume:
+        self._volumes[age][key] = volume
+        for index in volume.list_splits():
+            self._split_volumes[index].append(volume)
+        return volume
+
+
+def list_shard_names(worker: Worker) -> tuple[str, ...]:
+    """Return the names that the shard of the worker's credential has without and with `site_roots`."""
+    return () if worker.shard is None else (worker.shard, f"{worker.site}/{worker.shard}")

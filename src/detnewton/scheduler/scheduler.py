@@ -1,0 +1,274 @@
+"""Gives every included split one primary, and backs up those whose primary is suspected.
+
+Within a request nothing is taken from a worker, unless it has failed to read it or the split is excluded.
+See journal/scheduler.md.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterable
+
+import numpy as np
+
+from detnewton.formats.reports import MoveCause
+from detnewton.scheduler.messages import Allocation, Role, Task, WorkerProgress
+from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.suspicion import RequestClock
+from detnewton.scheduler.work_queue import WorkQueue
+from detnewton.scheduler.workers import Worker
+
+MAX_BACKUP_COUNT = 2
+PREFETCH_BYTES = 256 * 2**20
+"""A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
+_INITIAL_SHARE = 0.5
+
+
+class Scheduler:
+    """For one split table. `workers` is shared with the caller, who adds to it."""
+
+    def __init__(self, table: SplitTable, workers: dict[str, Worker], report_seconds: float, now: float) -> None:
+        self.table = table
+        self.workers = workers
+        self.readers = Readers(table, workers)
+        self.clock = RequestClock(report_seconds, now)
+        self.uncovered_splits: set[int] = set()
+        """The included splits that are in no accepted part of the open request."""
+        self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
+        """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
+        self._report_seconds = report_seconds
+        self._queue = WorkQueue(self.readers)
+        self._is_included = np.zeros(len(table), bool)
+        self._primaries: dict[int, Worker] = {}
+        self._backups: dict[int, dict[Worker, float]] = {}
+        """Those in flight, with their start times."""
+        self._successors: dict[int, Worker] = {}
+        """By split: the first worker that delivered a backup of it and kept its rows."""
+        self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
+        for worker in workers.values():
+            worker.primaries, worker.backups, worker.load = {}, {}, 0.0
+
+    def get_primary(self, index: int) -> Worker | None:
+        return self._primaries.get(index)
+
+    def has_punctual_work(self) -> bool:
+        return any(w.has_work and w.is_responsive and not w.is_late for w in self.workers.values())
+
+    def list_doubtful_splits(self) -> set[int]:
+        """Return the uncovered splits that have no primary, or a suspected one."""
+        suspected = (w for w in self.workers.values() if w.has_open_primaries and (w.is_late or not w.is_responsive))
+        return self._queue.queued_splits.union(*(worker.primaries for worker in suspected)) & self.uncovered_splits
+
+    def set_included(self, is_included: np.ndarray, now: float) -> None:
+        is_included = is_included & ~self.table.is_placeholder
+        for index in np.flatnonzero(self._is_included & ~is_included).tolist():
+            self._queue.remove_split(index)
+            self._remove_primary(index)
+            self._cover_split(index)
+        added, self._is_included = set(np.flatnonzero(is_included & ~self._is_included).tolist()), is_included
+        self.uncovered_splits |= added
+        self._queue.add_splits(added - self._restore_cached_splits(self.workers.values() if added else (), added, now))
+
+    def update_worker(self, worker: Worker, now: float) -> None:
+        """Take in a new inventory."""
+        self._queue.update_worker(worker)
+        self._changed_workers[worker] = None
+        for index in self._restore_cached_splits([worker], self._queue.queued_splits, now):
+            self._queue.remove_split(index)
+
+    def start_request(self, now: float) -> None:
+        """Primaries change only here: to a worker that has delivered the split, or from one that is gone."""
+        for index, successor in self._successors.items():
+            primary = self._primaries.get(index)
+            if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
+                self._queue.remove_split(index)
+                self._remove_primary(index)
+                self._add_primary(successor, index, now)
+        orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
+        for index in orphans:
+            self._remove_primary(index)
+        self._queue.add_splits(orphans)
+        for worker in self.workers.values():
+            worker.start_request(now)
+        self.clock, self._backups, self._successors = RequestClock(self._report_seconds, now), {}, {}
+        self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
+        if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
+            byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
+            limit = _INITIAL_SHARE * byte_count / sum(worker.thread_count for worker in workers)
+            self._deal_splits(dict.fromkeys(workers, 0.0), max(limit, PREFETCH_BYTES), now)
+
+    def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
+        """Take in a report on the open request. Return whether it shows progress."""
+        self.clock.record_response(worker, now)
+        for index, failure in report.failures.items():
+            if worker.primaries.get(index) == failure.attempt and index not in worker.answered_splits:
+                self.readers.add_failure(worker, index, failure, now)
+                self._remove_primary(index)
+                self._queue.retry_split(index)
+            elif worker.backups.get(index) == failure.attempt:
+                self.readers.add_failure(worker, index, failure, now)
+                self._end_backup(worker, index)
+            else:
+                continue
+            if self.table.records[index].summary is None:
+                self.table.set_size(index, failure.size)
+        return worker.record_progress(report, now)
+
+    def is_allocated(self, worker: Worker, splits: Collection[int], is_backup: bool) -> bool:
+        """Return whether a part may cover `splits`. The primary parts that pass are disjoint."""
+        if is_backup:
+            return len(splits) == 1 and all(i in worker.attempted_backups and self._is_included[i] for i in splits)
+        return bool(splits) and worker.primaries.keys() >= set(splits) and worker.answered_splits.isdisjoint(splits)
+
+    def add_part(self, worker: Worker, splits: list[int], is_backup: bool, is_kept: bool, now: float) -> None:
+        self.clock.record_response(worker, now)
+        worker.record_advance(now)
+        if not is_backup:
+            worker.answered_splits.update(splits)
+            worker.answer_time = min(worker.answer_time, now)
+        elif is_kept:
+            self._successors.setdefault(splits[0], worker)
+        if is_backup and (primary := self._primaries.get(splits[0])):
+            self._changed_workers[primary] = None
+        self.uncovered_splits.difference_update(splits)
+        for index in splits if self._backups or self.readers.failures else ():
+            self._cover_split(index)
+            self.readers.clear_failures(index)
+        worker.has_open_primaries = not self.uncovered_splits.isdisjoint(worker.primaries)
+
+    def schedule_splits(self, now: float, allows_backups: bool = True) -> None:
+        """Extend the queues that are running out, and start the backups that are due."""
+        workers = self.workers.values()
+        for worker in workers:
+            if worker.has_open_primaries:
+                worker.has_open_primaries = not self.uncovered_splits.isdisjoint(worker.primaries)
+        self.clock.classify_workers(workers, now)
+        self._queue.release_retries(now)
+        if self._queue.queued_splits:
+            outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
+            short = {w: count for w, count in outstanding.items() if count < PREFETCH_BYTES * w.thread_count}
+            self._deal_splits(short, PREFETCH_BYTES, now)
+        idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
+        slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
+        for worker in workers if slots and allows_backups else ():
+            if worker.has_open_primaries and (cause := _find_cause(worker)):
+                self._back_up_worker(worker, cause, slots, now)
+
+    def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
+        """Return the next allocation of each worker whose tasks have changed."""
+        workers, self._changed_workers, allocations = self._changed_workers, {}, []
+        for worker in workers:
+            worker.allocation_number += 1
+            tasks = [self._build_task(worker, *item) for item in (worker.primaries | worker.backups).items()]
+            allocations.append(
+                Allocation(
+                    worker=worker.name,
+                    number=worker.allocation_number,
+                    layout_id=layout_id,
+                    request_digest=request_digest,
+                    tasks=tasks,
+                )
+            )
+        return allocations
+
+    def repeat_allocation(self, worker: Worker) -> None:
+        self._changed_workers[worker] = None
+
+    def _build_task(self, worker: Worker, index: int, attempt: int) -> Task:
+        table, role = self.table, Role.BACKUP if index in worker.backups else Role.PRIMARY
+        if index not in self.uncovered_splits:
+            role = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
+        key, record = table.keys[index], table.records[index]
+        is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
+        return Task(index, attempt, role, table.get_age(index), key, None if is_known else record.split)
+
+    def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
+        """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
+        holders, find_index = defaultdict(list), self.table.indices_by_key.get
+        for worker in (worker for worker in workers if worker.is_usable):
+            for index in splits.intersection(map(find_index, worker.cached_keys)):
+                holders[index].append(worker)
+        for index in sorted(sorted(holders), key=lambda index: len(holders[index])):
+            worker, *others = holders[index]
+            if others:
+                worker = min(holders[index], key=lambda worker: worker.load / worker.thread_count)
+            self._add_primary(worker, index, now)
+        return set(holders)
+
+    def _deal_splits(self, outstanding: dict[Worker, float], limit: float, now: float) -> None:
+        for index, worker in self._queue.deal_splits(outstanding, limit).items():
+            if index in worker.backups:
+                self._end_backup(worker, index)
+            self._add_primary(worker, index, now)
+
+    def _add_primary(self, worker: Worker, index: int, now: float) -> None:
+        if not worker.has_open_primaries:
+            worker.start_work(now)
+            worker.has_open_primaries, worker.completed_byte_count = True, worker.load
+        worker.primaries[index], self._primaries[index] = worker.allocation_number + 1, worker
+        worker.load += self._queue.byte_counts[index]
+        self._changed_workers[worker] = None
+
+    def _remove_primary(self, index: int) -> None:
+        if worker := self._primaries.pop(index, None):
+            del worker.primaries[index]
+            worker.load -= self._queue.byte_counts[index]
+            self._changed_workers[worker] = None
+
+    def _back_up_worker(self, primary: Worker, cause: MoveCause, slots: Counter[Worker], now: float) -> None:
+        """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads."""
+        timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
+        for index in (index for index in reversed(primary.primaries) if index in self.uncovered_splits and slots):
+            attempts = self._backups.get(index, {})
+            live_times = [time for worker, time in attempts.items() if worker.is_responsive]
+            if len(live_times) == MAX_BACKUP_COUNT or now < self._queue.compute_retry_time(index):
+                continue
+            share = self._queue.byte_counts[index] / primary.load
+            if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
+                continue
+            if worker := self._choose_backup_worker(index, {primary, *attempts}, slots):
+                if len(attempts) == MAX_BACKUP_COUNT:
+                    # The older attempt stays, so that one which only takes long is never restarted.
+                    self._end_backup(next(w for w in reversed(attempts) if not w.is_responsive), index)
+                self._start_backup(worker, index, now)
+                self.backup_log.setdefault(primary, (cause, now, {}))[2][index] = worker
+                slots[worker] -= 1
+                if not slots[worker]:
+                    del slots[worker]
+
+    def _choose_backup_worker(self, index: int, busy: set[Worker], slots: Counter[Worker]) -> Worker | None:
+        """A reader that has failed the split or is late is chosen only if no better one exists, idle or not."""
+        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
+        ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
+        best_rank, byte_count = min(ranks.values(), default=None), self._queue.byte_counts[index]
+
+        def rank_load(worker: Worker) -> tuple[bool, int, float]:
+            load = worker.load + (len(worker.attempted_backups) + 1) * byte_count
+            return load > worker.capacity, len(worker.backups), load / worker.thread_count
+
+        return min((w for w, rank in ranks.items() if rank == best_rank and w in slots), key=rank_load, default=None)
+
+    def _start_backup(self, worker: Worker, index: int, now: float) -> None:
+        worker.start_work(now)
+        worker.backups[index], self._backups.setdefault(index, {})[worker] = worker.allocation_number + 1, now
+        worker.attempted_backups.add(index)
+        self._changed_workers[worker] = None
+
+    def _end_backup(self, worker: Worker, index: int) -> None:
+        del worker.backups[index], self._backups[index][worker]
+        self._changed_workers[worker] = None
+
+    def _cover_split(self, index: int) -> None:
+        self.uncovered_splits.discard(index)
+        for worker in list(self._backups.get(index, ())):
+            self._end_backup(worker, index)
+
+
+def _find_cause(worker: Worker) -> MoveCause | None:
+    """Return why the worker's splits need backups, if they do. One that streams is slow for a known reason."""
+    if worker.error:
+        return MoveCause.FAILED
+    if not worker.is_usable:
+        return MoveCause.DISCONNECTED
+    if not worker.is_responsive:
+        return MoveCause.SILENT
+    return MoveCause.SLOW if worker.is_late and worker.load <= worker.capacity else None

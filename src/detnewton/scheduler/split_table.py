@@ -1,0 +1,130 @@
+"""The split table: the splits of a retrain's snapshots under consecutive indices, as arrays."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from functools import cached_property
+from itertools import accumulate, chain, islice
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.formats.settings import TrainingSettings, compute_decay
+from detnewton.formats.split_table import SplitRecord
+from detnewton.formats.splits import Split, SplitSize, SplitSummary
+from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.snapshot_table import SnapshotTable
+
+
+class SplitTable:
+    """Sizes have the shape (2, count): row counts, and weight sums without decay. They are NaN where unknown."""
+
+    def __init__(self, tables: list[SnapshotTable], snapshots: list[str], settings: TrainingSettings) -> None:
+        """`tables` are by age. A checkpoint that has no table digests holds one table for all ages."""
+        self.tables = tables
+        self.snapshots = snapshots
+        self.settings = settings
+        self.revision = 0
+        self.offsets = [0, *accumulate(len(table.records) for table in tables)]
+        self.shard_offsets = [0, *accumulate(len(table.shards) for table in tables)]
+        self.shards = list(chain.from_iterable(table.shards for table in tables))
+        self.records = list(chain.from_iterable(table.records for table in tables))
+        """Their `shard_index` is that in their snapshot's table."""
+
+        values = np.vstack([table.shard_values for table in tables]).T.copy()
+        self.ages = values[0].astype(np.intp) + np.repeat(np.arange(len(tables)), np.diff(self.shard_offsets))
+        self.decays = np.array([compute_decay(age, settings.half_life) for age in range(len(snapshots))])[self.ages]
+        self.name_counts, self.is_exact, self.declared_sizes = values[1].astype(int), values[2] > 0, values[3:]
+        """These and the two above are by shard. Those below are by split."""
+
+        values = np.vstack([table.split_values for table in tables]).T.copy()
+        self.shard_indices = values[0].astype(np.intp) + np.repeat(self.shard_offsets[:-1], np.diff(self.offsets))
+        self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
+        self.sizes, self.training_row_counts = values[4:6], values[6]
+        self.training_weights = values[7] * self.decays[self.shard_indices]
+
+    def __len__(self) -> int:
+        return len(self.records)
+
+    @cached_property
+    def keys(self) -> list[int]:
+        return list(chain.from_iterable(table.keys for table in self.tables))
+
+    @cached_property
+    def indices_by_key(self) -> dict[int, int]:
+        return dict(zip(self.keys, range(len(self)), strict=True))
+
+    def get_age(self, index: int) -> int:
+        return bisect.bisect_right(self.offsets, index) - 1
+
+    def get_split(self, index: int) -> Split:
+        split = self.records[index].split
+        assert split is not None, f"split {index} is a placeholder"
+        return split
+
+    def build_mask(self, indices: Iterable[int]) -> np.ndarray:
+        mask = np.zeros(len(self), bool)
+        mask[np.fromiter(indices, np.intp)] = True
+        return mask
+
+    def find_shards(self, mask: np.ndarray) -> np.ndarray:
+        """Return, by shard, whether one of its splits is in `mask`."""
+        return np.bincount(self.shard_indices[mask], minlength=len(self.shards)) > 0
+
+    def list_shard_names(self, shard_mask: np.ndarray, limit: int | None = None) -> list[str]:
+        indices = np.flatnonzero(shard_mask)[:limit].tolist()
+        return sorted(islice((self._add_snapshot(i, name) for i in indices for name in self.shards[i].names), limit))
+
+    def group_by_name(self, mask: np.ndarray, limit: int | None = None) -> dict[str, list[int]]:
+        """Group the first `limit` splits in `mask` under their shard's name if it has no others, or else by path."""
+        has_others, groups = self.find_shards(self.is_active & ~mask), defaultdict(list)
+        for index in np.flatnonzero(mask)[:limit].tolist():
+            shard_index, split = self.shard_indices[index], self.records[index].split
+            paths = [file.path for file in split.files] if split and has_others[shard_index] else []
+            for name in paths or self.shards[shard_index].names:
+                groups[self._add_snapshot(shard_index, name)].append(index)
+        return dict(sorted(groups.items()))
+
+    def find_shard_errors(self) -> dict[int, SplitFailure]:
+        """Return `SnapshotTable.shard_errors` by split."""
+        return {
+            offset + index: error
+            for table, offset in zip(self.tables, self.offsets, strict=False)
+            for shard_index, error in table.shard_errors.items()
+            for index in table.shard_splits[shard_index]
+        }
+
+    def set_columns(self, columns_digest: str) -> None:
+        """Forget the summaries that were made with other features."""
+        for table, offset in zip(self.tables, self.offsets, strict=False):
+            if table.columns_digest not in ("", columns_digest):
+                for index, record in enumerate(table.records, offset):
+                    self._set_record(index, replace(record, summary=None))
+            table.columns_digest = columns_digest
+
+    def set_size(self, index: int, size: SplitSize) -> None:
+        """Record a measurement of a split that has not been loaded. Of two that differ, the larger counts."""
+        record = self.records[index]
+        row_counts = [value for value in (record.size.row_count, size.row_count) if value is not None]
+        weight_sums = [value for value in (record.size.weight_sum, size.weight_sum) if value is not None]
+        merged = SplitSize(max(row_counts, default=None), max(weight_sums, default=None))
+        if merged != record.size and all(0 <= value < math.inf for value in (*row_counts, *weight_sums)):
+            self._set_record(index, replace(record, size=merged))
+
+    def set_summary(self, index: int, summary: SplitSummary, worker: str, site: str) -> None:
+        size = SplitSize(summary.row_count, summary.weight_sum)
+        self._set_record(index, replace(self.records[index], size=size, summary=summary, worker=worker, site=site))
+
+    def _set_record(self, index: int, record: SplitRecord) -> None:
+        age = self.get_age(index)
+        table, table_index = self.tables[age], index - self.offsets[age]
+        table.set_record(table_index, record)
+        *_, row_count, weight_sum, self.training_row_counts[index], weight = table.split_values[table_index].tolist()
+        self.sizes[0, index], self.sizes[1, index] = row_count, weight_sum
+        self.training_weights[index] = weight * compute_decay(age, self.settings.half_life)
+        self.records[index] = record
+        self.revision += 1
+
+    def _add_snapshot(self, shard_index: int, name: str) -> str:
+        return f"{self.snapshots[age]}/{name}" if (age := self.ages[shard_index]) else name

@@ -1,0 +1,69 @@
+"""Which workers are silent, stalled or late in one request. Each is judged against the others of its site."""
+
+import math
+from collections import defaultdict
+from collections.abc import Collection
+from statistics import median_low
+
+from detnewton.scheduler.workers import Worker
+
+BACKUP_DELAY_SECONDS = 0.4
+_BACKUP_DELAY_SHARE = 0.1
+"""A worker is late if it needs `BACKUP_DELAY_SECONDS`, and this share, more than its site's median worker."""
+_SILENT_REPORT_COUNT = 5
+_STALL_FACTOR = 5
+"""Of the timeout, for weaker evidence: reports without progress, or the silence of a whole site."""
+
+
+class RequestClock:
+    def __init__(self, report_seconds: float, now: float) -> None:
+        self.start_time = now
+        self.median_time = math.inf
+        """When half of the responsive workers had answered."""
+        self.timeout = _SILENT_REPORT_COUNT * report_seconds
+        self._response_times: dict[str, float] = {}
+        """By site: the first sign that the request has arrived there."""
+        self._check_time, self._resume_time = now, -math.inf
+
+    def record_response(self, worker: Worker, now: float) -> None:
+        self._response_times.setdefault(worker.site, now)
+
+    def classify_workers(self, workers: Collection[Worker], now: float) -> None:
+        if now - self._check_time > self.timeout / 2:
+            self._resume_time = now  # The leader itself was paused or busy, and has messages to read.
+        self._check_time = now
+        median_times = self._find_median_times(workers)
+        for worker in workers:
+            if not (worker.is_connected and (worker.has_work or worker.inventory is None)):
+                worker.is_stalled = False
+                continue
+            response_time = self._response_times.get(worker.site, math.inf)
+            contact_time, progress_time = (
+                max(t, self._resume_time) for t in (worker.contact_time, worker.progress_time)
+            )
+            long_timeout = _STALL_FACTOR * self.timeout
+            if now > min(max(contact_time, response_time) + self.timeout, contact_time + long_timeout):
+                worker.is_silent = True
+            worker.is_stalled = now > progress_time + long_timeout
+            if worker.has_open_primaries:
+                # A site of one worker, or of slow ones, is compared with the others.
+                fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
+                worker.is_late = self._is_late(worker, min(median_times.get(worker.site, math.inf), fallback_time), now)
+
+    def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
+        times = defaultdict(list)
+        for worker in workers:
+            if worker.answer_time < math.inf or (worker.has_open_primaries and worker.is_responsive):
+                times[worker.site].append(worker.answer_time)
+        self.median_time = median_low([time for items in times.values() for time in items] or [math.inf])
+        return {site: median_low(items) for site, items in times.items()}
+
+    def _is_late(self, worker: Worker, median_time: float, now: float) -> bool:
+        if now < median_time:
+            return False
+        delay = BACKUP_DELAY_SECONDS + _BACKUP_DELAY_SHARE * (median_time - self.start_time)
+        if (remaining_seconds := worker.estimate_remaining_seconds()) is None:
+            return now > max(median_time, worker.progress_time, self._resume_time) + delay
+        return remaining_seconds > delay or now > max(worker.progress_time, self._resume_time) + max(
+            self.timeout, delay
+        )

@@ -1,0 +1,149 @@
+"""The splits that have no primary, and the choice of those that a worker gets next."""
+
+import heapq
+import math
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+
+import numpy as np
+
+from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.workers import Worker
+
+_CANDIDATE_COUNT = 16
+"""A worker chooses among this many of its next splits."""
+_FIRST_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.02, 1.0
+
+
+class WorkQueue:
+    def __init__(self, readers: Readers) -> None:
+        self.queued_splits: set[int] = set()
+        # An empty file takes time too.
+        self.byte_counts: list[float] = np.maximum(readers.table.byte_counts, 1.0).tolist()
+        self._readers = readers
+        self._retry_times: dict[int, float] = {}
+
+    def add_splits(self, indices: Iterable[int]) -> None:
+        """They are dealt in path order, so that each worker gets a cross-section, but unusually large ones first."""
+        if not (indices := sorted(indices, reverse=True)):
+            return
+        byte_counts = self._readers.table.byte_counts[indices]
+        self.queued_splits.update(indices)
+        for position in np.argsort(np.maximum(byte_counts, 2 * np.median(byte_counts)), kind="stable").tolist():
+            for volume in self._readers.get_volumes(indices[position]):
+                volume.queue[indices[position]] = None
+
+    def remove_split(self, index: int) -> None:
+        self._retry_times.pop(index, None)
+        if index in self.queued_splits:
+            self.queued_splits.remove(index)
+            for volume in self._readers.get_volumes(index):
+                # `popitem` also drops the dictionary's trailing holes, which `reversed` would have to skip.
+                if next(reversed(volume.queue)) == index:
+                    volume.queue.popitem()
+                else:
+                    del volume.queue[index]
+
+    def update_worker(self, worker: Worker) -> None:
+        for volume in self._readers.update_worker(worker):
+            volume.queue = dict.fromkeys(sorted(self.queued_splits.intersection(volume.list_splits()), reverse=True))
+
+    def compute_retry_time(self, index: int) -> float:
+        if (failures := self._readers.failures.get(index)) is None:
+            return -math.inf
+        delay = _FIRST_RETRY_SECONDS * math.exp2(min(failures.counts.total() - 1, 10))
+        return failures.last_time + min(delay, _MAX_RETRY_SECONDS)
+
+    def retry_split(self, index: int) -> None:
+        """Queue a split that has just failed, after a backoff."""
+        self._retry_times[index] = self.compute_retry_time(index)
+
+    def release_retries(self, now: float) -> None:
+        if due := [index for index, time in self._retry_times.items() if time <= now]:
+            self._retry_times = {index: time for index, time in self._retry_times.items() if time > now}
+            self.add_splits(due)
+
+    def deal_splits(self, outstanding: dict[Worker, float], limit: float) -> dict[int, Worker]:
+        """Remove and return splits, until each worker has `limit` bytes outstanding for each thread."""
+        return _Deal(self, self._readers, outstanding).run(limit)
+
+
+class _Deal:
+    """The worker with the fewest outstanding bytes chooses next. Nothing is sent yet, so a choice can be revised."""
+
+    def __init__(self, queue: WorkQueue, readers: Readers, outstanding: dict[Worker, float]) -> None:
+        self._queue = queue
+        self._readers = readers
+        self._outstanding = outstanding
+        self._byte_counts = dict.fromkeys(outstanding, 0.0)
+        self._volumes = {worker: readers.list_worker_volumes(worker) for worker in outstanding}
+        self._recipients: dict[int, Worker] = {}
+        self._exhausted_workers: set[Worker] = set()
+
+    def run(self, limit: float) -> dict[int, Worker]:
+        heap = [(self._compute_level(worker), worker.load, worker.name, worker) for worker in self._outstanding]
+        heapq.heapify(heap)
+        while heap and heap[0][0] < limit and self._queue.queued_splits:
+            worker = heap[0][-1]
+            if self._extend_share(worker):
+                heapq.heapreplace(heap, (self._compute_level(worker), worker.load, worker.name, worker))
+            else:
+                heapq.heappop(heap)
+        return self._recipients
+
+    def _compute_level(self, worker: Worker) -> float:
+        return (self._outstanding[worker] + self._byte_counts[worker]) / worker.thread_count
+
+    def _extend_share(self, worker: Worker) -> bool:
+        """Give it a queued split, or else one of this deal whose recipient can get another: an augmenting path."""
+        sources: dict[Worker, tuple[Worker, int] | None] = {worker: None}
+        pending = deque([worker])
+        while pending:
+            candidate = pending.popleft()
+            if (index := self._choose_split(candidate)) is not None:
+                self._queue.remove_split(index)
+                step: tuple[Worker, int] | None = candidate, index
+                while step is not None:
+                    self._give_split(*step)
+                    step = sources[step[0]]
+                return True
+            for index in (i for v in self._volumes[candidate] if not v.is_shared for i in v.list_splits()):
+                other = self._recipients.get(index, candidate)
+                if other not in sources and other not in self._exhausted_workers and self._may_take(candidate, index):
+                    sources[other] = candidate, index
+                    pending.append(other)
+        self._exhausted_workers.update(sources)
+        return False
+
+    def _give_split(self, worker: Worker, index: int) -> None:
+        if previous := self._recipients.pop(index, None):
+            self._byte_counts[previous] -= self._queue.byte_counts[index]
+        self._recipients[index] = worker
+        self._byte_counts[worker] += self._queue.byte_counts[index]
+
+    def _choose_split(self, worker: Worker) -> int | None:
+        """Of its own copies, a worker takes the one whose other readers have the longest queues."""
+        for volume in self._volumes[worker]:
+            candidates: Iterable[int] = islice(reversed(volume.queue), _CANDIDATE_COUNT)
+            if not volume.is_shared:
+                candidates = sorted(candidates, key=self._rank_backlog, reverse=True)
+            for index in candidates:
+                if self._may_take(worker, index):
+                    return index
+        return None
+
+    def _rank_backlog(self, index: int) -> float:
+        volumes = self._readers.get_volumes(index)
+        return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
+
+    def _may_take(self, worker: Worker, index: int) -> bool:
+        """A worker that has failed the split, is late or has no room leaves it to a responsive reader that does not."""
+        if not any(rank := self._rank_reader(worker, index)) and index not in self._readers.failures:
+            return True
+        readers = self._readers.list_readers(index)
+        return worker in readers and all(rank <= self._rank_reader(w, index) for w in readers if w.is_responsive)
+
+    def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
+        load = worker.load + self._byte_counts.get(worker, 0.0) + self._queue.byte_counts[index]
+        return self._readers.count_failures(worker, index), worker.is_late, load > worker.capacity

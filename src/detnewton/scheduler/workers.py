@@ -1,0 +1,119 @@
+"""What the scheduler knows of one worker during one retrain."""
+
+import math
+from dataclasses import dataclass, field
+
+from detnewton.scheduler.messages import Holding, Inventory, WorkerProgress
+
+
+@dataclass(eq=False, slots=True)
+class Worker:
+    name: str
+    site: str
+    shard: str | None
+    """The only shard that it may read; None for a member of a pool."""
+    is_connected: bool = False
+    inventory: Inventory | None = None
+    holdings: list[Holding] = field(default_factory=list)
+    """By age; valid while `inventory` is set."""
+    error: str = ""
+    """Why its contributions are not trusted until it reconnects."""
+    cached_keys: set[int] = field(default_factory=set)
+    thread_count: int = 1
+    capacity: float = 0.0
+    read_byte_count: int = 0
+    has_read: bool = False
+    """It has made progress, so a read that it fails is evidence against the file."""
+
+    primaries: dict[int, int] = field(default_factory=dict)
+    backups: dict[int, int] = field(default_factory=dict)
+    """`primaries` and `backups` give `Task.attempt` by split index."""
+    load: float = 0.0
+    """The bytes of `primaries`."""
+    allocation_number: int = 0
+    received_number: int = 0
+    """It knows the splits of every allocation up to this one."""
+    inventory_number: int = 0
+    """`allocation_number` at its last inventory. Allocations up to this one may have omitted splits that it lacks."""
+
+    contact_time: float = 0.0
+    progress_time: float = 0.0
+    """`contact_time` and `progress_time` also advance when it gets work after having had none."""
+    is_silent: bool = False
+    is_stalled: bool = False
+    """It reports, but without progress."""
+    is_late: bool = False
+
+    answered_splits: set[int] = field(default_factory=set)
+    """Those of its accepted primary parts. This field and those below are of the open request."""
+    attempted_backups: set[int] = field(default_factory=set)
+    has_open_primaries: bool = False
+    answer_time: float = math.inf
+    completed_byte_count: float = 0.0
+    elapsed_seconds: float = 0.0
+    """By its own clock, at its last progress."""
+    _seconds_per_byte: float | None = None
+    _backup_byte_count: float = 0.0
+
+    @property
+    def is_usable(self) -> bool:
+        return self.is_connected and self.inventory is not None and not self.error
+
+    @property
+    def is_responsive(self) -> bool:
+        return self.is_usable and not (self.is_silent or self.is_stalled)
+
+    @property
+    def has_work(self) -> bool:
+        return self.has_open_primaries or bool(self.backups)
+
+    @property
+    def outstanding_byte_count(self) -> float:
+        return max(self.load - self.completed_byte_count, 0.0) * self.has_open_primaries
+
+    def estimate_remaining_seconds(self) -> float | None:
+        """Extrapolate its last progress. This only decides whether backups are worth starting, or waiting is."""
+        return None if self._seconds_per_byte is None else self._seconds_per_byte * self.outstanding_byte_count
+
+    def set_inventory(self, inventory: Inventory, holdings: list[Holding]) -> None:
+        self.inventory, self.holdings, self.cached_keys = inventory, holdings, set(inventory.cached_keys)
+        self.thread_count, self.capacity = max(inventory.thread_count, 1), inventory.capacity or math.inf
+        self.received_number, self.inventory_number = 0, self.allocation_number
+
+    def start_request(self, now: float) -> None:
+        self.start_work(now)
+        self.answered_splits, self.attempted_backups, self.backups = set(), set(), {}
+        self.has_open_primaries, self.answer_time = bool(self.primaries), math.inf
+        self.reset_progress()
+
+    def reset_progress(self) -> None:
+        self.completed_byte_count, self.elapsed_seconds, self._seconds_per_byte = 0.0, 0.0, None
+
+    def start_work(self, now: float) -> None:
+        if not self.has_work:
+            self.contact_time = self.progress_time = now
+
+    def record_contact(self, now: float) -> None:
+        self.contact_time, self.is_silent = now, False
+
+    def record_advance(self, now: float) -> None:
+        self.progress_time, self.is_stalled, self.has_read = now, False, True
+
+    def record_report(self, report: WorkerProgress) -> None:
+        """Take in what holds whichever request the report is for."""
+        self.read_byte_count = max(self.read_byte_count, report.read_byte_count)
+        self.capacity = report.capacity or self.capacity
+        if report.allocation_number > self.inventory_number:
+            self.received_number = max(self.received_number, report.allocation_number)
+
+    def record_progress(self, report: WorkerProgress, now: float) -> bool:
+        """Return whether the report, which is for the open request, shows progress."""
+        byte_count = report.completed_byte_count - self.completed_byte_count
+        if byte_count > 0:
+            self._seconds_per_byte = (report.elapsed_seconds - self.elapsed_seconds) / byte_count
+            self.elapsed_seconds = report.elapsed_seconds
+        has_advanced = byte_count > 0 or report.backup_byte_count > self._backup_byte_count
+        self.completed_byte_count, self._backup_byte_count = report.completed_byte_count, report.backup_byte_count
+        if has_advanced:
+            self.record_advance(now)
+        return has_advanced
