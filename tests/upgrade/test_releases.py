@@ -1,6 +1,6 @@
-"""What release 0.1.0 stored is read, audited, restored and retrained on, through the commands and the HTTP API only.
+"""What each release stored is read, audited, restored and retrained on, through the commands and the HTTP API only.
 
-`write_fixtures.py` describes the archives.
+The scripts `write_release_*.py` describe the archives.
 """
 
 import contextlib
@@ -20,13 +20,16 @@ from detnewton.cluster.ports import HOST, PortReservations
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
 from tests.support.http import send_request
-from tests.support.reference import compute_model_gap
+from tests.support.reference import Dataset, compute_gap, compute_model_gap, read_dataset
 from tests.support.waiting import wait_until
 
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
 # The stored records and the unfinished retrain are older than the default retention and deadline.
 CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]
 RETRAIN_KEYS = ("id", "snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
+
+for_each_release = pytest.mark.parametrize("release", ["release_0_1", "release_0_2"])
+for_release_0_2 = pytest.mark.parametrize("release", ["release_0_2"])
 
 
 def run_checked(*arguments):
@@ -39,9 +42,20 @@ def audit_directory(directory):
     return json.loads(run_checked("audit", "--state-directory", directory, "--json"))
 
 
+def restore_backup(directory, state_directory):
+    target = ["--data-directory", state_directory / "replicas/replica-0"]
+    run_checked("restore", directory / "backup", *target, "--minimum-version", 100)
+
+
 def read_responses(directory):
-    """Return what release 0.1.0 answered, by path, just before its cluster stopped."""
+    """Return what the release answered, by path, just before its cluster stopped."""
     return json.loads((directory / "responses.json").read_text())
+
+
+def read_options(directory):
+    """Return the options of `cluster up`. The state of release 0.2.0 with one replica, and its backup, are a pool's."""
+    path = directory / "options.json"
+    return CLUSTER_OPTIONS + (json.loads(path.read_text()) if path.exists() else [])
 
 
 def fetch_json(cluster, path):
@@ -80,13 +94,15 @@ def assert_is_optimal(model, data_directory, snapshot):
     assert compute_model_gap(model, sorted((data_directory / snapshot).glob("*.parquet"))) <= 1e-8
 
 
+@for_each_release
 @pytest.mark.parametrize(("name", "replica_count"), [("replicas-1", 1), ("replicas-3", 3), ("backup", 1)])
 def test_audit_replays_every_round(extract_fixture, name, replica_count):
     directory = extract_fixture(name)
     responses = read_responses(directory)
     rounds = [body for path, body in responses.items() if path.startswith("/v1/rounds/")]
     assert {(body["kind"], body["uses_reference"]) for body in rounds} >= {("pooled", False), ("determinantal", True)}
-    assert any(body["absent_shards"] for body in rounds)
+    assert any(body["coverage"] < 1 for body in rounds)
+    assert replica_count == 1 or any(body["absent_shards"] for body in rounds)
     expected = {
         "replica_count": replica_count,
         "version_count": responses["/v1/models/latest"]["version"],
@@ -101,7 +117,7 @@ def test_audit_replays_every_curvature(extract_fixture):
 
 
 @pytest.fixture(params=[1, 3])
-def stored_cluster(request, extract_fixture):
+def stored_cluster(request, release, extract_fixture):
     """Yield a replica count and the directory of such a cluster, whose ports no other test uses meanwhile."""
     directory = extract_fixture(f"replicas-{request.param}")
     with PortReservations() as ports, socket.socket(socket.AF_UNIX) as lock:
@@ -110,7 +126,7 @@ def stored_cluster(request, extract_fixture):
             path.write_text(re.sub(rf"{HOST}:\d+", lambda _: f"{HOST}:{ports.reserve_free_port()}", path.read_text()))
         else:
             # etcd stores its peer URLs, so these ports are fixed. An abstract socket's name has the scope of a port.
-            wait_until(lambda: bind_socket(lock, "\0detnewton-upgrade-test"), timeout_seconds=180)
+            wait_until(lambda: bind_socket(lock, f"\0detnewton-{release}"), timeout_seconds=180)
         yield request.param, directory
 
 
@@ -124,15 +140,18 @@ def bind_socket(unbound_socket, address):
     return True
 
 
-def test_cluster_continues_from_a_state_directory(extract_fixture, stored_cluster, start_cluster):
+@for_each_release
+def test_cluster_continues_from_a_state_directory(release, extract_fixture, stored_cluster, start_cluster):
     data_directory, (replica_count, directory) = extract_fixture("data"), stored_cluster
     responses, state_directory = read_responses(directory), directory / "state"
     unfinished, *finished = responses["/v1/retrains"]["retrains"]
-    assert (unfinished["state"], {status["state"] for status in finished}) == ("delayed", {"published", "rejected"})
+    assert unfinished["state"] == "delayed" and {status["state"] for status in finished} >= {"published", "rejected"}
     cluster = start_cluster(
-        data_directory, *CLUSTER_OPTIONS, replica_count=replica_count, state_directory=state_directory
+        data_directory, *read_options(directory), replica_count=replica_count, state_directory=state_directory
     )
     assert_versions_are_served(cluster, responses)
+    for path in (path for path in responses if "?model=" in path):
+        assert_contains(fetch_json(cluster, path), responses[path], path)
     for status in finished:
         path = f"/v1/retrains/{status['id']}"
         assert_contains(fetch_json(cluster, path), {key: status[key] for key in (*RETRAIN_KEYS, "settings")}, path)
@@ -142,11 +161,15 @@ def test_cluster_continues_from_a_state_directory(extract_fixture, stored_cluste
     assert status.state == "published", status.reason
     assert status.version > responses["/v1/models/latest"]["version"]
     assert_is_optimal(cluster.client.get_model(), data_directory, "hour-5")
+    if release != "release_0_1":  # A retrain with a checkpoint of format version 1 restarts.
+        rounds = fetch_json(cluster, f"/v1/retrains/{unfinished['id']}")["rounds"]
+        assert_contains(rounds[: unfinished["round_count"]], unfinished["rounds"], "the saved rounds")
 
     (data_directory / "hour-6" / responses["/v1/schedule"]["settings"]["marker"]).touch()
     assert_is_optimal(cluster.client.wait_for_model(status.version, timeout_seconds=120), data_directory, "hour-6")
 
-    first_model = responses[f"/v1/models/{finished[-1]['version']}"]
+    first_version = min(status["version"] for status in finished if status.get("model", "default") == "default")
+    first_model = responses[f"/v1/models/{first_version}"]
     reverted = cluster.client.revert_model(first_model["version"])
     assert reverted.coefficients == first_model["coefficients"]
     cluster.stop()
@@ -154,21 +177,50 @@ def test_cluster_continues_from_a_state_directory(extract_fixture, stored_cluste
     assert (report["version_count"], report["expired_count"]) == (reverted.version, 0)
 
 
+@for_each_release
 def test_restored_backup_is_served_and_retrained_on(extract_fixture, start_cluster, tmp_path):
     data_directory, directory = extract_fixture("data"), extract_fixture("backup")
     responses = read_responses(directory)
-    target = ["--data-directory", tmp_path / "state/replicas/replica-0"]
-    run_checked("restore", directory / "backup", *target, "--minimum-version", 100)
-    cluster = start_cluster(data_directory, *CLUSTER_OPTIONS, replica_count=1)
+    restore_backup(directory, tmp_path / "state")
+    cluster = start_cluster(data_directory, *read_options(directory), replica_count=1)
     assert_versions_are_served(cluster, responses)
-    expected = responses["/v1/models/published"] | {"version": 101}
-    assert_contains(fetch_json(cluster, "/v1/models/published"), expected, "the published model")
+    paths = [path for path in responses if path.startswith("/v1/models/published")]
+    for version, path in enumerate(sorted(paths, key=lambda path: responses[path]["version"]), 101):
+        assert_contains(fetch_json(cluster, path), responses[path] | {"version": version}, path)
 
     status = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-6"), timeout_seconds=120)
     assert status.state == "published", status.reason
     assert_is_optimal(cluster.client.get_model(), data_directory, "hour-6")
     cluster.stop()
     assert audit_directory(tmp_path / "state")["version_count"] >= status.version > 101
+
+
+@for_release_0_2
+def test_named_models_and_candidate_continue_from_a_backup(extract_fixture, start_cluster, tmp_path):
+    data_directory, directory = extract_fixture("data"), extract_fixture("backup")
+    responses = read_responses(directory)
+    restore_backup(directory, tmp_path / "state")
+    cluster = start_cluster(data_directory, *read_options(directory), replica_count=1)
+    client = cluster.client
+
+    def train_model(snapshot, name):
+        status = client.wait_for_retrain(client.submit_retrain(snapshot, model=name), timeout_seconds=120)
+        assert status.state == "published" and status.gate.overall.current, status.reason
+        return client.get_model(status.version)
+
+    [candidate] = [status for status in responses["/v1/retrains"]["retrains"] if status["state"] == "candidate"]
+    promoted = client.promote_candidate(candidate["version"])
+    assert promoted.coefficients == responses[f"/v1/models/{candidate['version']}"]["coefficients"]
+
+    windowed = train_model("hour-6", "windowed")
+    rows = read_dataset(sorted(data_directory.glob("hour-[56]/*.parquet")), windowed.feature_names)
+    dataset = Dataset(rows.features, rows.labels, np.repeat([0.5, 1], len(rows.labels) // 2))
+    assert compute_gap(dataset, windowed.l2, windowed.coefficients, windowed.intercept) <= 1e-8
+
+    encoded = train_model("hour-6", "encoded")
+    assert set(encoded.feature_names) == set(responses["/v1/models/published?model=encoded"]["feature_names"])
+    cluster.stop()
+    assert audit_directory(tmp_path / "state")["version_count"] >= encoded.version
 
 
 def test_deployment_retrains_from_a_manifest_and_a_model_file(extract_fixture):
@@ -200,3 +252,13 @@ def test_model_file_gives_the_documented_probabilities(extract_fixture):
     features = np.column_stack([table[name].to_numpy() for name in stored["feature_names"]]).astype(float)
     expected = expit(features @ stored["coefficients"] + stored["intercept"])
     np.testing.assert_allclose(Model.load(MODEL_PATH).predict_proba(table), expected, rtol=1e-12)
+
+
+@for_release_0_2
+@pytest.mark.parametrize("name", ["default", "windowed", "encoded"])
+def test_model_file_gives_the_probabilities_of_its_release(extract_fixture, tmp_path, name):
+    data_path, model_path = extract_fixture("data") / "hour-6/small.parquet", extract_fixture("models") / f"{name}.json"
+    expected = np.load(model_path.with_suffix(".npy"))
+    np.testing.assert_allclose(Model.load(model_path).predict_proba(pq.read_table(data_path)), expected, rtol=1e-12)
+    run_checked("predict", model_path, data_path, "--output", tmp_path / "scores.parquet")
+    np.testing.assert_allclose(pq.read_table(tmp_path / "scores.parquet")["probability"], expected, rtol=1e-12)
