@@ -112,18 +112,21 @@ class Bench:
         warm_up_kernels()
         self.arguments = arguments
         self.files = list_files(DataLocation(str(directory.parent)), [directory.name])
-        self.pipeline = pipeline.SplitPipeline(memory_limit, arguments.threads, lambda: os._exit(1))
+        self.pipeline = pipeline.SplitPipeline(memory_limit, arguments.threads, lambda: None)
         self.numbers = itertools.count(1)
 
     def allocate_splits(self):
         """Other settings make the files new to the cache, which reuses the memory of the old ones."""
         names = tuple(f"x{index}" for index in range(self.arguments.features))
         columns = ColumnKey(DataSettings(features=("x*",) * next(self.numbers)), names)
-        splits = {index: (Split(entry), file) for index, (entry, file) in enumerate(self.files.items())}
+        splits = {
+            index: pipeline.SplitSource(Split(entry), (file,), "hour", 0, False)
+            for index, (entry, file) in enumerate(self.files.items())
+        }
         self.pipeline.allocate_splits(splits, columns, ())
 
     def scan_chunks(self):
-        return self.pipeline.read_scan(self.pipeline.start_scan())
+        return self.pipeline.read_scan(self.pipeline.start_scan(range(len(self.files))))
 
     def evaluate_points(self, count=1):
         points = np.random.default_rng(next(self.numbers)).normal(size=(count, self.arguments.features + 1)) / 20

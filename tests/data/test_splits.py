@@ -11,7 +11,7 @@ from numpy.testing import assert_array_equal
 from detnewton.data import direct_io
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation, list_files, measure_split
-from detnewton.data.loading import SplitReader
+from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
 from detnewton.formats.settings import DataSettings
@@ -85,7 +85,7 @@ def test_content_hash_depends_only_on_the_values(tmp_path):
 def test_file_that_changes_during_its_load_is_unavailable(tmp_path):
     write_rows(tmp_path / "hour", 10)
     [(entry, file)] = list_files(DataLocation(str(tmp_path)), ["hour"]).items()
-    reader = SplitReader(file, Split(entry), DataSettings(), ["flag", "index", "w"])
+    reader = SplitReader(SplitSource(Split(entry), (file,), "hour", 0, False), DataSettings(), ["flag", "index", "w"])
     os.utime(file.path, (0, 0))
     with pytest.raises(DataUnavailableError, match="changed while it was being read"):
         reader.check_unchanged()

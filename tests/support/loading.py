@@ -4,7 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from detnewton.data.loading import SplitReader, read_feature_names, summarize_split
+from detnewton.data.loading import SplitReader, SplitSource, read_feature_names, summarize_split
 from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.settings import DataSettings
@@ -52,7 +52,9 @@ def load_shard(
     for file in files:
         entry = FileEntry(0, shard, file.path.rpartition("/")[2], file.size, file.format is FileFormat.PARQUET)
         for part in range(part_count):
-            reader = SplitReader(file, Split(entry, part, part_count), settings, loaded.feature_names)
+            reader = SplitReader(
+                SplitSource(Split(entry, part, part_count), (file,), "", 0, False), settings, loaded.feature_names
+            )
             chunks = [
                 reader.load_chunk(span, memory or TileMemory(), thread_count, lambda _share: None)
                 for span in reader.read_chunks(max_chunk_bytes)

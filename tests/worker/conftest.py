@@ -38,8 +38,8 @@ def reads(monkeypatch, tmp_path):
     control, load_chunk = ReadControl(), SplitReader.load_chunk
 
     def load_controlled_chunk(reader, *arguments):
-        if Path(reader.file.path).is_relative_to(tmp_path):
-            control.intercept_read(str(Path(reader.file.path).relative_to(tmp_path).with_suffix("")))
+        if Path(reader.source.files[0].path).is_relative_to(tmp_path):
+            control.intercept_read(str(Path(reader.source.files[0].path).relative_to(tmp_path).with_suffix("")))
         return load_chunk(reader, *arguments)
 
     monkeypatch.setattr(SplitReader, "load_chunk", load_controlled_chunk)

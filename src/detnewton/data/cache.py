@@ -6,16 +6,16 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from detnewton.data.loading import ChunkSummary
+from detnewton.data.loading import ChunkSummary, SplitSource
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split, SplitSummary
+from detnewton.formats.splits import SplitSummary
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.encoding import Encoding
 
-FileKey = tuple[str, int, int | None]
+FileKey = tuple[str, int, str]
 
 
 class ColumnKey(NamedTuple):
@@ -24,22 +24,34 @@ class ColumnKey(NamedTuple):
     encoding: Encoding | None = None
 
 
+class RowKey(NamedTuple):
+    files: tuple[FileKey, ...]
+    relative_path: str
+    """Of the first file. Such paths decide which rows are held out."""
+    part: int
+    part_count: int
+
+
 class SplitKey(NamedTuple):
     """Equal keys load equal rows. The age is not part of it, so a split stays valid while its window moves."""
 
-    file: FileKey
-    part: int
-    part_count: int
+    rows: RowKey
     columns: ColumnKey
 
 
 def get_file_key(file: DataFile) -> FileKey:
-    return file.path, file.size, file.modification_time_ns
+    return file.path, file.size, file.version
+
+
+def get_row_key(source: SplitSource) -> RowKey:
+    split = source.split
+    return RowKey(tuple(map(get_file_key, source.files)), split.file.path, split.part, split.part_count)
 
 
 @dataclass(eq=False)
 class CachedSplit:
     key: SplitKey
+    snapshot: str
     chunks: dict[int, SplitRows] = field(default_factory=dict)
     """Those in memory, by index."""
     chunk_summaries: list[ChunkSummary] = field(default_factory=list)
@@ -49,6 +61,24 @@ class CachedSplit:
     has_exact_features: bool = False
     allows_other_columns: bool = False
     """It was requested as part of an older snapshot, whose columns may differ."""
+    max_chunk_bytes: int = 0
+    """It fixes the boundaries of the chunks."""
+    estimated_row_count: int = 1
+    decoded_row_count: float = 0.0
+    """The progress of the chunk that is being loaded."""
+
+    @property
+    def path(self) -> str:
+        (path, _, _), *others = self.key.rows.files
+        return f"{path} (or one of the {len(others)} files packed with it)" if others else path
+
+    @property
+    def byte_count(self) -> int:
+        return sum(rows.byte_count for rows in self.chunks.values())
+
+    @property
+    def is_resident(self) -> bool:
+        return self.summary is not None and len(self.chunks) == len(self.chunk_summaries)
 
 
 class SplitCache:
@@ -69,30 +99,40 @@ class SplitCache:
         self._idle: list[CachedSplit] = []
         """The unallocated splits outside and inside the current window. The last is evicted first."""
 
-    def get_split(self, file: DataFile, split: Split, columns: ColumnKey) -> CachedSplit:
+    def get_split(self, source: SplitSource, columns: ColumnKey) -> CachedSplit:
         """Return the cached split, or a new one with no chunk."""
-        key = SplitKey(get_file_key(file), split.part, split.part_count, columns)
+        key = SplitKey(get_row_key(source), columns)
         cached = self._splits.get(key)
-        if cached is None or (split.file.age == 0 and cached.allows_other_columns and not cached.has_exact_features):
-            cached = self._splits[key] = CachedSplit(key)
-        cached.allows_other_columns |= split.file.age > 0
+        if cached is None or (source.age == 0 and cached.allows_other_columns and not cached.has_exact_features):
+            cached = self._splits[key] = CachedSplit(key, source.snapshot)
+        cached.snapshot = source.snapshot
+        cached.allows_other_columns |= source.age > 0
         return cached
 
-    def list_keys(self) -> list[SplitKey]:
-        return [key for key, cached in self._splits.items() if cached.chunks or cached.summary]
+    def find_splits(self, source: SplitSource, settings: DataSettings) -> list[CachedSplit]:
+        rows = get_row_key(source)
+        return [cached for key, cached in self._splits.items() if key.rows == rows and key.columns.settings == settings]
+
+    def forget_files(self, paths: Collection[str]) -> set[CachedSplit]:
+        """Return the splits that were forgotten."""
+        splits = {cached for key, cached in self._splits.items() if any(file[0] in paths for file in key.rows.files)}
+        for cached in splits:
+            cached.chunks.clear()
+            self.forget_split(cached)
+        return splits
 
     def forget_split(self, cached: CachedSplit) -> None:
         """Make `get_split` return a new split, because the file's content changed under its key."""
         if self._splits.get(cached.key) is cached:
             del self._splits[cached.key]
 
-    def set_allocated(self, splits: Iterable[CachedSplit], window: Collection[FileKey]) -> None:
-        """Protect `splits`, given from the oldest snapshot to the newest. `window` has all files of the retrain."""
+    def set_allocated(self, splits: Iterable[CachedSplit], snapshots: Collection[str]) -> None:
+        """Protect `splits`, given from the oldest snapshot to the newest. `snapshots` is the current window."""
         allocated = {cached.key: cached for cached in splits if self._splits.get(cached.key) is cached}
         others = {key: cached for key, cached in self._splits.items() if key not in allocated and cached.chunks}
         self._splits = others | allocated
-        self._expired = [cached for key, cached in reversed(others.items()) if key.file not in window]
-        self._idle = [cached for key, cached in reversed(others.items()) if key.file in window]
+        self._expired = [cached for cached in reversed(others.values()) if cached.snapshot not in snapshots]
+        self._idle = [cached for cached in reversed(others.values()) if cached.snapshot in snapshots]
 
     def evict_to_fit(self, byte_count: int) -> bool:
         """Evict unallocated splits, and return whether `byte_count` more bytes are within the limit."""

@@ -10,6 +10,7 @@ import posixpath
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -17,15 +18,18 @@ import xxhash
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
+from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.encoded_columns import encode_span
+from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.listing import measure_split
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split, SplitSummary
+from detnewton.formats.splits import Split, SplitSize, SplitSummary
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
@@ -36,9 +40,33 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 
 _TASK_CELL_COUNT = 2**23
 _BATCH_CELL_COUNT = 2**19
+_PACKED_ROW_COUNT = 32_768
+_MAX_SEGMENT_COUNT = 256
+_REMOTE_BUFFER_BYTES = 32 * 2**20
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
+
+
+class SplitSource(NamedTuple):
+    split: Split
+    files: tuple[DataFile, ...]
+    """One for each of `split.files`."""
+    snapshot: str
+    age: int
+    is_backup: bool
+
+
+@dataclass(frozen=True)
+class Chunk:
+    """Consecutive rows of a split, from one file or from several small ones."""
+
+    first_row: int
+    row_count: int
+    segments: list[tuple["_FileReader", RowSpan]]
+    byte_count: int
+    buffer_byte_count: int
+    """What loading takes beyond the `byte_count` of the loaded rows."""
 
 
 @dataclass(frozen=True)
@@ -46,6 +74,7 @@ class ChunkSummary:
     """What remains of a chunk after its eviction."""
 
     column_hashes: bytes
+    byte_count: int
     row_count: int
     training_row_count: int
     held_out_weight_sum: float
@@ -86,84 +115,106 @@ class SplitReader:
 
     def __init__(
         self,
-        file: DataFile,
-        split: Split,
+        source: SplitSource,
         settings: DataSettings,
         feature_names: Sequence[str],
         encoding: Encoding | None = None,
+        *,
+        is_direct: bool = False,
+        count_bytes: Callable[[int], None] = lambda _byte_count: None,
     ) -> None:
-        self.file, self._split, self._settings, self._encoding = file, split, settings, encoding
-        self._feature_count = len(feature_names)
-        self._roles = RoleReader(settings)
-        with translate_read_errors(f"file {file.path}"):
-            self._table = table = open_table(file)
-        self._context = f"file {table.path}"
-        with translate_read_errors(self._context):
-            self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names), encoding)
-        self._columns, self._mismatch = self._plan.indexes, self._plan.mismatch
-        self.row_byte_count = count_row_bytes(self._feature_count + self._plan.wide_column_count)
-        """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
-        self.estimated_row_count = 1 + file.size // (_TEXT_CELL_BYTES * len(table.schema))
-        # A file that was cut from another one holds out the rows that its source would.
-        name = split.file.path if table.path == file.path else posixpath.basename(table.path)
-        self._holdout_seed = xxhash.xxh3_64_intdigest(name.encode())
+        """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read."""
+        self.source, self._settings, self._encoding = source, settings, encoding
+        self._feature_names = tuple(feature_names)
+        self._is_direct, self._count_bytes = is_direct, count_bytes
+        self.estimated_row_count = 1
+        self.has_exact_features = True
+        """Whether the rows that were read so far are also valid as part of the newest snapshot."""
 
-    @property
-    def has_exact_features(self) -> bool:
-        """Whether the loaded rows are also valid as part of the newest snapshot."""
-        return self._mismatch is None
-
-    def read_chunks(self, max_byte_count: int) -> Iterator[RowSpan]:
+    def read_chunks(self, max_byte_count: int) -> Iterator[Chunk]:
         """Yield the chunks in order. A row group above `max_byte_count` is decoded again for each of its chunks."""
-        with translate_read_errors(self._context):
-            names = [*get_role_columns(self._settings), *self._plan.input_names]
-            spans = read_split_spans(self._table, names, self._split)
-            if self._split.file.is_splittable:
-                listed_spans = list(spans)
-                self.estimated_row_count = sum(span.row_count for span in listed_spans) or 1
-                spans = iter(listed_spans)
-            for span in spans:
-                if self._mismatch is not None and self._split.file.age == 0:
-                    raise InputError(self._mismatch)
-                chunk_count = math.ceil(span.row_count * self.row_byte_count / max_byte_count)
-                bounds = (span.first_row + span.row_count * index // chunk_count for index in range(chunk_count + 1))
-                yield from filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds)))
+        segments: list[tuple[_FileReader, RowSpan]] = []
+        first_row, row_count, row_byte_count = None, 0, 0
+        for segment in itertools.chain(self._read_segments(max_byte_count), [None]):
+            if segment is not None:
+                reader, span = segment
+                first_row = span.first_row if first_row is None else first_row
+                byte_count = (row_count + span.row_count) * max(row_byte_count, reader.row_byte_count)
+                if segments and byte_count > max_byte_count:
+                    yield _build_chunk(first_row, segments, max_byte_count)
+                    first_row, row_count, segments = first_row + row_count, 0, []
+                segments.append(segment)
+                row_count, row_byte_count = row_count + span.row_count, max(row_byte_count, reader.row_byte_count)
+            is_full = row_count >= _PACKED_ROW_COUNT or len(segments) == _MAX_SEGMENT_COUNT
+            if first_row is not None and segments and (is_full or segment is None or len(self.source.files) == 1):
+                yield _build_chunk(first_row, segments, max_byte_count)
+                first_row, row_count, segments = first_row + row_count, 0, []
+
+    def _read_segments(self, max_byte_count: int) -> Iterator[tuple["_FileReader", RowSpan]]:
+        split, row_count, byte_count = self.source.split, 0, 0
+        for entry, file in zip(split.files, self.source.files, strict=True):
+            file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
+            with translate_read_errors(f"file {file.path}"):
+                table = open_table(file, count_bytes=self._count_bytes)
+            with translate_read_errors(f"file {table.path}"):
+                plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
+                # A file that was cut from another one holds out the rows that its source would.
+                name = entry.path if table.path == file.path else posixpath.basename(table.path)
+                row_byte_count = count_row_bytes(len(self._feature_names) + plan.wide_column_count)
+                seed = xxhash.xxh3_64_intdigest(name.encode())
+                reader = _FileReader(file, f"file {table.path}", plan, RoleReader(self._settings), seed, row_byte_count)
+                spans = read_split_spans(table, [*get_role_columns(self._settings), *plan.input_names], split)
+                if file.is_splittable:
+                    spans = iter(listed_spans := list(spans))
+                    row_count += sum(span.row_count for span in listed_spans)
+                else:
+                    row_count += file.size // (_TEXT_CELL_BYTES * len(table.schema))
+                    self._count_bytes(file.size)
+                byte_count += file.size
+                self.estimated_row_count = round(row_count * max(split.byte_count / (byte_count or 1), 1)) or 1
+                for span in spans:
+                    if plan.mismatch is not None and self.source.age == 0:
+                        raise InputError(plan.mismatch)
+                    self.has_exact_features &= plan.mismatch is None
+                    count = math.ceil(span.row_count * row_byte_count / max_byte_count)
+                    bounds = (span.first_row + span.row_count * index // count for index in range(count + 1))
+                    for part in filter(None, (slice_span(span, *pair) for pair in itertools.pairwise(bounds))):
+                        yield reader, part
 
     def load_chunk(
-        self, span: RowSpan, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
+        self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        names, feature_span = list(self._columns), encode_span(span, self._encoding)
-        cell_count = len(names) * span.row_count
+        plan, feature_count = chunk.segments[0][0].plan, len(self._feature_names)
+        columns = [*plan.indexes.values(), *plan.absent_indexes]
+        segments = [(reader, encode_span(span, self._encoding)) for reader, span in chunk.segments]
+        cell_count = feature_count * chunk.row_count
         task_count = max(math.ceil(cell_count / _TASK_CELL_COUNT), min(thread_count, cell_count // _BATCH_CELL_COUNT))
-        tasks = [names[len(names) * k // task_count : len(names) * (k + 1) // task_count] for k in range(task_count)]
+        tasks = [task.tolist() for task in np.array_split(columns, task_count) if len(task)]
 
-        def store_columns(task_names: list[str]) -> None:
-            columns, step = cells.read_values(feature_span, task_names), math.ceil(_BATCH_CELL_COUNT / span.row_count)
-            for start in range(0, len(task_names), step):
-                batch = dict(zip(task_names[start : start + step], columns, strict=False))
+        def store_columns(task: list[int]) -> None:
+            names = [self._feature_names[column] for column in task]
+            parts = [reader.read_features(span, names) for reader, span in segments]
+            arrays = parts[0] if len(parts) == 1 else map(np.concatenate, zip(*map(list, parts), strict=True))
+            step = math.ceil(_BATCH_CELL_COUNT / chunk.row_count)
+            for start in range(0, len(task), step):
                 try:
-                    builder.store_columns([self._columns[name] for name in batch], list(batch.values()))
+                    builder.store_columns(task[start : start + step], list(itertools.islice(arrays, step)))
                 except InvalidValueError:
-                    for name, values in batch.items():
-                        cells.check_finite(values, name, span)
+                    for reader, span in segments:
+                        reader.check_features(span, names[start : start + step])
                     raise
-            report_progress(len(task_names) / len(names))
+            report_progress(len(task) / feature_count)
 
-        with translate_read_errors(self._context):
-            labels, weights, offsets = self._roles.read_columns(span)
-            fraction = self._settings.holdout_fraction
-            is_held_out = sample_rows(span.first_row, span.row_count, fraction, self._holdout_seed)
-            builder = RowBlockBuilder(
-                span.first_row, self._feature_count, labels, weights, offsets, is_held_out, memory
-            )
-            for column in self._plan.absent_indexes:
-                builder.store_columns([column], [np.zeros(span.row_count, np.float32)])
-            list(map_in_threads(store_columns, filter(None, tasks), min(thread_count, task_count)))
-            rows = SplitRows([builder], self._feature_count)
-        role_hashes = np.array([hash_values(values, span.first_row) for values in (labels, weights, offsets)])
+        roles = [reader.read_roles(span, self._settings.holdout_fraction) for reader, span in chunk.segments]
+        labels, weights, offsets, is_held_out = map(np.concatenate, zip(*roles, strict=True))
+        builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
+        list(map_in_threads(store_columns, tasks, min(thread_count, task_count)))
+        rows = SplitRows([builder], feature_count)
+        role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
         return rows, ChunkSummary(
             column_hashes=builder.get_column_hashes().tobytes() + role_hashes.tobytes(),
+            byte_count=rows.byte_count,
             row_count=rows.row_count,
             training_row_count=rows.training_row_count,
             held_out_weight_sum=rows.held_out_weight_sum,
@@ -173,16 +224,70 @@ class SplitReader:
         )
 
     def check_unchanged(self) -> None:
-        """Raise `DataUnavailableError` if the file is no longer the one that was listed."""
-        file = self.file
-        with translate_read_errors(self._context):
-            entry = file.filesystem.get_file_info(file.path)
-            # An object store may list milliseconds, but it states whole seconds for one object.
-            is_modified = abs((entry.mtime_ns or 0) - (file.modification_time_ns or 0)) >= (
-                1 if file.is_local else 10**9
-            )
-            if entry.size != file.size or is_modified:
-                raise DataUnavailableError("it changed while it was being read")
+        """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
+        for file in self.source.files:
+            with translate_read_errors(f"file {file.path}"):
+                entry = file.filesystem.get_file_info(file.path)
+                # An object store may list milliseconds, but it states whole seconds for one object.
+                is_modified = abs((entry.mtime_ns or 0) - (file.modification_time_ns or 0)) >= (
+                    1 if file.is_local else 10**9
+                )
+                if entry.size != file.size or is_modified:
+                    raise DataUnavailableError("it changed while it was being read")
+
+    def explain_error(self, error: Exception) -> Exception:
+        """Return `error` with the options that would make its file valid, if there are any."""
+        if not isinstance(error, InputError):
+            return error
+        files = self.source.files
+        file = next((file for file in files if str(error).startswith(f"file {file.path}: ")), files[0])
+        names = group_feature_names(self._feature_names, self._encoding)
+        return explain_error(error, file, self._settings, self.source.split, names)
+
+    def measure_size(self) -> SplitSize:
+        sizes = [measure_split(file, self.source.split, self._settings) for file in self.source.files]
+        row_counts = [size.row_count for size in sizes if size.row_count is not None]
+        weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
+        return SplitSize(
+            sum(row_counts) if len(row_counts) == len(sizes) else None,
+            math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
+        )
+
+
+def _build_chunk(first_row: int, segments: list[tuple["_FileReader", RowSpan]], max_byte_count: int) -> Chunk:
+    row_count = sum(span.row_count for _, span in segments)
+    byte_count = row_count * max(reader.row_byte_count for reader, _ in segments)
+    # Many remote loads run at once, each with a response and its decoded columns.
+    buffer_byte_count = max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, max_byte_count - byte_count), 0)
+    return Chunk(first_row, row_count, segments, byte_count, 0 if segments[0][0].file.is_local else buffer_byte_count)
+
+
+@dataclass(frozen=True)
+class _FileReader:
+    file: DataFile
+    context: str
+    plan: "_ColumnPlan"
+    roles: RoleReader
+    holdout_seed: int
+    row_byte_count: int
+    """About what a loaded row takes, if every column that may need its rounding errors keeps them."""
+
+    def read_roles(self, span: RowSpan, holdout_fraction: float) -> tuple[np.ndarray, ...]:
+        """Return the labels, the weights, the offsets, and which rows are held out."""
+        with translate_read_errors(self.context):
+            roles = self.roles.read_columns(span)
+            return *roles, sample_rows(span.first_row, span.row_count, holdout_fraction, self.holdout_seed)
+
+    def read_features(self, span: RowSpan, names: list[str]) -> Iterator[np.ndarray]:
+        with translate_read_errors(self.context):
+            arrays = cells.read_values(span, [name for name in names if name in self.plan.indexes])
+            for name in names:
+                yield next(arrays) if name in self.plan.indexes else np.zeros(span.row_count, np.float32)
+
+    def check_features(self, span: RowSpan, names: list[str]) -> None:
+        for name, values in zip(names, self.read_features(span, names), strict=True):
+            with translate_read_errors(self.context):
+                cells.check_finite(values, name, span)
 
 
 @dataclass(frozen=True)

@@ -1,395 +1,432 @@
-"""Loads the allocated splits in background threads, and passes their chunks to one scan at a time.
+"""Loads the allocated splits in background threads, and passes their chunks to scans.
 
 A scan takes whichever chunk is ready, so reading overlaps with computing and a stalled read holds up only its own
-split. If memory is full, a load evicts a chunk that the current scan has finished with. Each scan thus starts with a
-full cache, and reads only the rest. See journal/split-cache.md.
+split. If memory is full, a load evicts a chunk that its scan has finished with. Each scan thus starts with a full
+cache, and reads only the rest. See journal/split-cache.md.
 """
 
 import logging
 import math
 import threading
-from collections import deque
-from collections.abc import Callable, Collection, Iterator, Mapping
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
 import pyarrow as pa
 
-from detnewton.data.cache import CachedSplit, ColumnKey, FileKey, SplitCache, SplitKey
-from detnewton.data.direct_io import bypass_page_cache
-from detnewton.data.encoding_advice import explain_error
+from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.listing import measure_split
-from detnewton.data.loading import ChunkSummary, SplitReader, summarize_split
-from detnewton.data.snapshots import DataFile
+from detnewton.data.loading import Chunk, ChunkSummary, SplitReader, SplitSource, summarize_split
+from detnewton.data.scans import AllocatedSplit, LoadFailure, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
-from detnewton.data.tables import RowSpan
-from detnewton.errors import InputError
-from detnewton.formats.splits import Split, SplitSize, SplitSummary
+from detnewton.formats.settings import DataSettings
 from detnewton.numerics.split_rows import SplitRows
-from detnewton.objective.encoding import group_feature_names
+
+__all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
 
 logger = logging.getLogger(__name__)
 
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
 _REMOTE_LOAD_COUNT = 16
-_REMOTE_BUFFER_BYTES = 32 * 2**20
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
+_STALL_TIMEOUT_SECONDS = 5.0
 _HEADROOM_SHARE = 0.25
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
-_LOADING_SHARE = 0.9
-"""Of the progress of a chunk that must be loaded and then evaluated."""
-
-
-class ScanAbortedError(Exception):
-    """The scan was stopped, or a split of which it has taken a chunk is no longer allocated."""
+_RESERVE_SHARE = 1 / 16
+_MAX_RESERVE_BYTES = 384 * 2**20
+"""The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
+_DEFAULT_MEMORY_RATIO = 1.5
 
 
 class _LoadCancelledError(Exception):
-    """The split is no longer allocated."""
-
-
-@dataclass(frozen=True)
-class LoadFailure:
-    error: Exception
-    size: SplitSize
+    """The load ends without a failure, and starts again if its split still needs it."""
 
 
 @dataclass(eq=False)
-class _AllocatedSplit:
-    index: int
-    split: Split
-    file: DataFile | None
-    cached: CachedSplit | None
-    """Both are None if the file is not in the listing."""
-    is_allocated: bool = True
-    failure: LoadFailure | None = None
-    estimated_row_count: int = 1
-    scanned_chunks: set[int] = field(default_factory=set)
-    completed_rows: dict[int, float] = field(default_factory=dict)
-    """The progress of the current scan in each chunk."""
-    was_read: bool = False
-    """During the current scan."""
+class _Load:
+    """It belongs to its cached split, so it continues if a new allocation has that under another index."""
 
-    def is_loaded(self) -> bool:
-        """Return whether the current scan needs no more reading of it."""
-        cached = self.cached
-        if cached is None or cached.summary is None:
-            return False
-        return len(self.scanned_chunks | cached.chunks.keys()) == len(cached.chunk_summaries)
+    cached: CachedSplit
+    owner: AllocatedSplit | None
+    reserved_byte_count: int = 0
+    """For the rows of the chunk that it is decoding."""
+    progress_time: float = field(default_factory=time.monotonic)
 
-    def compute_completed_share(self) -> float:
-        summary = self.cached and self.cached.summary
-        if summary and not summary.row_count:
-            return 1.0
-        row_count = sum(self.completed_rows.values())
-        return row_count / (summary.row_count if summary else max(self.estimated_row_count, 1.01 * row_count))
-
-
-@dataclass(eq=False)
-class Scan:
-    """One pass over the allocated splits. It follows changes of the allocation until it is complete."""
-
-    is_aborted: bool = False
-    is_complete: bool = False
-    version: int = 0
-    """Once it is complete: the `version` of the allocation that it covered."""
+    def get_owner(self) -> AllocatedSplit:
+        if self.owner is None:
+            raise _LoadCancelledError
+        return self.owner
 
 
 class SplitPipeline:
-    """Any thread may call the methods, and only `read_scan` blocks. `on_failure` is called in a loading thread."""
+    """Any thread may call the methods, and only `read_scan` blocks.
 
-    def __init__(self, memory_limit: int, thread_count: int, on_failure: Callable[[], None]) -> None:
+    `on_change` is called in any thread when a split fails and when a scan has finished with one. It must not block.
+    """
+
+    def __init__(self, memory_limit: int, thread_count: int, on_change: Callable[[], None]) -> None:
         pa.set_io_thread_count(_IO_THREAD_COUNT)
         self.memory_limit = memory_limit
         self.thread_count = thread_count
-        self.read_byte_count = 0.0
-        self.version = 0
-        """Increases whenever the set of allocated splits changes."""
-        self._on_failure = on_failure
+        self.read_byte_count = 0
+        self._reserve_byte_count = min(round(_RESERVE_SHARE * memory_limit), _MAX_RESERVE_BYTES)
+        self._row_capacity = memory_limit - self._reserve_byte_count
+        self._on_change = on_change
         self._cache = SplitCache(memory_limit)
         self._condition = self._cache.condition
-        self._splits: dict[int, _AllocatedSplit] = {}
-        self._queued: deque[_AllocatedSplit] = deque()
-        self._loading: dict[CachedSplit, _AllocatedSplit] = {}
-        """A load belongs to its cached split, so it continues if a new allocation has that under another index."""
-        self._reserving: set[CachedSplit] = set()
-        self._incomplete: set[_AllocatedSplit] = set()
-        """Those that the current scan needs more reading of."""
-        self._ready: deque[tuple[_AllocatedSplit, int]] = deque()
-        self._evictable: list[tuple[CachedSplit, int]] = []
-        self._scan: Scan | None = None
-        self._is_scan_evaluating = False
+        self._splits: dict[int, AllocatedSplit] = {}
+        self._snapshots: Collection[str] = ()
+        self._loads: dict[CachedSplit, _Load] = {}
+        self._scans: set[Scan] = set()
+        self._memory_ratio = _DEFAULT_MEMORY_RATIO
 
     def allocate_splits(
-        self, splits: Mapping[int, tuple[Split, DataFile | None]], columns: ColumnKey, window: Collection[FileKey]
+        self, sources: Mapping[int, SplitSource], columns: ColumnKey, snapshots: Collection[str]
     ) -> None:
-        """Replace the allocation, and try its unavailable splits again. An unchanged split keeps its progress."""
-        with self._condition:
-            previous, self._splits = self._splits, {}
-            for index, (split, file) in splits.items():
-                self._splits[index] = self._bind_split(previous.get(index), index, split, file, columns)
-            for index, old in previous.items():
-                old.is_allocated = self._splits.get(index) is old
-                if not old.is_allocated and old.scanned_chunks:
-                    self.stop_scan()
-            self.version += self._splits != previous
-            by_age = sorted(self._splits.values(), key=lambda allocated: -allocated.split.file.age)
-            self._cache.set_allocated((allocated.cached for allocated in by_age if allocated.cached), window)
-            self._plan_work()
+        """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
-    def list_cached_keys(self) -> list[SplitKey]:
-        """Return the splits that are in memory, wholly or in part, or are being loaded."""
+        Cached splits of other snapshots than `snapshots` are the first to give up their memory.
+        """
         with self._condition:
-            allocated = (allocated.cached.key for allocated in self._splits.values() if allocated.cached)
-            return list(dict.fromkeys([*self._cache.list_keys(), *allocated]))
+            previous, self._splits, self._snapshots = self._splits, {}, frozenset(snapshots)
+            for index, source in sources.items():
+                if index in previous and _is_unchanged(previous[index], source, columns):
+                    self._splits[index] = previous.pop(index)
+                    self._splits[index].source = source
+                else:
+                    self._splits[index] = AllocatedSplit(index, source, self._cache.get_split(source, columns))
+            for split in previous.values():
+                self._leave_scan(split)
+            for split in self._splits.values():
+                split.is_deferred &= not previous
+            self._apply_allocation()
 
-    def get_results(self) -> dict[int, SplitSummary | LoadFailure]:
-        """Return the outcome of each allocated split that has one."""
+    def forget_files(self, paths: Iterable[str]) -> None:
+        """Drop all rows of the files with these `DataFile.path`s. An allocated split is then loaded again."""
         with self._condition:
-            splits = self._splits.items()
-            return {index: result for index, s in splits if (result := s.failure or (s.cached and s.cached.summary))}
+            forgotten = self._cache.forget_files(set(paths))
+            for old in [split for split in self._splits.values() if split.cached in forgotten and not split.failure]:
+                cached, scan = self._cache.get_split(old.source, old.cached.key.columns), old.scan
+                self._splits[old.index] = AllocatedSplit(old.index, old.source, cached)
+                self._leave_scan(old)
+                if scan is not None and not scan.is_aborted:
+                    scan.add_split(self._splits[old.index])
+            self._apply_allocation()
 
-    def count_rows(self) -> int:
-        """Return the allocation's row count, or 0 unless every split has been loaded."""
+    def get_states(self) -> dict[int, SplitState]:
         with self._condition:
-            summaries = [allocated.cached and allocated.cached.summary for allocated in self._splits.values()]
+            return {index: split.get_state() for index, split in self._splits.items()}
+
+    def is_cached(self, source: SplitSource, settings: DataSettings) -> bool:
+        """Return whether the split is wholly in memory or is being loaded, with any features."""
+        with self._condition:
+            return any(
+                cached.is_resident or any(s.cached is cached and s.needs_load() for s in self._splits.values())
+                for cached in self._cache.find_splits(source, settings)
+            )
+
+    def estimate_capacity(self) -> int:
+        """Return how many bytes of files fit in memory, judging by the splits that were loaded last."""
+        return round(self._row_capacity / self._memory_ratio)
+
+    def count_rows(self, indices: Iterable[int]) -> int:
+        """Return the row count of these splits, or 0 unless all of them have been loaded."""
+        with self._condition:
+            summaries = [self._splits[index].cached.summary if index in self._splits else None for index in indices]
             return sum(summary.row_count for summary in summaries if summary) if all(summaries) else 0
-
-    def compute_completed_share(self) -> float:
-        """The leader assumes the allocation's order, so a cached split counts once those before it are loaded."""
-        with self._condition:
-            splits, completed, is_in_order = self._splits.values(), 0.0, True
-            for allocated in splits:
-                if is_in_order or allocated.was_read:
-                    completed += allocated.split.byte_count * allocated.compute_completed_share()
-                is_in_order &= allocated not in self._incomplete
-            return min(completed / (sum(s.split.byte_count for s in splits) or 1.0), 1.0)
 
     def prepare_headroom(self) -> None:
         """Fault in spare pages for the splits that may be taken over in the next retrain. Return when work arrives."""
         while not is_memory_scarce():
             with self._condition:
-                chunks = (rows for s in self._splits.values() if s.cached for rows in s.cached.chunks.values())
-                target = min(self.memory_limit, round((1 + _HEADROOM_SHARE) * sum(rows.byte_count for rows in chunks)))
-                max_spare_bytes = 0 if self._scan or self._loading else target - self._cache.used_byte_count
+                target = min(self._row_capacity, round((1 + _HEADROOM_SHARE) * self._count_allocated_bytes()))
+                max_spare_bytes = 0 if self._scans or self._loads else target - self._cache.used_byte_count
             if not self._cache.memory.grow_spare_bytes(max_spare_bytes):
                 return
 
-    def start_scan(self) -> Scan:
-        with self._condition:
-            self.stop_scan()
-            self._scan = Scan()
-            return self._scan
+    def start_scan(self, indices: Iterable[int]) -> Scan:
+        """Scans must have disjoint splits. Read or stop each one, because its chunks hold memory until it does."""
+        scan = Scan()
+        self.extend_scan(scan, indices)
+        return scan
 
-    def stop_scan(self) -> None:
+    def extend_scan(self, scan: Scan, indices: Iterable[int]) -> bool:
+        """Add the splits that are allocated and have not failed. Return False instead if the scan has ended."""
         with self._condition:
-            if self._scan is None:
-                return
-            self._scan.is_aborted, self._scan = not self._scan.is_complete, None
-            self._is_scan_evaluating = False
-            for allocated in self._splits.values():
-                allocated.scanned_chunks.clear()
-                allocated.completed_rows.clear()
-                allocated.was_read = False
-            self._plan_work()
+            if scan.is_complete or scan.is_aborted:
+                return False
+            splits = [self._splits[index] for index in indices if index in self._splits]
+            if shared := [split.index for split in splits if split.scan not in (None, scan)]:
+                raise ValueError(f"splits {shared} already belong to another scan")
+            self._scans.add(scan)
+            for split in splits:
+                if not split.failure and not split.scan:
+                    scan.add_split(split)
+                    self._update_finished(split)
+            self._start_loads()
+            return True
 
-    def read_scan(self, scan: Scan) -> Iterator[tuple[int, Split, SplitRows]]:
-        """Yield each chunk of each allocated split once, with the split's index. Raise `ScanAbortedError` instead of
-        ending otherwise. A failed split makes it wait until a retry succeeds or the split is no longer allocated."""
-        while taken := self._take_chunk(scan):
-            allocated, index = taken
-            assert allocated.cached is not None
+    def stop_scan(self, scan: Scan) -> None:
+        with self._condition:
+            scan.is_aborted, scan.is_evaluating, scan.last_chunk = not scan.is_complete, False, None
+            scan.ready.clear()
+            self._scans.discard(scan)
+            for split in list(scan.splits):
+                scan.remove_split(split)
+                self._trim_backup(split)
+            self._start_loads()
+
+    def read_scan(self, scan: Scan) -> Iterator[tuple[int, SplitSource, SplitRows]]:
+        """Yield each chunk of each of the scan's splits once, with the split's index, or raise `ScanAbortedError`."""
+        while True:
             with self._condition:
+                self._condition.wait_for(lambda: not scan.is_waiting())
                 if scan.is_aborted:
                     raise ScanAbortedError
-                items = [(allocated.index, allocated.split, allocated.cached.chunks[index])]
+                if not scan.ready:
+                    scan.is_complete, scan.indices = True, sorted(split.index for split in scan.splits)
+                    self.stop_scan(scan)
+                    return
+                previous, (split, index) = scan.last_chunk, scan.ready.popleft()
+                scan.last_chunk = split, index
+                self._trim_backup(previous[0] if previous else split)
+                self._condition.notify_all()
+                split.taken_chunks.add(index)
+                scan.is_evaluating = True
+                items = [(split.index, split.source, split.cached.chunks[index])]
             yield items.pop()  # No local variable may keep an evicted chunk in memory.
             with self._condition:
-                if scan is self._scan:
-                    allocated.completed_rows[index] = allocated.cached.chunk_summaries[index].row_count
-                    self._evictable.append((allocated.cached, index))
-                    self._is_scan_evaluating = False
-                    self._condition.notify_all()
+                if not scan.is_aborted:
+                    scan.is_evaluating = False
+                    split.finished_chunks.add(index)
+                    self._trim_backup(split)
+                    self._update_finished(split)
 
-    def _take_chunk(self, scan: Scan) -> tuple[_AllocatedSplit, int] | None:
-        with self._condition:
-            self._condition.wait_for(lambda: scan.is_aborted or self._ready or not self._incomplete)
-            if scan.is_aborted:
-                raise ScanAbortedError
-            if not self._ready:
-                scan.is_complete, scan.version = True, self.version
-                return None
-            allocated, index = self._ready.popleft()
-            allocated.scanned_chunks.add(index)
-            self._is_scan_evaluating = True
-            return allocated, index
-
-    def _bind_split(
-        self, old: _AllocatedSplit | None, index: int, split: Split, file: DataFile | None, columns: ColumnKey
-    ) -> _AllocatedSplit:
-        if file is None:
-            error = DataUnavailableError(f"file {split.file.path} of {split.file.byte_count} bytes is not listed")
-            return _AllocatedSplit(index, split, None, None, failure=LoadFailure(error, SplitSize()))
-        cached = self._cache.get_split(file, split, columns)
-        if old is not None and old.split == split and old.cached is cached:
-            if old.failure is not None and not isinstance(old.failure.error, InputError):
-                old.failure = None
-            return old
-        return _AllocatedSplit(index, split, file, cached)
-
-    def _plan_work(self) -> None:
-        """Derive the queues from the allocation and from the state of the scan."""
-        splits = self._splits.values()
-        owners = {allocated.cached: allocated for allocated in splits if allocated.cached}
-        self._loading = {cached: owners.get(cached, allocated) for cached, allocated in self._loading.items()}
-        self._incomplete = {s for s in splits if s.failure or s.cached in self._loading or not s.is_loaded()}
-        self._queued = deque(s for s in splits if s in self._incomplete and not s.failure)
-        self._ready = deque((s, k) for cached, s in owners.items() for k in cached.chunks if k not in s.scanned_chunks)
-        self._evictable = [
-            item for item in self._evictable if item[0] in owners and item[1] in owners[item[0]].scanned_chunks
-        ]
+    def _apply_allocation(self) -> None:
+        owners = {split.cached: split for split in sorted(self._splits.values(), key=lambda s: -s.source.age)}
+        self._cache.set_allocated(owners, self._snapshots)
+        for load in self._loads.values():
+            load.owner = owners.get(load.cached)
         self._start_loads()
 
-    def _start_loads(self) -> None:
+    def _leave_scan(self, split: AllocatedSplit) -> None:
+        if split.scan and split.taken_chunks:
+            self.stop_scan(split.scan)
+        elif split.scan:
+            split.scan.remove_split(split)
+
+    def _update_finished(self, split: AllocatedSplit) -> None:
         self._condition.notify_all()
-        while self._queued and self._has_free_thread(self._queued[0]):
-            allocated = self._queued.popleft()
-            assert allocated.cached is not None
-            if allocated.cached not in self._loading:
-                self._loading[allocated.cached] = allocated
-                threading.Thread(target=self._run_load, args=(allocated,), daemon=True).start()
+        is_finished = split.cached.summary and len(split.finished_chunks) == len(split.cached.chunk_summaries)
+        if split.scan and is_finished and not split.is_finished:
+            split.is_finished = True
+            self._on_change()
 
-    def _has_free_thread(self, candidate: _AllocatedSplit) -> bool:
-        """The load of a split that is no longer allocated does not count, because it may be stalled."""
-        is_local = candidate.file is not None and candidate.file.is_local
-        max_count = max(self.thread_count + _SPARE_LOAD_COUNT, 0 if is_local else _REMOTE_LOAD_COUNT)
-        return sum(allocated.is_allocated for allocated in self._loading.values()) < max_count
+    def _trim_backup(self, split: AllocatedSplit) -> None:
+        """A backup is kept whole or not at all."""
+        if split.source.is_backup and (
+            not split.finished_chunks <= split.cached.chunks.keys()
+            or self._count_allocated_bytes() > self._row_capacity
+        ):
+            _evict_chunks([split], math.inf)
 
-    def _choose_thread_count(self, cached: CachedSplit, chunk_byte_count: int) -> int:
-        """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
-        loading = [allocated.split.byte_count for allocated in self._loading.values() if allocated.is_allocated]
-        byte_share = self._loading[cached].split.byte_count / (sum(loading) or 1.0)
-        fitting_count = max(self.memory_limit // chunk_byte_count - 1, 1)
-        return max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
+    def _start_loads(self) -> None:
+        """A load of a lower priority, or of a split that is no longer allocated, takes no other load's thread."""
+        self._condition.notify_all()
+        for split in sorted(self._splits.values(), key=lambda split: split.priority):
+            if split.cached in self._loads or not split.needs_load():
+                continue
+            min_count = 0 if split.source.files[0].is_local else _REMOTE_LOAD_COUNT
+            load_count = sum(load.owner.priority <= split.priority for load in self._loads.values() if load.owner)
+            if load_count >= max(self.thread_count + _SPARE_LOAD_COUNT, min_count):
+                return
+            self._loads[split.cached] = load = _Load(split.cached, split)
+            threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
 
-    def _run_load(self, allocated: _AllocatedSplit) -> None:
-        file, split, cached = allocated.file, allocated.split, allocated.cached
-        assert file is not None and cached is not None
-        failure = None
+    def _run_load(self, load: _Load, source: SplitSource) -> None:
+        cached, failure = load.cached, None
+        # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
+        is_direct = cached.summary is None or is_memory_scarce()
+        reader = SplitReader(source, *cached.key.columns, is_direct=is_direct, count_bytes=self._count_read_bytes)
         try:
-            self._load_split(file, split, cached)
+            self._load_split(load, reader)
         except _LoadCancelledError:
             pass
         except Exception as error:
-            logger.debug("cannot load %s", file.path, exc_info=True)
+            logger.debug("cannot load %s", source.files[0].path, exc_info=True)
             error.__context__ = error.__cause__ = None  # Tracebacks hold the chunk's arrays.
-            cause, (settings, feature_names, encoding) = error.with_traceback(None), cached.key.columns
-            if isinstance(cause, InputError):
-                cause = explain_error(cause, file, settings, split, group_feature_names(feature_names, encoding))
-            failure = LoadFailure(cause, measure_split(file, split, settings))
+            failure = LoadFailure(reader.explain_error(error.with_traceback(None)), reader.measure_size())
         with self._condition:
-            allocated = self._loading.pop(cached)
-            if allocated.is_allocated and allocated.split == split and failure is not None:
-                allocated.failure = failure
-            elif allocated.is_allocated and not allocated.is_loaded():
-                self._queued.appendleft(allocated)
-            else:
-                self._incomplete.discard(allocated)
+            del self._loads[cached]
+            if load.owner and failure and load.owner.source.age == source.age:
+                load.owner.failure, load.owner.is_finished = failure, False
+                self._leave_scan(load.owner)
+                cached.chunks.clear()
+                self._on_change()
+            elif load.owner:
+                self._update_finished(load.owner)
             self._start_loads()
-        if failure:
-            self._on_failure()
 
-    def _load_split(self, file: DataFile, split: Split, cached: CachedSplit) -> None:
-        # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
-        if split.file.is_splittable and (cached.summary is None or is_memory_scarce()):
-            file = bypass_page_cache(file)
-        reader = SplitReader(file, split, *cached.key.columns)
-        cached.has_exact_features = reader.has_exact_features
-        chunk_count = 0
-        # Half of the limit leaves memory to load one chunk while another is evaluated.
-        for index, span in enumerate(reader.read_chunks(self.memory_limit // 2)):
+    def _load_split(self, load: _Load, reader: SplitReader) -> None:
+        cached, chunk_count = load.cached, 0
+        with self._condition:
+            cached.max_chunk_bytes = cached.max_chunk_bytes or self._choose_chunk_bytes(load.get_owner())
+        for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
             chunk_count += 1
             with self._condition:
-                allocated = self._get_owner(cached)
-                allocated.estimated_row_count = reader.estimated_row_count
-                is_needed = index not in cached.chunks and index not in allocated.scanned_chunks
+                cached.estimated_row_count = reader.estimated_row_count
+                is_needed = load.get_owner().needs_chunk(index)
             if is_needed:
-                self._load_chunk(reader, cached, index, span)
+                self._load_chunk(load, reader, index, chunk)
         if cached.summary is None:
             reader.check_unchanged()
         with self._condition:
             if chunk_count != len(cached.chunk_summaries):
                 raise self._reject_change(cached)
+            cached.has_exact_features = reader.has_exact_features
             cached.summary = cached.summary or summarize_split(cached.chunk_summaries)
-            self.read_byte_count += 0 if split.file.is_splittable else file.size
+            loaded = [split for split in self._splits.values() if split.cached.summary]
+            if byte_count := sum(chunk.byte_count for split in loaded for chunk in split.cached.chunk_summaries):
+                self._memory_ratio = byte_count / sum(split.source.split.byte_count for split in loaded)
 
-    def _load_chunk(self, reader: SplitReader, cached: CachedSplit, index: int, span: RowSpan) -> None:
-        byte_count = span.row_count * reader.row_byte_count
-        if not reader.file.is_local:  # Many such loads run at once, each with a response and its decoded columns.
-            byte_count += max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, self.memory_limit // 2 - byte_count), 0)
+    def _load_chunk(self, load: _Load, reader: SplitReader, index: int, chunk: Chunk) -> None:
+        byte_count = chunk.byte_count + chunk.buffer_byte_count
         with self._condition:
-            evict_to_fit = partial(self._evict_to_fit, cached, byte_count)
-            while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
+            while not self._condition.wait_for(partial(self._evict_to_fit, load, chunk), _DEADLOCK_TIMEOUT_SECONDS):
                 if self._is_deadlocked():
-                    logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, reader.file.path)
+                    logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                     break
             self._cache.reserve_bytes(byte_count)
-            self._reserving.add(cached)
-            thread_count = self._choose_thread_count(cached, byte_count)
-            # A sole load needs a thread that waits for storage while the others decode.
-            thread_count += len(self._reserving) == 1 and not reader.file.has_read_ahead
-        chunk = None
+            load.reserved_byte_count, load.progress_time = chunk.byte_count, time.monotonic()
+            thread_count = self._choose_thread_count(load.get_owner(), byte_count)
+        result = None
         try:
-            report_progress = partial(self._record_progress, cached, index, span.row_count)
-            chunk = reader.load_chunk(span, self._cache.memory, thread_count, report_progress)
+            report_progress = partial(self._record_progress, load, chunk.row_count)
+            result = reader.load_chunk(chunk, self._cache.memory, thread_count, report_progress)
         finally:
             with self._condition:
-                self._reserving.remove(cached)
+                load.reserved_byte_count, load.cached.decoded_row_count = 0, 0.0
                 self._cache.release_bytes(byte_count)
-                if chunk is not None:
-                    self._publish_chunk(cached, index, *chunk)
-                    del chunk
+                if result is not None:
+                    self._publish_chunk(load.get_owner(), index, *result)
+                    del result
 
-    def _evict_to_fit(self, cached: CachedSplit, byte_count: int) -> bool:
-        self._get_owner(cached)
-        has_capacity = self._cache.evict_to_fit(byte_count)
-        while not has_capacity and self._evictable:
-            evicted, index = self._evictable.pop()
-            evicted.chunks.pop(index)
-            has_capacity = self._cache.has_capacity(byte_count)
-        return has_capacity
+    def _choose_thread_count(self, split: AllocatedSplit, chunk_byte_count: int) -> int:
+        """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
+        loading = [load.owner.source.split.byte_count for load in self._loads.values() if load.owner]
+        byte_share = split.source.split.byte_count / (sum(loading) or 1.0)
+        fitting_count = max(self.memory_limit // chunk_byte_count - 1, 1)
+        thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
+        # A sole load needs a thread that waits for storage while the others decode.
+        return thread_count + (len(loading) == 1 or fitting_count == 1)
+
+    def _count_allocated_bytes(self, *, includes_backups: bool = True) -> int:
+        return sum(self._count_bytes(s) for s in self._splits.values() if includes_backups or not s.source.is_backup)
+
+    def _count_bytes(self, split: AllocatedSplit) -> int:
+        load = self._loads.get(split.cached)
+        return split.cached.byte_count + (load.reserved_byte_count if load else 0)
+
+    def _choose_chunk_bytes(self, split: AllocatedSplit) -> int:
+        """Half of the memory that the split can rely on leaves room to load one chunk while another is evaluated."""
+        file_byte_count = sum(other.source.split.byte_count for other in self._splits.values())
+        is_streamed_backup = split.source.is_backup and file_byte_count > self.estimate_capacity()
+        return (self._reserve_byte_count if is_streamed_backup else self._row_capacity) // 2
+
+    def _evict_to_fit(self, load: _Load, chunk: Chunk) -> bool:
+        """Return whether the chunk can be loaded now. Raise `_LoadCancelledError` if waiting will not help."""
+        split, splits = load.get_owner(), self._splits.values()
+        is_backup = split.source.is_backup
+        excess: float = self._count_allocated_bytes(includes_backups=is_backup) + chunk.byte_count - self._row_capacity
+        if excess > 0 and not split.scan:
+            for other in splits:
+                other.is_deferred |= other.priority >= split.priority
+            raise _LoadCancelledError
+        if is_backup and excess > 0:
+            self._check_streamable(split, chunk)
+            # Two backups that each hold half of the reserve would wait for each other.
+            running = [other for other in splits if other.source.is_backup and other.scan and self._count_bytes(other)]
+            if split not in running and not all(other.is_finished for other in running):
+                return False
+        elif not is_backup:
+            primaries = [other for other in reversed(splits) if not other.source.is_backup]
+            excess = _evict_chunks((other for other in primaries if other.scan), excess)
+            if excess > 0 and not any(self._has_unfinished_chunk(other) for other in primaries):
+                excess = _evict_chunks(primaries, excess)
+            if excess > 0:
+                return False
+            backups = (other for other in reversed(splits) if other.source.is_backup)
+            _evict_chunks(backups, self._count_allocated_bytes() + chunk.byte_count - self._row_capacity)
+        return self._cache.evict_to_fit(chunk.byte_count + chunk.buffer_byte_count)
+
+    def _check_streamable(self, split: AllocatedSplit, chunk: Chunk) -> None:
+        """Start a backup again with smaller chunks if two of them do not fit in the reserve."""
+        _evict_chunks([split], math.inf)
+        if min(chunk.byte_count, split.cached.max_chunk_bytes) <= self._reserve_byte_count // 2:
+            return
+        if split.taken_chunks:
+            raise DataUnavailableError(f"file {split.cached.path}: memory_limit leaves no room for its backup")
+        scan = split.scan
+        assert scan is not None
+        scan.remove_split(split)
+        split.cached.chunks, split.cached.chunk_summaries, split.cached.summary = {}, [], None
+        split.cached.max_chunk_bytes = self._reserve_byte_count // 2
+        scan.add_split(split)
+        raise _LoadCancelledError
+
+    def _has_unfinished_chunk(self, split: AllocatedSplit) -> bool:
+        is_decoding = split.cached in self._loads and self._loads[split.cached].reserved_byte_count > 0
+        return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
 
     def _is_deadlocked(self) -> bool:
         """Return whether nothing will free memory, which a stalled read may hold. A load then exceeds the limit."""
-        is_loading = any(self._loading[other].is_allocated for other in self._reserving)
-        return not (self._ready or self._is_scan_evaluating or is_loading)
+        stall_time = time.monotonic() - _STALL_TIMEOUT_SECONDS
+        return not any(scan.ready or scan.is_evaluating for scan in self._scans) and not any(
+            (load.owner and not load.owner.source.is_backup) or load.progress_time > stall_time
+            for load in self._loads.values()
+            if load.reserved_byte_count
+        )
 
-    def _record_progress(self, cached: CachedSplit, index: int, row_count: int, share: float) -> None:
+    def _count_read_bytes(self, byte_count: int) -> None:
         with self._condition:
-            allocated = self._get_owner(cached)
-            completed_rows, allocated.was_read = allocated.completed_rows, True
-            completed_rows[index] = completed_rows.get(index, 0.0) + _LOADING_SHARE * share * row_count
-            if allocated.split.file.is_splittable:
-                self.read_byte_count += allocated.split.byte_count * share * row_count / allocated.estimated_row_count
+            self.read_byte_count += byte_count
 
-    def _publish_chunk(self, cached: CachedSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
-        allocated = self._get_owner(cached)
+    def _record_progress(self, load: _Load, row_count: int, share: float) -> None:
+        with self._condition:
+            load.get_owner().cached.decoded_row_count += share * row_count
+            load.progress_time = time.monotonic()
+
+    def _publish_chunk(self, split: AllocatedSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
+        cached = split.cached
         if index == len(cached.chunk_summaries) and cached.summary is None:
             cached.chunk_summaries.append(summary)
         elif cached.chunk_summaries[index : index + 1] != [summary]:
             raise self._reject_change(cached)
         self._cache.add_chunk(cached, index, rows)
-        self._ready.append((allocated, index))
+        if split.scan:
+            split.scan.ready.append((split, index))
+        else:
+            self._trim_backup(split)
 
     def _reject_change(self, cached: CachedSplit) -> Exception:
         self._cache.forget_split(cached)
-        return DataUnavailableError(f"file {cached.key.file[0]}: its rows changed since they were first read")
+        return DataUnavailableError(f"file {cached.path}: its rows changed since they were first read")
 
-    def _get_owner(self, cached: CachedSplit) -> _AllocatedSplit:
-        if not self._loading[cached].is_allocated:
-            raise _LoadCancelledError
-        return self._loading[cached]
+
+def _is_unchanged(split: AllocatedSplit, source: SplitSource, columns: ColumnKey) -> bool:
+    old, key = split.source, split.cached.key
+    has_same_rows = (old.split, old.files) == (source.split, source.files) or key.rows == get_row_key(source)
+    return has_same_rows and (old.snapshot, old.age, key.columns) == (source.snapshot, source.age, columns)
+
+
+def _evict_chunks(splits: Iterable[AllocatedSplit], byte_count: float) -> float:
+    """Evict chunks that no scan needs until they add up to `byte_count`. Return how many bytes are still missing."""
+    for split in splits if byte_count > 0 else ():
+        for index in reversed(split.list_evictable_chunks()):
+            if (byte_count := byte_count - split.evict_chunk(index)) <= 0:
+                return byte_count
+    return byte_count

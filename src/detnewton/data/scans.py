@@ -1,0 +1,108 @@
+"""The splits that are allocated to a worker, and how far each scan has come with them. The pipeline holds the lock."""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from detnewton.data.cache import CachedSplit
+from detnewton.data.loading import SplitSource
+from detnewton.formats.splits import SplitSize, SplitSummary
+
+_LOADING_SHARE = 0.9
+"""Of the progress of a chunk that must be loaded and then evaluated."""
+_MAX_UNFINISHED_SHARE = 0.999
+
+
+class ScanAbortedError(Exception):
+    """The scan was stopped, or a split of which it has taken a chunk has failed or is no longer allocated."""
+
+
+@dataclass(frozen=True)
+class LoadFailure:
+    error: Exception
+    size: SplitSize
+
+
+@dataclass(frozen=True)
+class SplitState:
+    summary: SplitSummary | None
+    failure: LoadFailure | None
+    completed_share: float
+    """Of its current or last scan, loading included. It is 1.0 only once that scan has finished with the split."""
+    is_resident: bool
+    """All its chunks are in memory."""
+
+
+@dataclass(eq=False)
+class AllocatedSplit:
+    index: int
+    source: SplitSource
+    cached: CachedSplit
+    failure: LoadFailure | None = None
+    is_deferred: bool = False
+    """It does not fit in memory, so only a scan makes it load."""
+    scan: "Scan | None" = None
+    taken_chunks: set[int] = field(default_factory=set)
+    finished_chunks: set[int] = field(default_factory=set)
+    is_finished: bool = False
+    """These three describe its current or last scan."""
+
+    @property
+    def priority(self) -> tuple[bool, bool]:
+        """The lowest is loaded first."""
+        return self.source.is_backup, self.scan is None
+
+    def needs_chunk(self, index: int) -> bool:
+        return index not in self.cached.chunks and not (self.scan and index in self.taken_chunks)
+
+    def needs_load(self) -> bool:
+        if self.failure or (self.is_deferred and not self.scan):
+            return False
+        return self.cached.summary is None or any(map(self.needs_chunk, range(len(self.cached.chunk_summaries))))
+
+    def list_evictable_chunks(self) -> list[int]:
+        if self.scan is None:
+            return list(self.cached.chunks)
+        return [k for k in self.cached.chunks if k in self.finished_chunks and (self, k) != self.scan.last_chunk]
+
+    def evict_chunk(self, index: int) -> int:
+        """Return the chunk's size in bytes."""
+        self.is_deferred = True
+        return self.cached.chunks.pop(index).byte_count
+
+    def get_state(self) -> SplitState:
+        cached = self.cached
+        shares = dict.fromkeys(cached.chunks, _LOADING_SHARE) | dict.fromkeys(self.finished_chunks, 1.0)
+        row_count = sum(share * cached.chunk_summaries[index].row_count for index, share in shares.items())
+        row_count += _LOADING_SHARE * cached.decoded_row_count
+        total = cached.summary.row_count if cached.summary else cached.estimated_row_count
+        share = 1.0 if self.is_finished else min(row_count / (total or 1), _MAX_UNFINISHED_SHARE)
+        return SplitState(None if self.failure else cached.summary, self.failure, share, cached.is_resident)
+
+
+@dataclass(eq=False)
+class Scan:
+    """One pass over some of the allocated splits."""
+
+    is_aborted: bool = False
+    is_complete: bool = False
+    indices: list[int] = field(default_factory=list)
+    """Once it is complete: the splits that it covered, in ascending order."""
+    splits: set[AllocatedSplit] = field(default_factory=set)
+    ready: deque[tuple[AllocatedSplit, int]] = field(default_factory=deque)
+    """The chunks that are in memory and not yet taken."""
+    last_chunk: tuple[AllocatedSplit, int] | None = None
+    """The reader's loop variable refers to it until the next one arrives, so evicting it would free nothing."""
+    is_evaluating: bool = False
+
+    def add_split(self, split: AllocatedSplit) -> None:
+        split.scan, split.taken_chunks, split.finished_chunks, split.is_finished = self, set(), set(), False
+        self.splits.add(split)
+        self.ready.extend((split, index) for index in sorted(split.cached.chunks))
+
+    def remove_split(self, split: AllocatedSplit) -> None:
+        split.scan = None
+        self.splits.remove(split)
+        self.ready = deque(item for item in self.ready if item[0] is not split)
+
+    def is_waiting(self) -> bool:
+        return not (self.is_aborted or self.ready or all(split.is_finished for split in self.splits))

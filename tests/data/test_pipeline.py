@@ -1,0 +1,169 @@
+"""Scans, backups and packed splits, through the pipeline's public methods."""
+
+import random
+import threading
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+
+from detnewton.data.cache import SplitCache
+from detnewton.data.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.data.snapshots import find_files
+from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split
+from tests.support.loading import LoadedRows
+from tests.support.shards import write_columns
+from tests.support.waiting import wait_until
+
+NAMES = tuple(f"x{index}" for index in range(8))
+COLUMNS = ColumnKey(DataSettings(holdout_fraction=0.1), NAMES)
+
+
+def write_sources(directory, row_counts, edit_columns=lambda _index, _columns: None):
+    for index, row_count in enumerate(row_counts):
+        values = np.random.default_rng(index).random((9, row_count), np.float32)
+        columns = dict(zip(NAMES, values, strict=False)) | {"label": values[8] < 0.3}
+        edit_columns(index, columns)
+        write_columns(directory / f"part-{index:03d}.parquet", columns)
+    files = find_files(str(directory))
+    entries = [FileEntry(0, "shard", file.path.rpartition("/")[2], file.size, True) for file in files]
+    return {k: SplitSource(Split(entries[k]), (file,), "hour", 0, False) for k, file in enumerate(files)}
+
+
+def pack_sources(sources):
+    first, *others = (source.split.file for source in sources.values())
+    files = tuple(source.files[0] for source in sources.values())
+    return {0: SplitSource(Split(first, packed_files=tuple(others)), files, "hour", 0, False)}
+
+
+def start_pipeline(sources, memory_limit=10**9, on_change=lambda: None):
+    pipeline = SplitPipeline(memory_limit, 2, on_change)
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    return pipeline
+
+
+def count_scanned_rows(pipeline, scan):
+    counts = Counter()
+    for index, _, rows in pipeline.read_scan(scan):
+        counts[index] += rows.row_count
+    return counts
+
+
+def load_rows(sources, memory_limit=10**9):
+    pipeline = start_pipeline(sources, memory_limit)
+    items = sorted(pipeline.read_scan(pipeline.start_scan(sources)), key=lambda item: item[0])
+    return LoadedRows(NAMES, [state.summary for state in pipeline.get_states().values()], [item[2] for item in items])
+
+
+@pytest.fixture
+def used_byte_counts(monkeypatch):
+    counts, reserve_bytes = [], SplitCache.reserve_bytes
+
+    def record_reservation(cache, *arguments):
+        reserve_bytes(cache, *arguments)
+        counts.append(cache.used_byte_count)
+
+    monkeypatch.setattr(SplitCache, "reserve_bytes", record_reservation)
+    return counts
+
+
+def test_scan_grows_with_the_allocation_and_omits_a_failed_split(tmp_path):
+    sources, changed = write_sources(tmp_path, [100, 200, 0, 300]), threading.Event()
+    (tmp_path / "part-001.parquet").rename(tmp_path / "moved")
+    pipeline = start_pipeline({0: sources[0]}, on_change=changed.set)
+    scan = pipeline.start_scan([0])
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    assert pipeline.extend_scan(scan, [1, 2, 3])
+
+    assert count_scanned_rows(pipeline, scan) == {0: 100, 3: 300}
+    assert scan.indices == [0, 2, 3] and changed.is_set() and not pipeline.extend_scan(scan, [1])
+    assert [state.completed_share for state in pipeline.get_states().values()] == [1, 0, 1, 1]
+    assert (pipeline.count_rows([0, 3]), pipeline.count_rows([0, 1])) == (400, 0)
+
+    (tmp_path / "moved").rename(tmp_path / "part-001.parquet")
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    assert pipeline.get_states()[1].failure and not pipeline.is_cached(sources[1], COLUMNS.settings)
+    pipeline.allocate_splits({}, COLUMNS, ["hour"])
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    assert count_scanned_rows(pipeline, pipeline.start_scan([1])) == {1: 200}
+
+
+def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
+    sources = write_sources(tmp_path, [100] * 3)
+    pipeline = start_pipeline(sources)
+    wait_until(lambda: pipeline.count_rows(sources))
+    chunks = pipeline.read_scan(pipeline.start_scan(sources))
+    assert next(chunks)[0] == 0
+    pipeline.allocate_splits({0: sources[0]._replace(is_backup=True), 2: sources[2]}, COLUMNS, ["hour"])
+    assert next(chunks)[0] == 2
+    assert pipeline.is_cached(sources[1], COLUMNS.settings)
+
+    pipeline.forget_files([sources[0].files[0].path, sources[1].files[0].path])
+
+    assert not pipeline.is_cached(sources[1], COLUMNS.settings)
+    with pytest.raises(ScanAbortedError):
+        next(chunks)
+
+
+@pytest.mark.parametrize(("memory_limit", "is_kept"), [(10**8, True), (4 * 10**6, False)])
+def test_backup_leaves_the_primaries_in_memory(tmp_path, used_byte_counts, memory_limit, is_kept):
+    sources = write_sources(tmp_path, [4000] * 10 + [20_000])
+    backup = sources.pop(10)._replace(is_backup=True)
+    pipeline = start_pipeline(sources, memory_limit)
+    count_scanned_rows(pipeline, pipeline.start_scan(sources))
+    pipeline.allocate_splits(sources | {10: backup}, COLUMNS, ["hour"])
+
+    assert count_scanned_rows(pipeline, pipeline.start_scan([10])) == {10: 20_000}
+    assert [state.is_resident for state in pipeline.get_states().values()] == [True] * 10 + [is_kept]
+    assert max(used_byte_counts) <= memory_limit
+    fitting_row_count = pipeline.estimate_capacity() / sources[0].split.byte_count * 4000
+    assert fitting_row_count == pytest.approx(memory_limit / 81, rel=0.15)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_concurrent_scans_cover_their_splits_within_the_limit(tmp_path, used_byte_counts, seed):
+    generator = random.Random(seed)
+    row_counts = [generator.randrange(1, 9000) for _ in range(16)]
+    sources = write_sources(tmp_path, row_counts)
+    pipeline = start_pipeline({}, 3 * 10**6)
+    for _ in range(6):
+        backup, *primaries = generator.sample(range(16), generator.randrange(2, 16))
+        allocation = {k: sources[k]._replace(is_backup=k == backup) for k in (backup, *primaries)}
+        pipeline.allocate_splits(allocation, COLUMNS, ["hour"])
+        scans = [pipeline.start_scan(indices) for indices in (primaries[::3], primaries[1::3], [backup])]
+        with ThreadPoolExecutor(3) as executor:
+            counts = sum(executor.map(count_scanned_rows, [pipeline] * 3, scans), Counter())
+        assert counts == {k: row_counts[k] for k in allocation if k not in primaries[2::3]}
+    assert max(used_byte_counts) <= 3 * 10**6
+
+
+def test_packing_changes_neither_the_rows_nor_the_held_out_ones(tmp_path):
+    def widen_column(index, columns):
+        columns["x0"] = columns.pop("x0").astype(np.float64 if index % 2 else np.float32)
+
+    sources = write_sources(tmp_path, [50, 0, 1, 700, 40_000, 3, 20], widen_column)
+    separate, packed = load_rows(sources), load_rows(pack_sources(sources))
+    assert len(packed.chunks) <= 3
+    np.testing.assert_array_equal(packed.features, separate.features)
+    for name in "labels", "weights":
+        np.testing.assert_array_equal(packed.get_column(name), separate.get_column(name))
+
+
+def test_error_in_a_packed_split_names_the_file_and_its_row(tmp_path):
+    def insert_infinity(index, columns):
+        columns["x3"][6] = np.inf if index == 2 else 0
+
+    pipeline = start_pipeline(pack_sources(write_sources(tmp_path, [10] * 4, insert_infinity)))
+    assert not count_scanned_rows(pipeline, pipeline.start_scan([0]))
+    failure = pipeline.get_states()[0].failure
+    assert "part-002.parquet: column 'x3', row 7: a value must be finite" in str(failure.error)
+    assert failure.size.row_count == 40
+
+
+def test_part_of_a_row_group_counts_all_the_bytes_that_it_reads(tmp_path):
+    source = write_sources(tmp_path, [5000])[0]
+    pipeline = start_pipeline({part: source._replace(split=Split(source.split.file, part, 5)) for part in range(5)})
+    count_scanned_rows(pipeline, pipeline.start_scan(range(5)))
+    assert pipeline.read_byte_count == pytest.approx(5 * source.files[0].size, rel=0.01)
