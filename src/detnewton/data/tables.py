@@ -2,7 +2,7 @@
 
 import itertools
 import posixpath
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -38,13 +38,15 @@ _DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
 """Schema metadata of a table whose cells are text."""
 
 
-def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
+def open_table(
+    file: DataFile, *, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
+) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
     A vector column `NAME` becomes the columns `NAME[i]`. Columns are requested by any name that `resolve_name`
     accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
-    table = open_stored_table(file, keep_empty_rows)
+    table = open_stored_table(file, keep_empty_rows, count_bytes)
     if lengths := _find_vector_lengths(file, table.schema):
         table = expand_vectors(table, lengths)
 
@@ -58,7 +60,9 @@ def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
     return replace(table, read_spans=read_spans)
 
 
-def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFile:
+def open_stored_table(
+    file: DataFile, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
+) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
     if file.format is FileFormat.UNKNOWN:
         raise InputError(
@@ -67,7 +71,7 @@ def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFil
         )
     if file.format is FileFormat.CSV:
         return _open_csv(file, keep_empty_rows)
-    return _open_parquet(file) if file.format is FileFormat.PARQUET else _open_arrow(file)
+    return _open_parquet(file, count_bytes) if file.format is FileFormat.PARQUET else _open_arrow(file)
 
 
 def count_rows(file: DataFile) -> int:
@@ -126,10 +130,11 @@ def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.Parquet
     return reader
 
 
-def _open_parquet(file: DataFile) -> TableFile:
+def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> TableFile:
     with file.open_input() as source:
         footer = _open_parquet_reader(source)
     metadata = footer.metadata
+    count_bytes(metadata.serialized_size)
     local_cell_count = _LOCAL_READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
     read_cell_count = local_cell_count if file.is_local else _REMOTE_READ_CELL_COUNT
     leaf_indexes: dict[str, list[int]] = {}
@@ -146,6 +151,8 @@ def _open_parquet(file: DataFile) -> TableFile:
                 table = reader.read_row_groups(row_groups, indexes, use_threads=False)
                 if table.num_rows != row_count:
                     raise ValueError(f"{selected} have {table.num_rows} rows where the footer states {row_count}")
+                groups = map(metadata.row_group, row_groups)
+                count_bytes(sum(group.column(index).total_compressed_size for group in groups for index in indexes))
                 yield from map(table.column, selected)
 
     def read_spans(_names: list[str]) -> Iterator[RowSpan]:
