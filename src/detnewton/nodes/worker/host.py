@@ -12,13 +12,14 @@ import numpy as np
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.cache import ColumnKey, get_file_key
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.pipeline import Scan, ScanAbortedError, SplitPipeline
+from detnewton.data.pipeline import ScanAbortedError, SplitSource
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import DataSettings, compute_decay
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.nodes.worker.profiler import ProfileCache
+from detnewton.nodes.worker.whole_pipeline import WholePipeline, WholeScan
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
@@ -43,7 +44,7 @@ class ScanResult:
 class SplitHost:
     """Call the methods on the event loop. Loading continues through a reconnection and through a change of leader."""
 
-    def __init__(self, storage: Storage, pipeline: SplitPipeline) -> None:
+    def __init__(self, storage: Storage, pipeline: WholePipeline) -> None:
         self.identity = storage.identity
         self.pipeline = pipeline
         self.profiles: ProfileCache = {}
@@ -91,9 +92,11 @@ class SplitHost:
         entries = {get_file_key(file): entry for entry, file in listing.files.items()}
         names = () if settings.needs_encoding else tuple(sorted(listing.feature_names))
         splits = (
-            Split(entries[key.file], key.part, key.part_count)
-            for key in self.pipeline.list_cached_keys()
-            if key.file in entries and key.columns.settings == settings and names in ((), key.columns.feature_names)
+            Split(entries[key.rows.files[0]], key.rows.part, key.rows.part_count)
+            for key in list(self.pipeline._cache._splits)
+            if key.rows.files[0] in entries
+            and key.columns.settings == settings
+            and names in ((), key.columns.feature_names)
         )
         return list(dict.fromkeys(splits))
 
@@ -104,9 +107,9 @@ class SplitHost:
             return previous
         source = version << 32 | request.tag.round_number
         is_reopened, self._hessian_source = source == self._hessian_source, source
-        arguments = self._step, self.pipeline.start_scan(), source, request, blob, assignment.half_life
+        arguments = self._step, self.pipeline.start_whole_scan(), source, request, blob, assignment.half_life
         answer = await run_in_daemon_thread(self._evaluate_scan, *arguments)
-        self.pipeline.stop_scan()
+        self.pipeline.stop_whole_scan()
         if is_reopened and answer.version != version:
             raise ScanAbortedError  # The step may have reused a Hessian that lacks the splits added meanwhile.
         self._answer = answer
@@ -115,20 +118,22 @@ class SplitHost:
     def _evaluate_scan(
         self,
         step: WorkerStep,
-        scan: Scan,
+        scan: WholeScan,
         hessian_source: int,
         request: RoundRequest,
         blob: bytes | None,
         half_life: float | None,
     ) -> ScanResult:
-        def apply_row_weights(index: int, split: Split, rows: SplitRows) -> WeightedRows:
-            return WeightedRows(index, rows, compute_decay(split.file.age, half_life), split.file.age)
+        def apply_row_weights(index: int, split: SplitSource, rows: SplitRows) -> WeightedRows:
+            return WeightedRows(index, rows, compute_decay(split.age, half_life), split.age)
 
         task = decode_value(request.task, RoundTask)
-        chunks = itertools.starmap(apply_row_weights, self.pipeline.read_scan(scan))
+        chunks = itertools.starmap(apply_row_weights, self.pipeline.read_whole_scan(scan))
         try:
             with self._step_lock:
-                result = step.evaluate(task, blob, hessian_source, self.pipeline.count_rows(), chunks)
+                result = step.evaluate(
+                    task, blob, hessian_source, self.pipeline.count_rows(self.pipeline.sources), chunks
+                )
         except Exception as error:
             traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
             raise
@@ -147,6 +152,7 @@ class SplitHost:
             self._allocate(dict(enumerate(splits, -len(splits))), listing, columns)
 
     def _allocate(self, splits: dict[int, Split], listing: Listing, columns: ColumnKey) -> None:
-        files = {index: (split, listing.files.get(split.file)) for index, split in splits.items()}
-        window = set(map(get_file_key, listing.files.values()))
-        self.pipeline.allocate_splits(files, columns, window)
+        files = {entry: ((file,), str(get_file_key(file))) for entry, file in listing.files.items()}
+        found = {i: files.get(s.file, ((), "")) for i, s in splits.items()}
+        sources = {i: SplitSource(s, found[i][0], found[i][1], s.file.age, False) for i, s in splits.items()}
+        self.pipeline.allocate_all(sources, columns, {snapshot for _, snapshot in files.values()})

@@ -5,13 +5,13 @@ import logging
 from contextlib import suppress
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit
-from detnewton.data.pipeline import SplitPipeline
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.session import Session
+from detnewton.nodes.worker.whole_pipeline import WholePipeline
 from detnewton.numerics.split_rows import warm_up_kernels
 from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
@@ -24,7 +24,7 @@ class WorkerService:
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
         self.uplink = Uplink(self)
         self._loop = asyncio.get_running_loop()
-        self._host = SplitHost(storage, SplitPipeline(memory_limit, thread_count, self._notify_load_failure))
+        self._host = SplitHost(storage, WholePipeline(memory_limit, thread_count, self._notify_load_failure))
         self._session: Session | None = None
         self._preload = preload
         self._state_changed = asyncio.Event()

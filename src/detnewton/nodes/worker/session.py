@@ -71,7 +71,7 @@ class Session:
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
         if request is None or self._request is None or request.tag != self._request.tag:
-            self._host.pipeline.stop_scan()
+            self._host.pipeline.stop_whole_scan()
             self._request_time = time.monotonic()
         self._request, self._reference_blob = request, reference_blob
         self._answered_number, self._is_answer_stale = None, False
@@ -95,7 +95,7 @@ class Session:
                 self._refresh_listing(), self._report_periodically(), self._answer_requests(), self._profiler.run()
             )
         finally:
-            self._host.pipeline.stop_scan()
+            self._host.pipeline.stop_whole_scan()
 
     async def _refresh_listing(self) -> None:
         """List the files, and again while some may be missing or a split has failed, which is then tried again."""
