@@ -13,7 +13,7 @@ from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.session import Session
 from detnewton.numerics.split_rows import warm_up_kernels
-from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +62,9 @@ class WorkerService:
         logger.info("message rejected", extra={"reason": rejection.reason, "detail": rejection.detail})
         if self._session is not None:
             self._session.handle_rejection(rejection)
+
+    def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        """The session repeats nothing."""
 
     async def run(self) -> None:
         await run_in_daemon_thread(warm_up_kernels)
