@@ -30,12 +30,12 @@ def install_reply_filter(get_delays):
     """
     send_message = Uplink.send_message
 
-    def send_filtered(uplink, message):
+    def send_filtered(uplink, message, is_repeat=False):
         for delay in get_delays(message) if isinstance(message, Submission) else [0]:
             if delay:
-                asyncio.get_running_loop().call_later(delay, send_message, uplink, message)
+                asyncio.get_running_loop().call_later(delay, send_message, uplink, message, is_repeat)
             else:
-                send_message(uplink, message)
+                send_message(uplink, message, is_repeat)
 
     Uplink.send_message = send_filtered
 

@@ -117,7 +117,7 @@ class ScriptedWorker:
         self.worker = worker
         self.uplink = Uplink(self, **uplink_options)
         self.assignment = self.allocation = self.request = self.reference_blob = self.preload = None
-        self.assignments, self.rejections = [], []
+        self.assignments, self.rejections, self.acknowledgements = [], [], []
         self.opened_link_count = 0
 
     def handle_link_opened(self, link):
@@ -144,12 +144,17 @@ class ScriptedWorker:
     def handle_rejection(self, rejection):
         self.rejections.append(rejection)
 
+    def handle_acknowledgement(self, acknowledgement):
+        self.acknowledgements.append(acknowledgement)
+
     def report_progress(self, **fields):
         self.uplink.send_message(WorkerProgress(retrain_id="retrain", epoch=1, worker=self.worker, **fields))
 
-    def submit(self, hessian=None, tag=None):
+    def submit(self, hessian=None, tag=None, is_repeat=False):
         contributions = [build_contribution(self.worker, self.allocation.number if self.allocation else 0)]
-        self.uplink.send_message(Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian))
+        self.uplink.send_message(
+            Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian), is_repeat
+        )
 
     async def wait_for_request(self, request):
         await wait_until_async(lambda: self.request and self.request.tag == request.tag)

@@ -13,10 +13,10 @@ class TcpProxy:
     def __init__(self, target_url, bytes_per_second=None):
         self._target = urlsplit(target_url)
         self._bytes_per_second = bytes_per_second
-        self._is_forwarding = asyncio.Event()
-        self._is_forwarding.set()
+        self._is_stalled = False
         self._is_refusing = False
-        self._tasks = set()
+        self._tasks = {}
+        """For each connection, oldest first: an event that is set while it forwards."""
 
     async def __aenter__(self):
         self._server = await asyncio.start_server(self._serve_connection, "127.0.0.1", 0)
@@ -28,9 +28,17 @@ class TcpProxy:
         self.cut_connections()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
+    def count_connections(self):
+        return len(self._tasks)
+
     def stall_traffic(self):
         """Keep the connections open but forward nothing, as a stopped peer does."""
-        self._is_forwarding.clear()
+        self._is_stalled = True
+        for is_forwarding in self._tasks.values():
+            is_forwarding.clear()
+
+    def stall_oldest_connection(self):
+        next(iter(self._tasks.values())).clear()
 
     def cut_connections(self):
         """Close every connection and refuse new ones."""
@@ -39,30 +47,33 @@ class TcpProxy:
             task.cancel()
 
     def restore_traffic(self):
-        self._is_refusing = False
-        self._is_forwarding.set()
+        self._is_refusing = self._is_stalled = False
+        for is_forwarding in self._tasks.values():
+            is_forwarding.set()
 
     async def _serve_connection(self, reader, writer):
-        self._tasks.add(asyncio.current_task())
+        is_forwarding = self._tasks[asyncio.current_task()] = asyncio.Event()
+        if not self._is_stalled:
+            is_forwarding.set()
         with contextlib.ExitStack() as stack, contextlib.suppress(OSError, asyncio.CancelledError):
-            stack.callback(self._tasks.discard, asyncio.current_task())
+            stack.callback(self._tasks.pop, asyncio.current_task())
             stack.callback(writer.close)
             if self._is_refusing:
                 return
             target_reader, target_writer = await asyncio.open_connection(self._target.hostname, self._target.port)
             stack.callback(target_writer.close)
             streams = [(reader, target_writer), (target_reader, writer)]
-            copies = [asyncio.create_task(self._copy_stream(*pair)) for pair in streams]
+            copies = [asyncio.create_task(self._copy_stream(*pair, is_forwarding)) for pair in streams]
             for copy in copies:
                 stack.callback(copy.cancel)
             await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
 
-    async def _copy_stream(self, reader, writer):
+    async def _copy_stream(self, reader, writer, is_forwarding):
         with contextlib.suppress(OSError):
             while data := await reader.read(_READ_BYTES):
-                await self._is_forwarding.wait()
+                await is_forwarding.wait()
                 if self._bytes_per_second:
                     await asyncio.sleep(len(data) / self._bytes_per_second)
                 writer.write(data)
                 await writer.drain()
-            await self._is_forwarding.wait()
+            await is_forwarding.wait()

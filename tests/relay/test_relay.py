@@ -120,7 +120,9 @@ async def test_worker_falls_back_to_another_relay_then_to_direct_and_returns(net
     await wait_until_async(lambda: replica.get_routes() == {"w": None})
     proxy.cut_connections()
     proxy.restore_traffic()
-    await wait_until_async(lambda: replica.get_routes() == {"w": "second"} and len(worker.uplink.links) == 1)
+    await wait_until_async(
+        lambda: replica.get_routes() == {"w": "second"} and worker.uplink.active_link.url == proxy.url
+    )
 
     gc.collect()
     assert "Unclosed connection" not in caplog.text
@@ -144,15 +146,16 @@ async def test_relay_cut_off_from_only_the_leader_releases_its_workers_but_not_i
     proxy = await network.enter_async_context(TcpProxy(leader.url))
     follower_urls = [follower.url for follower in followers]
     relay_url, _ = network.start_relay("relay", [proxy.url, *follower_urls])
-    network.start_scripted_worker("w", [leader.url, *follower_urls], [relay_url])
+    worker = network.start_scripted_worker("w", [leader.url, *follower_urls], [relay_url])
     await wait_until_async(lambda: leader.get_routes() == followers[0].get_routes() == {"w": "relay"})
 
     proxy.cut_connections()
     await wait_until_async(lambda: followers[0].probe_count >= 7)
-    assert (leader.get_routes(), followers[0].get_routes()) == ({}, {"w": "relay"})
+    assert followers[0].get_routes() == {"w": "relay"}
+    assert [link.url for link in worker.uplink.links if link.is_subscribed] == [relay_url]
 
     followers[0].health["has_live_leader"] = True
-    await wait_until_async(lambda: leader.get_routes() == {"w": None})
+    await wait_until_async(lambda: leader.get_routes() == followers[0].get_routes() == {"w": None})
 
     followers[0].health["is_leader"] = True
     await wait_until_async(lambda: followers[0].get_routes() == {"w": "relay"})
@@ -235,8 +238,8 @@ async def test_starting_round_does_not_wait_for_the_reference(network):
     replica.hub.set_request(request := build_request(is_start=True, reference_blob=blob), blob)
 
     await worker.wait_for_request(request)
-    assert worker.allocation and worker.uplink.reference_digest is None
-    await wait_until_async(lambda: worker.uplink.reference_digest)
+    assert worker.allocation and not worker.uplink.references
+    await wait_until_async(lambda: worker.uplink.references)
     replica.hub.set_request(request := build_request(2, reference_blob=blob), blob)
     await worker.wait_for_request(request)
     assert worker.reference_blob == blob

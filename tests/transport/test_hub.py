@@ -3,8 +3,10 @@
 import msgspec
 import numpy as np
 
+from detnewton.formats.codec import compute_digest
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.transport.frames import Preload
+from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.optimizer.task import count_hessian_values
 from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerIdentity, WorkerProgress
@@ -82,8 +84,11 @@ async def test_reference_replaced_by_a_stale_leader_is_requested_again(network):
     current.hub.set_request(request := build_request(epoch=2, reference_blob=b"current"), b"current")
     await worker.wait_for_request(request)
     stale.hub.set_assignment(build_assignment(epoch=1))
-    stale.hub.set_request(stale_request := build_request(reference_blob=b"stale"), b"stale")
-    await wait_until_async(lambda: worker.uplink.reference_digest == stale_request.reference_digest)
+    current.hub.set_request(None)
+    await wait_until_async(lambda: worker.request is None)
+    for index in range(MAX_REFERENCE_COUNT):
+        stale.hub.set_reference(compute_digest(bytes(index)), bytes(index))
+    await wait_until_async(lambda: request.reference_digest not in worker.uplink.references)
 
     current.hub.set_request(request := build_request(2, epoch=2, reference_blob=b"current"), b"current")
 

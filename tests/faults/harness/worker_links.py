@@ -12,9 +12,10 @@ import msgspec
 
 from tests.faults.harness.decoding import decode_plain
 
-UPGRADE_PREFIX = b"GET /v2/connect"
+UPGRADE_PREFIX = b"GET /v3/connect"
 _BINARY_FRAME = 0x82
 _TEXT_FRAME = 0x81
+_PONG_FRAME = 0x8A
 _MAX_DELAY_SECONDS = 1.0
 
 
@@ -113,6 +114,8 @@ class _Link:
         self._write_downstream = write_downstream
         self._upstream, self._downstream = _FrameParser(), _FrameParser()
         self._is_open = True
+        self._forwarded_byte_count = 0
+        """Differs from what the client sent, so the byte counts in the hub's receipts are translated."""
         self._responses = b""
         """The HTTP responses so far, or None after the upgrade. A refused upgrade is repeated on the connection."""
 
@@ -120,6 +123,7 @@ class _Link:
         self._is_open = False
 
     def send_upstream(self, *messages):
+        self._forwarded_byte_count += sum(map(len, messages))
         with contextlib.suppress(RuntimeError):
             if self._is_open:
                 self._write_upstream(b"".join(map(_encode_frame, messages)))
@@ -151,6 +155,9 @@ class _Link:
             self._forward_frame(raw_bytes, encoded_messages)
 
     def _forward_frame(self, raw_bytes, encoded_messages):
+        if raw_bytes[0] == _PONG_FRAME:
+            byte_count = int.from_bytes(raw_bytes[2:]) + self._upstream.message_byte_count - self._forwarded_byte_count
+            raw_bytes = raw_bytes[:2] + max(byte_count, 0).to_bytes(8)
         messages = list(map(decode_plain, encoded_messages))
         if any(message["type"].startswith("Assignment") for message in messages):
             # The leader's messages stay in order across assignments, as they do on any connection.
@@ -175,6 +182,7 @@ class _FrameParser:
 
     def __init__(self):
         self._buffer = b""
+        self.message_byte_count = 0
 
     def parse_frames(self, data):
         """Yield the bytes of each complete frame, with the encoded messages that it holds."""
@@ -182,6 +190,7 @@ class _FrameParser:
         while frame := self._take_frame():
             raw_bytes, payload = frame
             assert raw_bytes[0] != _TEXT_FRAME, "the workload's messages must fit in one frame"
+            self.message_byte_count += len(payload) if raw_bytes[0] == _BINARY_FRAME else 0
             yield raw_bytes, _split_batch(payload) if raw_bytes[0] == _BINARY_FRAME else []
 
     def _take_frame(self):

@@ -161,6 +161,7 @@ class Leader:
             term.end("this replica is no longer the leader")
             self.term = None
             self.hub.set_preload(None)
+            self.hub.clear_references()
 
     async def _raise_when_unhealthy(self) -> None:
         while self._history.problem is None:

@@ -28,7 +28,7 @@ async def _is_leader_elsewhere(relay: Relay, session: aiohttp.ClientSession) -> 
 
     An election does not count: moving a site's workers to other paths would only slow the failover.
     """
-    reports = await asyncio.gather(*(_fetch_health(session, link.url) for link in relay.uplink.links))
+    reports = await asyncio.gather(*(_fetch_health(session, url) for url in relay.uplink.get_urls()))
     followers = [health for health in reports if health is not None and not health.is_leader]
     return len(followers) == len(reports) and any(health.has_live_leader for health in followers)
 

@@ -14,11 +14,12 @@ from detnewton.formats.codec import encode_value
 from detnewton.nodes.relay.aggregation import RoundAggregator, SplitSet, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
-from detnewton.nodes.transport.frames import Preload, WorkerLeft
+from detnewton.nodes.transport.frames import PathMessage, Preload, WorkerLeft
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import (
+    Acknowledgement,
     Allocation,
     Assignment,
     Inventory,
@@ -54,11 +55,12 @@ class Relay:
     """Stores no inventories: after an upstream reconnection it repeats the assignment, and the workers resend."""
 
     def __init__(self, verifier: TokenVerifier, replica_count: int) -> None:
-        self.hub = Hub(verifier, self, accepts_relays=False, heartbeat=_HUB_HEARTBEAT)
+        self.hub = Hub(verifier, self, upstream=self, heartbeat=_HUB_HEARTBEAT)
         self.uplink = Uplink(
             self,
             on_reference=self.hub.set_reference,
             on_replacement=lambda _link, message: self.hub.evict_process(message),
+            on_path_message=self.hub.forward_path_message,
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
@@ -72,11 +74,11 @@ class Relay:
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
-        has_majority = len(self.uplink.links) >= compute_majority(self._replica_count)
+        has_majority = len(self.uplink.get_urls()) >= compute_majority(self._replica_count)
         return self.uplink.active_link is not None or (has_majority and not self._is_leader_unreachable)
 
     def may_lack_leader_link(self) -> bool:
-        return self.uplink.active_link is None and len(self.uplink.links) < self._replica_count
+        return self.uplink.active_link is None and len(self.uplink.get_urls()) < self._replica_count
 
     def set_leader_unreachable(self, is_unreachable: bool) -> None:
         self._is_leader_unreachable = is_unreachable
@@ -132,11 +134,22 @@ class Relay:
         if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
             self.hub.send_rejection(rejection)
 
+    def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        self.hub.send_acknowledgement(acknowledgement)
+
     # Events from the workers.
+
+    def announce_worker(self, worker: str) -> None:
+        self._send_to_replicas(encode_value(self.hub.get_join_message(worker)))
+
+    def send_path_message(self, message: PathMessage) -> bool:
+        if link := self.uplink.active_link:
+            link.channel.send(encode_value(message), message)
+        return link is not None
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         self._workers[worker.identity.name] = _WorkerState(worker.identity.site)
-        self._send_to_replicas(encode_value(self.hub.get_join_message(worker.identity.name)))
+        self.announce_worker(worker.identity.name)
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         name = worker.identity.name

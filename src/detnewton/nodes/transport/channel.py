@@ -3,6 +3,7 @@
 A message is MessagePack: one tagged value, or an array of them. Up to 128 KiB it is one binary frame. A longer
 one is a text frame with its length in decimal, followed by binary chunks. The receiver can thus refuse a message
 before buffering it, and a long transfer on a slow link shows progress. A heartbeat is an unsolicited pong frame.
+Its payload is the number of message bytes received, so it is also the receipt by which a sender detects a stall.
 """
 
 import asyncio
@@ -31,6 +32,9 @@ _MAX_LENGTH_DIGITS = 12
 _UNREACHABLE_TIMEOUT_SECONDS = 5
 _BULK_TIMEOUT_SECONDS = 60
 _KEEPALIVE_IDLE_SECONDS = 2
+_RECEIPT_INTERVAL_SECONDS = 0.25
+_STALL_INTERVAL_COUNT = 4
+"""Silent receipt intervals, with a message unconfirmed, until a stall is reported. See journal/standby-paths.md."""
 
 
 class Heartbeat(NamedTuple):
@@ -69,6 +73,12 @@ class MessageChannel(Generic[MessageT]):
         self._loop = asyncio.get_running_loop()
         self.sent_byte_count = 0
         self.received_byte_count = 0
+        self.on_stall: Callable[[], None] = lambda: None
+        """Called repeatedly while the peer is silent and has not confirmed a message. The connection stays open."""
+        self._confirmed_byte_count = 0
+        self._unconfirmed_interval_count = 0
+        self._is_receipt_due = self._is_heartbeat_due = False
+        self._receipt_timer: asyncio.TimerHandle | None = None
         self._bulk_end_time: float | None = None
         _set_unreachable_timeout(transport, _UNREACHABLE_TIMEOUT_SECONDS)
         self._timer = self._loop.call_later(heartbeat.interval_seconds, self._check_liveness)
@@ -77,6 +87,10 @@ class MessageChannel(Generic[MessageT]):
     @property
     def queue_length(self) -> int:
         return len(self._queue)
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._unconfirmed_interval_count >= _STALL_INTERVAL_COUNT
 
     def send(self, data: bytes, key: Hashable | None = None, *, keeps_position: bool = False) -> None:
         """Queue an encoded message last. It replaces an unsent one with that `key`; in place if `keeps_position`."""
@@ -131,14 +145,18 @@ class MessageChannel(Generic[MessageT]):
     async def _receive_frame(self) -> WSMessage | None:
         while True:
             frame = await self._websocket.receive()
-            self._silent_interval_count = 0
+            self._silent_interval_count = self._unconfirmed_interval_count = 0
             if frame.type is WSMsgType.BINARY or frame.type is WSMsgType.TEXT:
+                self._is_receipt_due = True
+                self._start_receipt_timer()
                 return frame
             if frame.type is WSMsgType.ERROR and isinstance(frame.data, WebSocketError):
                 is_oversized = frame.data.code == WSCloseCode.MESSAGE_TOO_BIG
                 reason = RejectionReason.OVERSIZED if is_oversized else RejectionReason.MALFORMED
                 raise FrameError(reason, str(frame.data))
-            if frame.type is not WSMsgType.PONG and frame.type is not WSMsgType.PING:
+            if frame.type is WSMsgType.PONG:
+                self._confirmed_byte_count = int.from_bytes(frame.data)
+            elif frame.type is not WSMsgType.PING:
                 return None
 
     async def _receive_chunks(self, header: str, size_limit: int) -> bytes | None:
@@ -174,18 +192,40 @@ class MessageChannel(Generic[MessageT]):
         if self._silent_interval_count > self._heartbeat.max_silent_intervals:
             self.abort()
             return
-        self._has_output.set()
+        self._send_heartbeat()
         self._timer = self._loop.call_later(self._heartbeat.interval_seconds, self._check_liveness)
+
+    def _send_heartbeat(self) -> None:
+        self._is_heartbeat_due, self._is_receipt_due = True, False
+        self._has_output.set()
+
+    def _start_receipt_timer(self) -> None:
+        if self._receipt_timer is None:
+            self._receipt_timer = self._loop.call_later(_RECEIPT_INTERVAL_SECONDS, self._check_receipts)
+
+    def _check_receipts(self) -> None:
+        """The timer runs only while a message in either direction is unconfirmed."""
+        self._receipt_timer = None
+        if self._sender.done():
+            return
+        if self._is_receipt_due:
+            self._send_heartbeat()
+        if self._confirmed_byte_count < self.sent_byte_count:
+            self._start_receipt_timer()
+            self._unconfirmed_interval_count += 1
+            if self._unconfirmed_interval_count % _STALL_INTERVAL_COUNT == 0:
+                self.on_stall()
 
     async def _run_sender(self) -> None:
         try:
             while True:
                 await self._has_output.wait()
                 self._has_output.clear()
-                if not self._queue:
-                    await self._websocket.pong()
                 while self._queue:
                     await self._write_message(self._pop_batch())
+                if self._is_heartbeat_due:
+                    self._is_heartbeat_due = False
+                    await self._websocket.pong(self.received_byte_count.to_bytes(8))
         except (OSError, RuntimeError):  # uvloop raises RuntimeError for a write to a closed transport.
             self.abort()
 
@@ -202,6 +242,7 @@ class MessageChannel(Generic[MessageT]):
 
     async def _write_message(self, data: bytes) -> None:
         self.sent_byte_count += len(data)
+        self._start_receipt_timer()
         if len(data) <= _SINGLE_FRAME_BYTES:
             await self._websocket.send_bytes(data)
             return

@@ -2,12 +2,14 @@
 
 import asyncio
 import logging
+import random
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import aiohttp
 
+from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
 from detnewton.nodes.transport.frames import CONNECT_PATH, MAX_DOWNSTREAM_BYTES, PROTOCOL_VERSION, DownstreamMessage
@@ -17,9 +19,11 @@ from detnewton.retrain.messages import WorkerIdentity
 logger = logging.getLogger(__name__)
 
 RELAY_HEARTBEAT = Heartbeat(interval_seconds=1.0, max_silent_intervals=3)
-"""A stopped relay blocks its workers, so they detect it quickly. A stopped replica is replaced by an election."""
+"""A worker that has lost a relay needs a new standby path. A stopped replica is replaced by an election."""
 _CONNECT_TIMEOUT_SECONDS = 10.0
-_DIRECT_FALLBACK_DELAY_SECONDS = 1.0
+_STANDBY_DELAY_SECONDS = 0.5
+"""A handshake waits one to two times this long for each rank, so that the preferred connections open first."""
+_FALLBACK_RANK = 2
 _STABLE_CONNECTION_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
 _REFUSAL_CAUSES = {
@@ -45,42 +49,56 @@ class Dialer:
         """`identity` is None for a relay."""
         self._session = session
         self._uplink = uplink
+        uplink.worker_name = identity.name if identity else ""
         process_id = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
         self._query = {"worker": identity.name, "site": identity.site, "process": process_id} if identity else {}
         self._failure_start_times: dict[str, float] = {}
         self._logged_refusals: dict[str, str | None] = {}
 
-    async def connect_replicas(self, urls: Sequence[str], delay_seconds: float = 0.0) -> None:
-        """Stay connected to every replica until cancelled, so that a failover needs no handshake."""
-        await asyncio.sleep(delay_seconds)
-        async with asyncio.TaskGroup() as tasks:
-            for url in urls:
-                tasks.create_task(self._maintain_replica_link(url))
+    async def connect_replicas(self, urls: Sequence[str]) -> None:
+        """Keep two connections to every replica until cancelled, so that no failover or stall needs a handshake."""
+        await run_until_first_exit(
+            *(self._maintain_link([url], Heartbeat(), url, rank) for url in urls for rank in (0, 1))
+        )
 
     async def connect_relays(self, relay_urls: Sequence[str], fallback_urls: Sequence[str]) -> None:
-        """Stay connected to one relay, trying them in order, or to `fallback_urls` while none is available."""
-        backoff = Backoff()
+        """Stay connected to the first relay and to one other, and to `fallback_urls` while fewer than two are open."""
         async with asyncio.TaskGroup() as tasks:
-            fallback = tasks.create_task(self.connect_replicas(fallback_urls, _DIRECT_FALLBACK_DELAY_SECONDS))
+            tasks.create_task(self._maintain_link(relay_urls[:1], RELAY_HEARTBEAT, "", 0))
+            if len(relay_urls) > 1 or not fallback_urls:
+                tasks.create_task(self._maintain_link(relay_urls[1:] or relay_urls, RELAY_HEARTBEAT, "", 1))
+            if len(relay_urls) > 1:
+                await asyncio.sleep(2 * _STANDBY_DELAY_SECONDS)
             while True:
-                for url in relay_urls:
-                    if link := await self._open_link(url, RELAY_HEARTBEAT):
-                        fallback.cancel()
-                        await self._serve_link(link, backoff)
-                        fallback = tasks.create_task(
-                            self.connect_replicas(fallback_urls, _DIRECT_FALLBACK_DELAY_SECONDS)
-                        )
-                await asyncio.sleep(backoff.draw_delay())
+                await self._wait_until(self._needs_fallback)
+                await run_until_first_exit(
+                    self._wait_until(lambda: not self._needs_fallback()),
+                    *(self._maintain_link([url], Heartbeat(), "", _FALLBACK_RANK) for url in fallback_urls),
+                )
 
-    async def _maintain_replica_link(self, url: str) -> None:
+    def _needs_fallback(self) -> bool:
+        links, active = self._uplink.links, self._uplink.active_link
+        return sum(link.rank < _FALLBACK_RANK for link in links) < 2 or bool(active and active.rank == _FALLBACK_RANK)
+
+    async def _wait_until(self, condition: Callable[[], bool]) -> None:
+        while not condition():
+            await self._uplink.link_changes.get_next_change().wait()
+
+    async def _maintain_link(self, urls: Sequence[str], heartbeat: Heartbeat, group: str, rank: int) -> None:
+        """Stay connected to one of `urls`, trying them in order."""
         backoff = Backoff()
         while True:
-            if link := await self._open_link(url, Heartbeat()):
-                await self._serve_link(link, backoff)
+            if rank:
+                await asyncio.sleep(rank * _STANDBY_DELAY_SECONDS * random.uniform(1, 2))
+            for url in urls:
+                if channel := await self._open_channel(url, heartbeat, is_standby=rank > 0):
+                    await self._serve_link(Link(url, channel, group, rank, is_subscribed=rank == 0), backoff)
             await asyncio.sleep(backoff.draw_delay())
 
-    async def _open_link(self, url: str, heartbeat: Heartbeat) -> Link | None:
-        query = {**self._query, "reference": self._uplink.reference_digest or ""}
+    async def _open_channel(
+        self, url: str, heartbeat: Heartbeat, *, is_standby: bool
+    ) -> MessageChannel[DownstreamMessage] | None:
+        query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(self._uplink.references)})
         try:
             channel = await open_channel(self._session, url, query, heartbeat)
         except (aiohttp.ClientError, OSError) as error:
@@ -88,7 +106,7 @@ class Dialer:
             return None
         self._failure_start_times.pop(url, None)
         self._logged_refusals.pop(url, None)
-        return Link(url, channel)
+        return channel
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each refusal, and for each outage that outlasts a normal restart."""

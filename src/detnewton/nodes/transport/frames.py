@@ -8,9 +8,9 @@ import msgspec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
 from detnewton.optimizer.task import RoundTask, count_hessian_values
-from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 CONNECT_PATH = f"/v{PROTOCOL_VERSION}/connect"
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
@@ -40,7 +40,7 @@ class RequestCleared(msgspec.Struct, frozen=True, tag=True):
 
 
 class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
-    """The blob that a request names, for a client that is not known to hold it. See `needs_reference` for the order."""
+    """For a client that is not known to hold it. See `needs_reference` for the order."""
 
     blob: bytes
 
@@ -52,7 +52,39 @@ class ReferenceHeld(msgspec.Struct, frozen=True, tag=True):
 
 
 class ReferenceMissing(msgspec.Struct, frozen=True, tag=True):
-    """The client lacks the blob of the current request."""
+    """The client has evicted this blob, or lacks it for the current request."""
+
+    digest: str
+
+
+class Subscribe(msgspec.Struct, frozen=True, tag=True):
+    """Asks for the hub's state and its changes on a standby connection, which otherwise carries only replies."""
+
+    reference_digests: list[str]
+    """The blobs that the client holds."""
+
+
+class Unsubscribe(msgspec.Struct, frozen=True, tag=True):
+    """Returns the connection to standby."""
+
+
+class EpochStarted(msgspec.Struct, frozen=True, tag=True):
+    """Sent once for each term on every connection, so that a client knows which standby path reaches the leader."""
+
+    epoch: int
+
+
+class PathStalled(msgspec.Struct, frozen=True, tag=True):
+    """Downstream, on a standby path: the path in use has stalled. Upstream: a relay asks the leader to send that."""
+
+    worker: str
+    """Empty if it is addressed to a relay."""
+
+
+class PathProbe(msgspec.Struct, frozen=True, tag=True):
+    """The leader echoes it over the same path. The echo proves that the path has delivered all earlier state."""
+
+    worker: str
 
 
 class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
@@ -63,6 +95,8 @@ class WorkerJoined(msgspec.Struct, frozen=True, tag=True):
     site: str
     process_id: str
     """Unique to the process. Of two processes with one worker name, a hub keeps the one with the larger value."""
+    is_standby: bool = False
+    """The worker is not subscribed at this relay. The relay repeats the message when that changes."""
 
 
 class WorkerLeft(msgspec.Struct, frozen=True, tag=True):
@@ -76,7 +110,10 @@ class WorkerReplaced(msgspec.Struct, frozen=True, tag=True):
     process_id: str
 
 
-UpstreamMessage = WorkerMessage | ReferenceHeld | ReferenceMissing | WorkerJoined | WorkerLeft
+PathMessage = PathStalled | PathProbe
+UpstreamMessage = (
+    WorkerMessage | ReferenceHeld | ReferenceMissing | WorkerJoined | WorkerLeft | Subscribe | Unsubscribe | PathMessage
+)
 DownstreamMessage = (
     Assignment
     | AssignmentCleared
@@ -86,7 +123,10 @@ DownstreamMessage = (
     | ReferenceBlob
     | Preload
     | Rejection
+    | Acknowledgement
     | WorkerReplaced
+    | EpochStarted
+    | PathMessage
 )
 
 

@@ -16,11 +16,17 @@ from detnewton.nodes.transport.frames import (
     CONNECT_PATH,
     PROTOCOL_VERSION,
     AssignmentCleared,
+    EpochStarted,
+    PathMessage,
+    PathProbe,
+    PathStalled,
     Preload,
     ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
     RequestCleared,
+    Subscribe,
+    Unsubscribe,
     UpstreamMessage,
     WorkerJoined,
     WorkerLeft,
@@ -28,8 +34,10 @@ from detnewton.nodes.transport.frames import (
     compute_upstream_limit,
     needs_reference,
 )
+from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT, ReferenceCache
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
 from detnewton.retrain.messages import (
+    Acknowledgement,
     Allocation,
     Assignment,
     Rejection,
@@ -61,6 +69,16 @@ class HubListener(Protocol):
         """Handle a message whose workers match the sender's credentials. Rejections go to the sender."""
 
 
+class RelayUpstream(Protocol):
+    """What the hub of a relay needs from the relay's uplink."""
+
+    def announce_worker(self, worker: str) -> None:
+        """Send `get_join_message(worker)` to the replicas."""
+
+    def send_path_message(self, message: PathMessage) -> bool:
+        """Return False if no leader is being followed."""
+
+
 def _identify_worker(claims: Claims | None, join: WorkerJoined) -> WorkerIdentity | None:
     """Return the identity that `claims` permit, or None if they permit no worker of that name."""
     if isinstance(claims, WorkerClaims):
@@ -79,22 +97,24 @@ class Hub:
         verifier: TokenVerifier,
         listener: HubListener,
         *,
-        accepts_relays: bool = True,
+        upstream: RelayUpstream | None = None,
         heartbeat: Heartbeat | None = None,
     ) -> None:
         self.refusal_counts: Counter[RejectionReason] = Counter()
         """Refusals by the hub itself: UNAUTHORIZED, OVERSIZED, MALFORMED and DUPLICATE_WORKER."""
         self._verifier = verifier
         self._listener = listener
-        self._accepts_relays = accepts_relays
+        self._upstream = upstream
         self._heartbeat = heartbeat or Heartbeat()
         self._registry = Registry(listener.handle_connect, listener.handle_disconnect, self._record_conflict)
         self._preload: bytes | None = None
         self._assignment: bytes | None = None
         self._allocations: dict[str, bytes] = {}
         self._request: bytes | None = None
-        self._requested_digest: str | None = None
-        self._reference: tuple[str, bytes] | None = None
+        self._epoch: int | None = None
+        self._references = ReferenceCache()
+        self._unsynchronized_workers: set[str] = set()
+        """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
         self._request_needs_reference = False
         self._largest_dimension = 0
         self._next_warning_times: dict[RejectionReason, float] = {}
@@ -115,6 +135,10 @@ class Hub:
 
     def get_workers(self) -> list[ConnectedWorker]:
         return self._registry.get_workers()
+
+    def is_subscribed(self, worker: str) -> bool:
+        """Return False if this hub is at most on a standby path of `worker`."""
+        return bool(self._registry.get_subscribed_routes(worker))
 
     def get_join_message(self, worker: str) -> WorkerJoined:
         """Return what a connected worker presented, for a relay to pass upstream."""
@@ -138,15 +162,23 @@ class Hub:
         """Replace or clear the assignment, and clear the allocations and the request. Every worker reports again."""
         self._assignment = None if assignment is None else encode_value(assignment)
         self._allocations.clear()
-        self._request = self._requested_digest = None
+        self._unsynchronized_workers.clear()
+        self._request = None
+        self._references.set_requested_digest(None)
         self._preload = None if assignment else self._preload
         data = self._assignment or encode_value(AssignmentCleared())
-        for connection in self._registry.connections:
+        for connection in self._registry.get_subscribers():
             connection.channel.discard(RoundRequest)
             for worker in connection.authorized_workers:
                 connection.channel.discard((Allocation, worker))
             connection.channel.send(data, Assignment)
+        if assignment is not None and assignment.epoch != self._epoch:
+            self._epoch = assignment.epoch
+            for connection in self._registry.connections:
+                self._send_epoch(connection)
         self._registry.forget_departed_workers()
+        if assignment is not None and self._upstream is None:
+            self._registry.announce_worker_stalls()
 
     def send_allocation(self, allocation: Allocation) -> None:
         """Deliver `allocation` to its worker, and again whenever that reconnects.
@@ -154,7 +186,7 @@ class Hub:
         The allocations that are sent in one turn of the event loop reach a relay in shared frames.
         """
         self._allocations[allocation.worker] = encode_value(allocation)
-        for connection in self._registry.get_connections(allocation.worker):
+        for connection in self._registry.get_subscribed_routes(allocation.worker):
             self._send_allocation(connection, allocation.worker)
 
     def discard_allocation(self, worker: str) -> None:
@@ -165,54 +197,110 @@ class Hub:
 
         The blob of a starting round may instead be given later, to `set_reference`.
         """
+        digest = request.reference_digest if request else None
+        self._references.set_requested_digest(digest)
         if request is None:
-            self._request = self._requested_digest = None
+            self._request = None
             self._broadcast_message(encode_value(RequestCleared()), RoundRequest)
             return
-        digest, is_needed = request.reference_digest, needs_reference(request)
-        if digest is not None and (self._reference is None or self._reference[0] != digest):
+        is_needed = needs_reference(request)
+        if digest is not None and digest not in self._references:
             if reference_blob is not None:
-                self._reference = (digest, encode_value(ReferenceBlob(reference_blob)))
+                self._store_reference(digest, reference_blob)
             elif is_needed:
                 raise ValueError(f"reference_blob is required for reference_digest {digest}")
-        self._request, self._requested_digest, self._request_needs_reference = encode_value(request), digest, is_needed
+        self._request, self._request_needs_reference = encode_value(request), is_needed
         self._largest_dimension = max(self._largest_dimension, request.dimension)
-        for connection in self._registry.connections:
+        for connection in self._registry.get_subscribers():
             self._send_request(connection)
 
     def set_reference(self, digest: str, blob: bytes) -> None:
-        """Store and deliver a blob that arrived after its request. It never replaces the current request's."""
-        if self._requested_digest not in (None, digest):
-            return
-        self._reference = (digest, encode_value(ReferenceBlob(blob)))
-        for connection in self._registry.connections:
-            self._send_reference(connection)
+        """Deliver a blob to the clients that lack it, and to those that connect while there is no assignment."""
+        self._store_reference(digest, blob)
+        for connection in self._registry.get_subscribers():
+            self._send_reference(connection, digest)
+
+    def clear_references(self) -> None:
+        """Call it when a term ends, so that a follower distributes no outdated blobs."""
+        self._references.clear()
+
+    def send_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        """Deliver `acknowledgement` to the worker that it names, over the path of that worker's latest submission."""
+        self._registry.send_reply(acknowledgement)
 
     def send_rejection(self, rejection: Rejection) -> None:
-        """Deliver a rejection that was not returned by `handle_message` to the worker that it names."""
-        for connection in self._registry.get_connections(rejection.worker):
-            connection.send_rejection(rejection)
+        """Deliver a rejection that was not returned by `handle_message`, like an acknowledgement."""
+        self._registry.send_reply(rejection)
+
+    def forward_path_message(self, message: PathMessage) -> None:
+        """On a relay: deliver the leader's `message` to the worker that it names."""
+        if isinstance(message, PathProbe) and message.worker in self._unsynchronized_workers:
+            self._unsynchronized_workers.remove(message.worker)
+            for connection in self._registry.get_subscribed_routes(message.worker):
+                self._send_allocation(connection, message.worker)
+                self._send_request(connection)
+        for connection in self._registry.get_connections(message.worker):
+            connection.send_path_message(message)
 
     def _broadcast_message(self, data: bytes, key: type) -> None:
-        for connection in self._registry.connections:
+        for connection in self._registry.get_subscribers():
             connection.channel.send(data, key)
 
+    def _send_epoch(self, connection: Connection) -> None:
+        if self._epoch is not None:
+            connection.channel.send(encode_value(EpochStarted(self._epoch)), EpochStarted)
+
+    def _send_state(self, connection: Connection) -> None:
+        """Bring a new subscriber up to date."""
+        if self._upstream and self._upstream.send_path_message(PathProbe(connection.client)):
+            self._unsynchronized_workers.add(connection.client)
+        if self._assignment is not None:
+            connection.channel.send(self._assignment, Assignment)
+        for worker in connection.authorized_workers:
+            connection.channel.discard((Allocation, worker))  # An unsent one would precede the assignment.
+            if connection in self._registry.get_subscribed_routes(worker):
+                self._send_allocation(connection, worker)
+        self._send_request(connection)
+        if self._preload is not None:
+            connection.channel.send(self._preload, Preload)
+        if self._assignment is None:
+            for digest in self._references:
+                self._send_reference(connection, digest)
+
     def _send_allocation(self, connection: Connection, worker: str) -> None:
-        if worker in self._allocations:
+        if worker in self._allocations and worker not in self._unsynchronized_workers:
             connection.channel.send(self._allocations[worker], (Allocation, worker), keeps_position=True)
 
     def _send_request(self, connection: Connection) -> None:
-        if self._request is None:
+        if self._request is None or connection.client in self._unsynchronized_workers:
             return
         if self._request_needs_reference:
-            self._send_reference(connection)
+            self._send_reference(connection, self._references.requested_digest)
         connection.channel.send(self._request, RoundRequest)
-        self._send_reference(connection)
+        self._send_reference(connection, self._references.requested_digest)
 
-    def _send_reference(self, connection: Connection) -> None:
-        if self._reference and self._requested_digest == self._reference[0] != connection.reference_digest:
-            connection.reference_digest, data = self._reference
-            connection.channel.send(data, ReferenceBlob)
+    def _store_reference(self, digest: str, blob: bytes) -> None:
+        if evicted_digest := self._references.add_blob(digest, encode_value(ReferenceBlob(blob))):
+            for connection in self._registry.connections:
+                connection.channel.discard((ReferenceBlob, evicted_digest))
+                connection.reference_digests.discard(evicted_digest)
+
+    def _send_reference(self, connection: Connection, digest: str | None) -> None:
+        if digest and digest in self._references and digest not in connection.reference_digests:
+            connection.reference_digests.add(digest)
+            connection.channel.send(self._references[digest], (ReferenceBlob, digest))
+
+    def _handle_stall(self, connection: Connection) -> None:
+        """The client cannot detect the loss of a message that it never received, so it is told over a standby path."""
+        if not connection.is_subscribed:
+            return
+        if connection.is_relay:
+            self._registry.announce_relay_stall(connection)
+        for worker in connection.authorized_workers:
+            self._registry.announce_worker_stall(worker)
+            routes = self._registry.get_subscribed_routes(worker)
+            if self._upstream and all(route.channel.is_stalled for route in routes):
+                self._upstream.send_path_message(PathStalled(worker))
 
     def _record_refusal(self, reason: RejectionReason, cause: str, count: int = 1) -> None:
         """Count every refusal, but limit the log's rate: a refused client retries indefinitely."""
@@ -254,7 +342,7 @@ class Hub:
         join = WorkerJoined(get_bearer_token(request), worker, site, process_id)
         claims = self._verifier.verify_token(join.token)
         identity = _identify_worker(claims, join)
-        if claims is None or not (identity or (isinstance(claims, RelayClaims) and self._accepts_relays)):
+        if claims is None or not (identity or (isinstance(claims, RelayClaims) and self._upstream is None)):
             raise self._refuse_token(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
         try:
@@ -267,13 +355,13 @@ class Hub:
             MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat),
             client=identity.name if identity else claims.name,
             is_relay=identity is None,
-            reference_digest=request.query.get("reference"),
+            is_subscribed="standby" not in request.query,
+            reference_digests=set(request.query.get("references", "").split()),
         )
+        connection.channel.on_stall = lambda: self._handle_stall(connection)
         try:
             self._registry.add_connection(connection)
-            if self._assignment is not None:
-                connection.channel.send(self._assignment, Assignment)
-            if identity is not None and not self._admit_worker(connection, identity, join):
+            if identity is not None and not self._registry.add_worker(connection, identity, join):
                 await connection.channel.close_with(encode_value(WorkerReplaced(identity.name, process_id)))
                 return websocket
             await self._serve_connection(connection)
@@ -288,9 +376,9 @@ class Hub:
         return websocket
 
     async def _serve_connection(self, connection: Connection) -> None:
-        self._send_request(connection)
-        if self._preload is not None:
-            connection.channel.send(self._preload, Preload)
+        if connection.is_subscribed:
+            self._send_state(connection)
+        self._send_epoch(connection)
 
         def get_size_limit() -> int:
             return compute_upstream_limit(self._largest_dimension, len(connection.authorized_workers))
@@ -302,29 +390,45 @@ class Hub:
     def _dispatch_message(self, connection: Connection, message: UpstreamMessage) -> None:
         if isinstance(message, WorkerMessage):
             for rejection in self._check_identities(connection, message) or self._listener.handle_message(message):
-                connection.send_rejection(rejection)
+                connection.send_reply(rejection)
         elif isinstance(message, ReferenceHeld):
-            connection.reference_digest = message.digest
+            if len(connection.reference_digests) < 2 * MAX_REFERENCE_COUNT:
+                connection.reference_digests.add(message.digest)
         elif isinstance(message, ReferenceMissing):
-            connection.reference_digest = None
-            self._send_request(connection)
+            connection.reference_digests.discard(message.digest)
+            if message.digest == self._references.requested_digest:
+                self._send_request(connection)
+        elif isinstance(message, Subscribe | Unsubscribe):
+            self._change_subscription(connection, message)
+        elif isinstance(message, PathProbe):
+            if message.worker in connection.authorized_workers and not (
+                self._upstream and self._upstream.send_path_message(message)
+            ):
+                connection.send_path_message(message)
         elif not connection.is_relay:
             raise FrameError(RejectionReason.UNAUTHORIZED, f"only a relay may send {type(message).__name__}")
         elif isinstance(message, WorkerLeft):
             self._registry.remove_worker(connection, message.worker)
+        elif isinstance(message, PathStalled):
+            self._registry.announce_worker_stall(message.worker, connection)
         else:
             self._admit_relayed_worker(connection, message)
 
-    def _admit_relayed_worker(self, connection: Connection, join: WorkerJoined) -> None:
-        if identity := _identify_worker(self._verifier.verify_token(join.token), join):
-            self._admit_worker(connection, identity, join)
-        else:
-            self._record_unauthorized(f"relay {connection.client!r} presented an invalid or revoked worker token")
+    def _change_subscription(self, connection: Connection, message: Subscribe | Unsubscribe) -> None:
+        connection.is_subscribed = isinstance(message, Subscribe)
+        if self._upstream and connection in self._registry.get_connections(connection.client):
+            self._upstream.announce_worker(connection.client)
+        if isinstance(message, Subscribe):
+            connection.reference_digests = set(message.reference_digests)
+            connection.channel.send(encode_value(AssignmentCleared()), Assignment)  # An assignment replaces it.
+            self._send_state(connection)
 
-    def _admit_worker(self, connection: Connection, identity: WorkerIdentity, join: WorkerJoined) -> bool:
-        if is_admitted := self._registry.add_worker(connection, identity, join):
+    def _admit_relayed_worker(self, connection: Connection, join: WorkerJoined) -> None:
+        identity = _identify_worker(self._verifier.verify_token(join.token), join)
+        if identity is None:
+            self._record_unauthorized(f"relay {connection.client!r} presented an invalid or revoked worker token")
+        elif self._registry.add_worker(connection, identity, join) and connection.is_subscribed and not join.is_standby:
             self._send_allocation(connection, identity.name)
-        return is_admitted
 
     def _check_identities(self, connection: Connection, message: WorkerMessage) -> list[Rejection]:
         """Return the rejections of a message that names a worker for which the connection cannot speak."""
@@ -334,6 +438,9 @@ class Hub:
         )
         if not connection.is_relay and len(workers) != 1:
             raise FrameError(RejectionReason.MALFORMED, f"expected 1 contribution from a worker, got {len(workers)}")
+        if tag is not None:
+            for worker in workers:
+                self._registry.record_route(worker, connection)
         rejections = [
             Rejection(reason=RejectionReason.UNAUTHORIZED, worker=worker, tag=tag)
             for worker in workers

@@ -7,11 +7,11 @@ import msgspec
 
 from detnewton.formats.codec import encode_value
 from detnewton.nodes.transport.channel import MessageChannel
-from detnewton.nodes.transport.frames import UpstreamMessage, WorkerJoined, WorkerReplaced
-from detnewton.retrain.messages import Rejection, WorkerIdentity
+from detnewton.nodes.transport.frames import PathMessage, PathStalled, UpstreamMessage, WorkerJoined, WorkerReplaced
+from detnewton.retrain.messages import Acknowledgement, Rejection, WorkerIdentity
 
 _MAX_CONNECTIONS_PER_CLIENT = 4
-_MAX_QUEUED_REJECTIONS_PER_WORKER = 16
+_MAX_QUEUED_REPLIES_PER_WORKER = 1024
 
 
 class ConnectedWorker(msgspec.Struct, frozen=True):
@@ -26,15 +26,20 @@ class Connection:
     client: str
     """The worker's or the relay's name."""
     is_relay: bool
-    reference_digest: str | None
-    """The blob that the client is known to hold."""
+    is_subscribed: bool
+    """False on a standby connection, which carries no broadcasts."""
+    reference_digests: set[str]
+    """The blobs that the client is known to hold."""
     authorized_workers: set[str] = field(default_factory=set)
     """Workers whose tokens were presented here. One that left stays, since its contribution may follow in a batch."""
 
-    def send_rejection(self, rejection: Rejection) -> None:
-        """Queue `rejection`, unless the client has stopped reading."""
-        if self.channel.queue_length < _MAX_QUEUED_REJECTIONS_PER_WORKER * (1 + len(self.authorized_workers)):
-            self.channel.send(encode_value(rejection))
+    def send_reply(self, reply: Acknowledgement | Rejection) -> None:
+        """Queue `reply`, unless the client has stopped reading."""
+        if self.channel.queue_length < _MAX_QUEUED_REPLIES_PER_WORKER * (1 + len(self.authorized_workers)):
+            self.channel.send(encode_value(reply))
+
+    def send_path_message(self, message: PathMessage) -> None:
+        self.channel.send(encode_value(message), message)
 
     def refuse_process(self, message: WorkerReplaced) -> None:
         self.authorized_workers.discard(message.worker)
@@ -45,6 +50,17 @@ class Connection:
 class _Process:
     join: WorkerJoined = field(repr=False)
     routes: dict[Connection, ConnectedWorker] = field(default_factory=dict)
+    standby_relays: set[Connection] = field(default_factory=set)
+    """The routes through relays at which the worker is not subscribed."""
+    last_route: Connection | None = None
+    """The source of its latest submission."""
+
+    def get_subscribed_routes(self) -> list[Connection]:
+        return [route for route in self.routes if route.is_subscribed and route not in self.standby_relays]
+
+    def get_newest_route(self) -> Connection:
+        """Prefer a subscribed one."""
+        return (self.get_subscribed_routes() or list(self.routes))[-1]
 
 
 class Registry:
@@ -70,13 +86,45 @@ class Registry:
         self._closed_received_byte_count = 0
 
     def get_workers(self) -> list[ConnectedWorker]:
-        return [next(reversed(process.routes.values())) for process in self._processes.values()]
+        return [process.routes[process.get_newest_route()] for process in self._processes.values()]
 
     def get_connections(self, worker: str) -> list[Connection]:
         return list(self._processes[worker].routes) if worker in self._processes else []
 
     def get_join_message(self, worker: str) -> WorkerJoined:
-        return self._processes[worker].join
+        return msgspec.structs.replace(self._processes[worker].join, is_standby=not self.get_subscribed_routes(worker))
+
+    def get_subscribed_routes(self, worker: str) -> list[Connection]:
+        return self._processes[worker].get_subscribed_routes() if worker in self._processes else []
+
+    def get_subscribers(self) -> list[Connection]:
+        return [connection for connection in self.connections if connection.is_subscribed]
+
+    def record_route(self, worker: str, connection: Connection) -> None:
+        if process := self._processes.get(worker):
+            process.last_route = connection
+
+    def send_reply(self, reply: Acknowledgement | Rejection) -> None:
+        if process := self._processes.get(reply.worker):
+            route = process.last_route
+            (route if route in process.routes else process.get_newest_route()).send_reply(reply)
+
+    def announce_relay_stall(self, stalled: Connection) -> None:
+        for connection in self._connections_by_client.get((True, stalled.client), []):
+            if not connection.is_subscribed:
+                connection.send_path_message(PathStalled(""))
+
+    def announce_worker_stall(self, worker: str, stalled: Connection | None = None) -> None:
+        """Notify `worker` over its standby paths, unless it has a working subscribed route other than `stalled`."""
+        routes = self.get_subscribed_routes(worker)
+        if all(route is stalled or route.channel.is_stalled for route in routes):
+            for route in self.get_connections(worker):
+                if route not in routes and (route.is_subscribed or not route.is_relay):
+                    route.send_path_message(PathStalled(worker))
+
+    def announce_worker_stalls(self) -> None:
+        for worker in self._processes:
+            self.announce_worker_stall(worker)
 
     def get_byte_counts(self) -> tuple[int, int]:
         channels = [connection.channel for connection in self.connections]
@@ -116,7 +164,9 @@ class Registry:
         is_first = name not in self._processes
         worker = ConnectedWorker(identity, connection.client if connection.is_relay else None)
         connection.authorized_workers.add(name)
-        self._processes.setdefault(name, _Process(join)).routes[connection] = worker
+        process = self._processes.setdefault(name, _Process(join))
+        process.routes[connection] = worker
+        (process.standby_relays.add if join.is_standby else process.standby_relays.discard)(connection)
         if is_first:
             self._on_connect(worker)
         return True
@@ -129,11 +179,16 @@ class Registry:
                 self.remove_worker(connection, message.worker)
 
     def remove_worker(self, connection: Connection, worker: str) -> None:
-        routes = self._processes[worker].routes if worker in self._processes else {}
-        removed = routes.pop(connection, None)
-        if removed is not None and not routes:
+        process = self._processes.get(worker)
+        if process is None or connection not in process.routes:
+            return
+        removed = process.routes.pop(connection)
+        process.standby_relays.discard(connection)
+        if not process.routes:
             del self._processes[worker]
             self._on_disconnect(removed)
+        else:
+            self.announce_worker_stall(worker)
 
     def forget_departed_workers(self) -> None:
         """Bound a relay connection's state: every restart of a pool worker brings a new name."""

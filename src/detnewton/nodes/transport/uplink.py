@@ -1,4 +1,8 @@
-"""A worker's or a relay's view of all its hubs: follows the one with the newest epoch."""
+"""A worker's or a relay's view of all its hubs: follows the one with the newest epoch.
+
+Links that lead to the same leader form a group, ordered by rank. A link is subscribed to its hub's state unless a
+link of lower rank in its group is open and not suspected of a stall. See journal/standby-paths.md.
+"""
 
 import asyncio
 import logging
@@ -6,26 +10,35 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.nodes.transport.channel import MessageChannel
 from detnewton.nodes.transport.frames import (
     AssignmentCleared,
     DownstreamMessage,
+    EpochStarted,
+    PathMessage,
+    PathProbe,
+    PathStalled,
     Preload,
     ReferenceBlob,
     ReferenceHeld,
     ReferenceMissing,
     RequestCleared,
+    Subscribe,
+    Unsubscribe,
     WorkerReplaced,
     needs_reference,
 )
-from detnewton.retrain.messages import Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.nodes.transport.references import ReferenceCache
+from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
 
 logger = logging.getLogger(__name__)
 
 STALE_EPOCH_TIMEOUT_SECONDS = 10.0
 """How long lower epochs stay ignored after the last assignment of a higher one has ended. A stale leader steps
 down within this time, whereas a cluster that was rebuilt with lower epochs must be followed eventually."""
+_PROBE_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(eq=False)
@@ -34,6 +47,14 @@ class Link:
 
     url: str
     channel: MessageChannel[DownstreamMessage]
+    group: str = ""
+    rank: int = 0
+    is_subscribed: bool = True
+    is_awaiting_state: bool = False
+    """It was subscribed, and the hub has not answered yet."""
+    is_suspected: bool = False
+    epoch: int | None = None
+    """Of the hub's latest assignment, also on a standby link."""
     assignment: Assignment | None = None
     request: RoundRequest | None = None
     allocations: dict[str, Allocation] = field(default_factory=dict)
@@ -47,7 +68,7 @@ class UplinkListener(Protocol):
     def handle_link_closed(self) -> None: ...
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        """Also clears the allocation and the request. Repeated after a reconnection: all reports must be sent again."""
+        """Repeated after a change of path: reports must be sent again, and the allocation and the request follow."""
 
     def handle_allocation(self, allocation: Allocation) -> None: ...
 
@@ -57,6 +78,8 @@ class UplinkListener(Protocol):
     def handle_preload(self, preload: Preload) -> None: ...
 
     def handle_rejection(self, rejection: Rejection) -> None: ...
+
+    def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None: ...
 
 
 def _close_replaced_link(link: Link, message: WorkerReplaced) -> None:
@@ -69,6 +92,25 @@ def _close_replaced_link(link: Link, message: WorkerReplaced) -> None:
     link.channel.abort()
 
 
+def _get_rank(link: Link) -> int:
+    return link.rank
+
+
+def _is_preferred(link: Link, other: Link) -> bool:
+    return link.group == other.group and link.rank < other.rank
+
+
+def _discard_older_state(link: Link, previous: Link) -> None:
+    """Remove from `link` what `previous` has superseded. The newer state is still in transit on `link`."""
+    if link.request and previous.request and link.request.tag.round_number < previous.request.tag.round_number:
+        link.request = None
+    link.allocations = {
+        worker: allocation
+        for worker, allocation in link.allocations.items()
+        if allocation.number >= previous.allocations.get(worker, allocation).number
+    }
+
+
 class Uplink:
     def __init__(
         self,
@@ -77,64 +119,143 @@ class Uplink:
         *,
         on_reference: Callable[[str, bytes], None] = lambda _digest, _blob: None,
         on_replacement: Callable[[Link, WorkerReplaced], None] = _close_replaced_link,
+        on_path_message: Callable[[PathMessage], None] = lambda _message: None,
     ) -> None:
-        """The callbacks are for a relay, which passes both kinds of message on to its workers."""
+        """The callbacks are for a relay, which passes these messages on to its workers."""
         self._on_reference = on_reference
         self._on_replacement = on_replacement
         self.links: list[Link] = []
         self.active_link: Link | None = None
-        self.reference_digest: str | None = None
+        self.link_changes = ChangeNotifier()
+        self.references = ReferenceCache()
+        self.worker_name = ""
+        """Set by the dialer. Empty on a relay."""
+        self._on_path_message = on_path_message
+        self._probe_timer: asyncio.TimerHandle | None = None
         self._listener = listener
-        self._reference_blob: bytes | None = None
         self._assignment: Assignment | None = None
         self._request: RoundRequest | None = None
         self._minimum_epoch = 0
         self._stale_epoch_timeout_seconds = stale_epoch_timeout_seconds
         self._epoch_timer: asyncio.TimerHandle | None = None
 
-    def send_message(self, message: WorkerMessage) -> None:
-        """Queue `message` for the hub being followed, which receives every message, in order.
+    def send_message(self, message: WorkerMessage, is_repeat: bool = False) -> None:
+        """Queue `message` for the hub being followed or, if `is_repeat`, for another path to the same leader, if any.
 
-        Without such a hub it is dropped: the next assignment asks again.
+        Each path preserves the order. Without a hub the message is dropped: the next assignment asks again.
         """
-        if self.active_link is not None:
-            self.active_link.channel.send(encode_value(message))
+        link = self.active_link
+        if is_repeat:
+            others = [other for other in self.links if other is not link and self._reaches_leader(other)]
+            link = min((other for other in others if not other.is_suspected), key=_get_rank, default=link)
+        if link is not None:
+            link.channel.send(encode_value(message))
+
+    def get_urls(self) -> set[str]:
+        """Return the URLs of the connected hubs."""
+        return {link.url for link in self.links}
 
     def add_link(self, link: Link) -> None:
         self.links.append(link)
+        link.channel.on_stall = lambda: self._suspect_links([link])
         self._listener.handle_link_opened(link)
+        # A working path is left only for one that has answered a probe.
+        self._suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
 
     def remove_link(self, link: Link) -> None:
         self.links.remove(link)
-        self._select_link()
+        self._update_subscriptions()
         self._listener.handle_link_closed()
 
     def handle_messages(self, link: Link, messages: list[DownstreamMessage]) -> None:
         for message in messages:
             match message:
-                case Assignment():
-                    link.assignment, link.request, link.allocations = message, None, {}
-                case AssignmentCleared():
-                    link.assignment, link.request, link.allocations = None, None, {}
-                case Allocation():
-                    self._store_allocation(link, message)
+                case Acknowledgement():
+                    self._listener.handle_acknowledgement(message)
+                case Rejection() if self._reaches_leader(link):
+                    self._listener.handle_rejection(message)
+                case Rejection():
+                    logger.info("rejected by an inactive hub: %s %s", message.reason, message.detail)
+                case EpochStarted():
+                    link.epoch = message.epoch
+                case PathStalled() | PathProbe():
+                    self._handle_path_message(link, message)
                 case WorkerReplaced():
                     self._on_replacement(link, message)
+                case ReferenceBlob():
+                    self._store_reference(link, message.blob)
+                case _ if not link.is_subscribed:
+                    pass  # The hub sent it before it received `Unsubscribe`.
+                case Assignment():
+                    link.assignment, link.request, link.allocations = message, None, {}
+                    link.epoch, link.is_awaiting_state = message.epoch, False
+                    if link.is_suspected and (self.active_link is None or message.epoch > self._minimum_epoch):
+                        self._restore_link(link)
+                case AssignmentCleared():
+                    link.assignment, link.request, link.allocations = None, None, {}
+                    link.is_awaiting_state = False
+                case Allocation():
+                    self._store_allocation(link, message)
                 case RoundRequest():
                     link.request = message
                 case RequestCleared():
                     link.request = None
-                case ReferenceBlob():
-                    self._store_reference(link, message.blob)
                 case Preload():
                     self._select_link()  # An assignment that precedes the hint must not cancel it.
                     self._listener.handle_preload(message)
-                case Rejection() if link is self.active_link:
-                    self._listener.handle_rejection(message)
-                case Rejection():
-                    logger.info("rejected by an inactive hub: %s %s", message.reason, message.detail)
         self._select_link()
         self._deliver_request(link)
+
+    def _reaches_leader(self, link: Link) -> bool:
+        return self._assignment is not None and link.epoch == self._assignment.epoch
+
+    def _handle_path_message(self, link: Link, message: PathMessage) -> None:
+        self._select_link()
+        active = self.active_link
+        if message.worker != self.worker_name:
+            if link is active:
+                self._deliver_request(link)
+                self._on_path_message(message)
+        elif isinstance(message, PathStalled):
+            if link.epoch is not None and link.epoch >= self._minimum_epoch:
+                self._suspect_links([other for other in self.links if _is_preferred(other, link)])
+        # A relay that follows no leader echoes probes itself, so its assignment is compared too.
+        elif link.is_suspected and not (
+            active and _is_preferred(link, active) and link.assignment != active.assignment
+        ):
+            self._restore_link(link)
+
+    def _suspect_links(self, links: list[Link]) -> None:
+        for link in links:
+            link.is_suspected = True
+        self._schedule_probes()
+        self._update_subscriptions()
+
+    def _restore_link(self, link: Link) -> None:
+        link.is_suspected = False
+        self._update_subscriptions()
+
+    def _schedule_probes(self) -> None:
+        if self._probe_timer is None and any(link.is_suspected for link in self.links):
+            self._probe_timer = asyncio.get_running_loop().call_later(_PROBE_INTERVAL_SECONDS, self._send_probes)
+
+    def _send_probes(self) -> None:
+        self._probe_timer = None
+        for link in self.links:
+            if link.is_suspected:
+                link.channel.send(encode_value(PathProbe(self.worker_name)), PathProbe)
+        self._schedule_probes()
+
+    def _update_subscriptions(self) -> None:
+        for link in self.links:
+            is_needed = not any(_is_preferred(other, link) and not other.is_suspected for other in self.links)
+            if is_needed != link.is_subscribed:
+                logger.info("%s the standby connection to %s", "using" if is_needed else "releasing", link.url)
+                link.is_subscribed = link.is_awaiting_state = is_needed
+                link.channel.send(encode_value(Subscribe(list(self.references)) if is_needed else Unsubscribe()))
+                link.assignment = None
+        self._select_link()
+        self.link_changes.notify_waiters()
 
     def _store_allocation(self, link: Link, allocation: Allocation) -> None:
         self._select_link()
@@ -143,22 +264,33 @@ class Uplink:
             self._listener.handle_allocation(allocation)
 
     def _store_reference(self, source: Link, blob: bytes) -> None:
-        self.reference_digest, self._reference_blob = compute_digest(blob), blob
-        data = encode_value(ReferenceHeld(self.reference_digest))
+        digest = compute_digest(blob)
+        evicted_digest = self.references.add_blob(digest, blob)
         for link in self.links:
-            if link is not source:
-                link.channel.send(data, ReferenceHeld)
-        self._on_reference(self.reference_digest, blob)
+            if link.is_subscribed and evicted_digest:
+                link.channel.send(encode_value(ReferenceMissing(evicted_digest)))
+            if link.is_subscribed and link is not source:
+                link.channel.send(encode_value(ReferenceHeld(digest)))
+        self._on_reference(digest, blob)
 
     def _select_link(self) -> None:
-        """Follow the link with the highest epoch, preferring the older link among equals."""
-        epochs = {link: link.assignment.epoch for link in self.links if link.assignment is not None}
+        """Follow the highest epoch. A suspected link is followed only until another has an assignment."""
+        previous = self.active_link
+        links = sorted((link for link in self.links if not link.is_suspected), key=_get_rank)
+        if previous in self.links and previous.is_suspected:
+            links.append(previous)
+        epochs = {link: link.assignment.epoch for link in links if link.assignment is not None}
         self._minimum_epoch = max([self._minimum_epoch, *epochs.values()])
         link = next((link for link, epoch in epochs.items() if epoch == self._minimum_epoch), None)
         assignment = link.assignment if link else None
+        self.active_link = link
         if assignment is self._assignment:
             return
-        self.active_link, self._assignment, self._request = link, assignment, None
+        if link is None and any(other.is_awaiting_state and self._reaches_leader(other) for other in links):
+            return
+        if link and previous and link is not previous and assignment == self._assignment:
+            _discard_older_state(link, previous)
+        self._assignment, self._request = assignment, None
         if self._epoch_timer is not None:
             self._epoch_timer.cancel()
         if link is None:
@@ -179,8 +311,10 @@ class Uplink:
         if link is not self.active_link or request is self._request:
             return
         digest = request.reference_digest if request and needs_reference(request) else None
-        if digest is not None and digest != self.reference_digest:
-            link.channel.send(encode_value(ReferenceMissing()), ReferenceMissing)
-            link.request = request = digest = None  # The hub repeats the request after the blob.
+        self.references.set_requested_digest(request.reference_digest if request else None)
+        if digest is not None and digest not in self.references:
+            link.channel.send(encode_value(ReferenceMissing(digest)), ReferenceMissing)
+            link.request = self._request = None  # The hub repeats the request after the blob.
+            return
         self._request = request
-        self._listener.handle_request(request, self._reference_blob if digest else None)
+        self._listener.handle_request(request, self.references[digest] if digest else None)
