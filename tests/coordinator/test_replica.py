@@ -14,11 +14,11 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
-from detnewton.nodes.coordinator import operations, schedule
+from detnewton.nodes.coordinator import file_watcher, operations, schedule
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.status import read_recent_retrains, read_retrain_status
-from detnewton.nodes.coordinator.survey import survey_window
+from detnewton.nodes.coordinator.window import list_window
 from detnewton.retrain.instructions import CloseRound
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.security.authority import create_credentials
@@ -140,11 +140,11 @@ async def test_due_time_that_passes_while_the_leader_is_blocked_does_not_fire(st
     clock = types.SimpleNamespace(time=lambda: 5.5 * HOUR, strftime=time.strftime, gmtime=time.gmtime)
     monkeypatch.setattr(schedule, "time", clock)
 
-    def survey_during_outage(*arguments):
+    def list_during_outage(*arguments):
         clock.time = lambda: 8.5 * HOUR
-        return survey_window(*arguments)
+        return list_window(*arguments)
 
-    monkeypatch.setattr(operations, "survey_window", survey_during_outage)
+    monkeypatch.setattr(file_watcher, "list_window", list_during_outage)
     async with start_replica(schedule=settings, snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
         await wait_until_async(lambda: replica.leader.term.queue.control.schedule.last_snapshot == "hour-08")
         assert [retrain.snapshot for retrain in await read_recent_retrains(replica, 20)] == ["hour-08"]

@@ -1,4 +1,4 @@
-"""The survey of a snapshot or a window. It opens no data file, so the files here hold arbitrary bytes."""
+"""The listing of a snapshot or a window. It opens no data file, so the files here hold arbitrary bytes."""
 
 import calendar
 import os
@@ -7,15 +7,14 @@ import pytest
 
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import DataLocation, compute_listing_digest, list_snapshot_files
 from detnewton.data.manifest import write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
-from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.coordinator.schedule import compute_due_time, format_snapshot
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
-from detnewton.nodes.coordinator.survey import survey_window
-from tests.support.shards import write_shards
+from detnewton.nodes.coordinator.window import list_window
 
 
 def create_files(directory, *names):
@@ -28,16 +27,20 @@ def create_entries(*shards, **fields):
     return [ManifestEntry(shard=shard, row_count=50, weight_sum=50, **fields) for shard in shards]
 
 
-def run_survey(config, snapshot="hour-1", *, marker="", manifest=(), **settings):
+def run_listing(config, snapshot="hour-1", *, marker="", manifest=(), **settings):
     spec = RetrainSpec(snapshot=snapshot, manifest=list(manifest), settings=TrainingSettings(**settings))
-    return survey_window(config, spec, marker)
+    return list_window(config, spec, marker)
+
+
+def get_names(listing):
+    return [snapshot.catalog.snapshot for snapshot in listing.snapshots]
 
 
 def describe_shards(config, *arguments, **options):
     """Return each shard's file count (None if the workers must list it), and its exact row count or its bound."""
     return {
         shard.shard: (shard.files and len(shard.files), "<=" if shard.is_upper_bound else "==", shard.size.row_count)
-        for shard in run_survey(config, *arguments, **options).shards
+        for shard in run_listing(config, *arguments, **options).snapshots[0].catalog.shards
     }
 
 
@@ -54,22 +57,22 @@ def test_configured_shards_need_no_data_root():
 def test_unknown_denominator_names_the_remedy(tmp_path):
     create_files(tmp_path / "hour-1", "a.parquet")
     with pytest.raises(DataUnavailableError, match="send a manifest"):
-        run_survey(SnapshotSettings())
+        run_listing(SnapshotSettings())
     with pytest.raises(DataUnavailableError, match=r"'b'.*max_shard_rows is not set"):
-        run_survey(SnapshotSettings(root=str(tmp_path), shards=("a", "b")))
+        run_listing(SnapshotSettings(root=str(tmp_path), shards=("a", "b")))
     with pytest.raises(DataUnavailableError, match="max_shard_weight is not set"):
-        run_survey(SnapshotSettings(shards=("a",), max_shard_rows=80), weight="weight")
+        run_listing(SnapshotSettings(shards=("a",), max_shard_rows=80), weight="weight")
     with pytest.raises(DataUnavailableError, match="has no _DONE file"):
-        run_survey(SnapshotSettings(root=str(tmp_path)), marker="_DONE")
+        run_listing(SnapshotSettings(root=str(tmp_path)), marker="_DONE")
     with pytest.raises(InputError, match=r"window=2 needs snapshots\.root"):
-        run_survey(SnapshotSettings(), manifest=create_entries("a"), window=2)
+        run_listing(SnapshotSettings(), manifest=create_entries("a"), window=2)
 
 
 def test_files_alone_are_the_denominator_only_with_a_marker_or_a_manifest(tmp_path):
     directory, config = tmp_path / "hour-1", SnapshotSettings(root=str(tmp_path))
     create_files(directory, "a.parquet")
     with pytest.raises(DataUnavailableError, match="has no _SUCCESS file"):
-        run_survey(config)
+        run_listing(config)
     create_files(directory, "_SUCCESS")
     assert describe_shards(config) == {"a": (1, "<=", None)}
     (directory / "_SUCCESS").rename(directory / "_DONE")
@@ -83,7 +86,7 @@ def test_directory_shard_needs_a_marker_or_an_exact_size(tmp_path):
     config = SnapshotSettings(root=str(tmp_path), shards=("a",), max_shard_rows=80)
     for manifest in ([], create_entries("a", is_upper_bound=True)):
         with pytest.raises(DataUnavailableError, match="the directory of shard 'a' may lack files"):
-            run_survey(config, manifest=manifest)
+            run_listing(config, manifest=manifest)
     assert describe_shards(config, manifest=create_entries("a")) == {"a": (None, "==", 50)}
     create_files(tmp_path / "hour-1", "_SUCCESS")
     assert describe_shards(config) == {"a": (2, "<=", 80)}
@@ -97,7 +100,7 @@ def test_stale_manifest_is_no_evidence_and_hides_no_shard(tmp_path, is_stored):
         write_manifest(str(tmp_path / "hour-1"), DataSettings(), manifest)
         manifest = []
     with pytest.raises(DataUnavailableError, match="its manifest omits the shard 'b'"):
-        run_survey(config, manifest=manifest)
+        run_listing(config, manifest=manifest)
     create_files(tmp_path / "hour-1", "_SUCCESS")
     assert describe_shards(config, manifest=manifest) == {"a": (1, "==", 50), "b": (1, "<=", None)}
 
@@ -105,7 +108,7 @@ def test_stale_manifest_is_no_evidence_and_hides_no_shard(tmp_path, is_stored):
 def test_without_require_marker_a_snapshot_must_have_the_shards_of_its_predecessors(tmp_path):
     config = SnapshotSettings(root=str(tmp_path), require_marker=False)
     with pytest.raises(FirstSnapshotAbsentError):
-        run_survey(config)
+        run_listing(config)
     create_files(tmp_path / "hour-1", "a.parquet", "b/0.parquet", "b/1.parquet")
     create_files(tmp_path / "hour-2", "a.parquet", "b/0.parquet")
     create_files(tmp_path / "hour-3", "a.parquet", "b/0.parquet")
@@ -116,7 +119,7 @@ def test_without_require_marker_a_snapshot_must_have_the_shards_of_its_predecess
     assert list(describe_shards(config, "hour-9")) == ["a", "b", "c"]
     for snapshot in ("hour-2", "hour-3", "backfill"):
         with pytest.raises(DataUnavailableError, match=r"lacks files of .* \(first: 'b'\)"):
-            run_survey(config, snapshot)
+            run_listing(config, snapshot)
     create_files(tmp_path / "hour-2", "_SUCCESS")
     assert describe_shards(config, "hour-3")["b"] == (1, "<=", None)
 
@@ -130,7 +133,7 @@ def test_id_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_path
         path = next((directory / "a").iterdir()).rename(directory / "a" / name)
         path.write_bytes(content)
         os.utime(path, (seconds, seconds))
-        return run_survey(config).spec.compute_id()
+        return run_listing(config).spec.compute_id()
 
     states = [("0.parquet", b"1", 5), ("1.parquet", b"1", 5), ("0.parquet", b"12", 5), ("0.parquet", b"1", 6)]
     retrain_ids = [compute_id(*state) for state in states]
@@ -141,7 +144,7 @@ def test_id_follows_each_files_name_size_and_time_also_under_a_manifest(tmp_path
 def test_stored_spec_does_not_grow_with_the_file_count(tmp_path):
     for snapshot, file_count in (("hour-1", 1), ("hour-2", 500)):
         create_files(tmp_path / snapshot, "_SUCCESS", *(f"part-{index}.parquet" for index in range(file_count)))
-    specs = [run_survey(SnapshotSettings(root=str(tmp_path)), snapshot).spec for snapshot in ("hour-1", "hour-2")]
+    specs = [run_listing(SnapshotSettings(root=str(tmp_path)), snapshot).spec for snapshot in ("hour-1", "hour-2")]
     assert len(encode_value(specs[0])) == len(encode_value(specs[1]))
 
 
@@ -151,14 +154,13 @@ def test_window_takes_the_complete_snapshots_before_the_named_one(tmp_path):
         create_files(tmp_path / name, "part-0.parquet", "_SUCCESS")
     (tmp_path / names[3] / "_SUCCESS").unlink()
     config = SnapshotSettings(root=str(tmp_path))
-    single, three, longest = (run_survey(config, names[4], window=window) for window in (1, 3, 24))
-    assert three.snapshots == [names[4], names[2], names[1]]
-    assert longest.snapshots == [*three.snapshots, names[0]]
-    assert [(shard.age, shard.files[0].age) for shard in three.shards] == [(0, 0), (1, 1), (2, 2)]
-    assert [file.path for file in three.files.values()] == [f"{tmp_path}/{n}/part-0.parquet" for n in three.snapshots]
+    single, three, longest = (run_listing(config, names[4], window=window) for window in (1, 3, 24))
+    assert get_names(three) == [names[4], names[2], names[1]]
+    assert get_names(longest) == [*get_names(three), names[0]]
+    assert list(three.skipped_snapshots) == [names[3]]
     assert single.spec.listing_digest == three.spec.listing_digest
     create_files(tmp_path / names[1], "part-1.parquet")
-    assert run_survey(config, names[4], window=3).spec.compute_id() != three.spec.compute_id()
+    assert run_listing(config, names[4], window=3).spec.compute_id() != three.spec.compute_id()
 
 
 def test_each_site_has_its_own_files(tmp_path):
@@ -166,24 +168,16 @@ def test_each_site_has_its_own_files(tmp_path):
     create_files(tmp_path / "us/hour-1", "a.parquet")
     config = SnapshotSettings(site_roots={site: str(tmp_path / site) for site in ("eu", "us")})
     with pytest.raises(DataUnavailableError, match="has no _SUCCESS file"):
-        run_survey(config)
+        run_listing(config)
     create_files(tmp_path / "us/hour-1", "_SUCCESS")
     assert list(describe_shards(config)) == ["eu/a", "us/a"]
 
     create_files(tmp_path / "table/hour-1", "region=eu/0.parquet", "region=us/0.parquet", "_SUCCESS")
-    survey = run_survey(SnapshotSettings(root=str(tmp_path / "table"), site_partition="region"))
-    assert {site: [file.path for file in files] for site, files in survey.site_files.items()} == {
-        "eu": ["region=eu/0.parquet"],
-        "us": ["region=us/0.parquet"],
+    listing = run_listing(SnapshotSettings(root=str(tmp_path / "table"), site_partition="region"))
+    location = DataLocation(str(tmp_path / "table"), site_partition="region")
+    assert listing.snapshots[0].catalog.site_digests == {
+        site: compute_listing_digest(list_snapshot_files(location, "hour-1", site=site)) for site in ("eu", "us")
     }
-
-
-def test_splits_are_measured_on_request(tmp_path):
-    write_shards(tmp_path / "hour-1", shard_count=1, row_count=50)
-    create_files(tmp_path / "hour-1", "truncated.parquet", "_SUCCESS")
-    survey = run_survey(SnapshotSettings(root=str(tmp_path)))
-    sizes = survey.measure_splits(dict(enumerate(map(Split, survey.files))))
-    assert sizes == {0: SplitSize(50, 50.0), 1: SplitSize()}
 
 
 @pytest.mark.parametrize(("minute", "expected"), [(1, "2027-01-06T22"), (2, "2027-01-06T23"), (59, "2027-01-06T23")])

@@ -1,7 +1,7 @@
 """The files of a window of snapshots, named in the same way by the coordinators and by every worker."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
@@ -27,12 +27,12 @@ from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
-from detnewton.numerics.parallel import map_in_threads
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
-_LISTING_THREAD_COUNT = 8
+_NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
+"""What Spark, Hive and Arrow write for a null."""
 
 
 @dataclass(frozen=True)
@@ -57,41 +57,29 @@ class DataLocation:
             raise InputError(f"snapshots.site_roots has no root for site {site!r}, only for {sorted(self.site_roots)}")
         return {prefix: reduce(get_snapshot_uri, snapshot.split("/"), root) for prefix, root in roots.items()}
 
-    def find_site(self, entry: FileEntry) -> str:
-        """Return the only site that reads `entry`, or `EVERY_SITE`."""
+    def find_site(self, path: str) -> str:
+        """Return the only site that reads the file with the `FileEntry.path` `path`, or `EVERY_SITE`."""
         if self.site_roots:
-            return entry.path.partition("/")[0]
+            return path.partition("/")[0]
         if self.site_partition is None:
             return EVERY_SITE
-        for component in entry.path.split("/")[:-1]:
+        for component in path.split("/")[:-1]:
             key, _, value = component.partition("=")
             if unquote(key) == self.site_partition and value:
-                return unquote(value)
+                return EVERY_SITE if value == _NULL_PARTITION_VALUE else unquote(value)
         raise InputError(
-            f"file {entry.path} belongs to no site: snapshots.site_partition is {self.site_partition!r}, "
+            f"file {path} belongs to no site: snapshots.site_partition is {self.site_partition!r}, "
             f"so its path needs a directory {self.site_partition}=SITE"
         )
 
 
-def list_files(
-    location: DataLocation, snapshots: Sequence[str], *, site: str | None = None, shard: str | None = None
-) -> dict[FileEntry, DataFile]:
-    """Return the files of a window (newest snapshot first) that `site` reads, in the order of their entries.
-
-    Raise `DataUnavailableError` if a snapshot cannot be listed or lacks `shard`, and `InputError` for a bad layout.
-    """
-
-    def list_age(age: int) -> dict[FileEntry, DataFile]:
-        return list_snapshot_files(location, snapshots[age], age, site=site, shard=shard)
-
-    listings = map_in_threads(list_age, range(len(snapshots)), min(len(snapshots), _LISTING_THREAD_COUNT))
-    return {entry: file for listing in listings for entry, file in listing.items()}
-
-
 def list_snapshot_files(
-    location: DataLocation, snapshot: str, age: int, *, site: str | None = None, shard: str | None = None
+    location: DataLocation, snapshot: str, *, site: str | None = None, shard: str | None = None
 ) -> dict[FileEntry, DataFile]:
-    """Return the part of `list_files` that belongs to one snapshot. Shard names do not include the snapshot's."""
+    """Return the snapshot's files that `site` reads, in the order of their entries, whose age is 0.
+
+    Raise `DataUnavailableError` if the snapshot cannot be listed or lacks `shard`, and `InputError` for a bad layout.
+    """
     files: dict[FileEntry, DataFile] = {}
     for prefix, uri in location.get_snapshot_uris(snapshot, site).items():
         name = shard and shard.removeprefix(prefix)
@@ -100,8 +88,9 @@ def list_snapshot_files(
         for name, shard_files in shards.items():
             for file in shard_files:
                 path = prefix + file.path[directory_length:]
-                entry = FileEntry(age, prefix + name, path, file.size, file.is_splittable)
-                if site is None or location.find_site(entry) in (site, EVERY_SITE):
+                file_site = location.find_site(path)
+                if site is None or file_site in (site, EVERY_SITE):
+                    entry = FileEntry(0, prefix + name, path, file.size, file.is_splittable, file.version, file_site)
                     files[entry] = file
     return {entry: files[entry] for entry in sorted(files)}
 
@@ -112,12 +101,12 @@ def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> Data
     return describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version)
 
 
-def group_by_site(location: DataLocation, entries: Iterable[FileEntry]) -> dict[str, list[FileEntry]]:
-    """Return what `list_files` gives each site, with the keys of `Assignment.listing_digests`."""
+def compute_site_digests(entries: Iterable[FileEntry]) -> dict[str, str]:
+    """Return the listing digest of the entries of each `FileEntry.site`."""
     groups: dict[str, list[FileEntry]] = {}
     for entry in entries:
-        groups.setdefault(location.find_site(entry), []).append(entry)
-    return groups
+        groups.setdefault(entry.site, []).append(entry)
+    return {site: compute_listing_digest(group) for site, group in groups.items()}
 
 
 def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
@@ -145,6 +134,21 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
             row_count = sum(span.row_count for span in read_split_spans(open_table(file), [], split))
         weight_sum = _sum_weights(file, split, settings.weight) if settings.weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
+
+
+def measure_catalog_split(location: DataLocation, snapshot: str, split: Split, settings: DataSettings) -> SplitSize:
+    """Return the sum of the sizes of the split's files. A field is None unless every file reveals it."""
+    try:
+        files = {entry: locate_file(location, snapshot, entry) for entry in split.files}
+    except DetnewtonError:
+        return SplitSize()
+    sizes = [measure_split(file, Split(entry, split.part, split.part_count), settings) for entry, file in files.items()]
+    row_counts = [size.row_count for size in sizes if size.row_count is not None]
+    weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
+    return SplitSize(
+        sum(row_counts) if len(row_counts) == len(sizes) else None,
+        math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
+    )
 
 
 def measure_row_group(file: DataFile) -> int:

@@ -7,7 +7,6 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
-from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
@@ -15,10 +14,10 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import PublishedModel, require_revision
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.stored_state import read_input, read_record, rebuild_expired_record
-from detnewton.nodes.coordinator.survey import Survey, survey_window
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.archive.entry import Channel, Entry
 
@@ -26,17 +25,25 @@ SNAPSHOT_POLL_SECONDS = 0.5
 RECORDED_SCHEDULE_COUNT = 100
 
 
-def attach_survey(retrain: RetrainInput, survey: Survey) -> RetrainInput:
-    return replace(
-        retrain, spec=survey.spec, file_count=survey.newest_file_count, is_manifest_current=not survey.spec.manifest
-    )
+async def _identify_retrain(term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
+    """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`.
+
+    A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here.
+    """
+    listed, listing = await list_retrain_files(term, config, retrain, uses_cache=True)
+    retrain_id = listed.spec.compute_id()
+    if listing.has_cached_snapshots and (
+        retrain_id in term.queue.records or await _read_expired_record(term, retrain_id)
+    ):
+        listed, _ = await list_retrain_files(term, config, retrain, uses_cache=False)
+    return listed
 
 
-async def _survey_retrain(term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput) -> RetrainInput:
-    """Return `retrain` with the digests of its files, or raise `DataUnavailableError` or `InputError`."""
-    digests = list(term.queue.control.get_model(retrain.spec.model).refusal_digests.values())
-    survey = term.last_survey = await run_in_daemon_thread(survey_window, config, retrain.spec, retrain.marker, digests)
-    return attach_survey(replace(retrain, refusal_digests=digests), survey)
+async def _read_expired_record(term: LeaderTerm, retrain_id: str) -> RetrainRecord | None:
+    if retrain_id in term.queue.records:
+        return None
+    await term.read_head_version()
+    return await rebuild_expired_record(term.log, retrain_id, is_head_current=True)
 
 
 async def submit_retrain(
@@ -48,14 +55,14 @@ async def submit_retrain(
     before_submit: Callable[[], None] = lambda: None,
     on_submit: Callable[[str], None] = lambda retrain_id: None,
 ) -> str:
-    """Queue a retrain and return its id. If its survey raises `waits_on`, it waits for the snapshot.
+    """Queue a retrain and return its id. If its listing raises `waits_on`, it waits for the snapshot.
 
     `before_submit()` runs after every wait that precedes the transaction, and may raise to refuse the submission.
     `on_submit(retrain_id)` may change the queue in the same transaction.
     """
     waiting_reason = ""
     try:
-        retrain = await _survey_retrain(term, config, retrain)
+        retrain = await _identify_retrain(term, config, retrain)
     except waits_on as error:
         waiting_reason = f"waiting for the snapshot: {error}"
         if isinstance(error, FirstSnapshotAbsentError):
@@ -74,9 +81,7 @@ async def _enqueue_retrain(
     before_submit: Callable[[], None] = lambda: None,
 ) -> str:
     retrain_id = retrain.spec.compute_id()
-    head_version, expired = await term.read_head_version(), None
-    if retrain_id not in term.queue.records:
-        expired = await rebuild_expired_record(term.log, retrain_id, is_head_current=True)
+    head_version, expired = await term.read_head_version(), await _read_expired_record(term, retrain_id)
     before_submit()
     published = None
     if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:
@@ -84,7 +89,11 @@ async def _enqueue_retrain(
         published = PublishedModel(
             retrain_id=entry.retrain_id, snapshot=model.snapshot, label=model.label, is_republished=is_republished
         )
-    return term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
+    previous = term.queue.get_active()
+    term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
+    if (active := term.queue.get_active()) is not None and active is not previous and active.id == retrain_id:
+        term.on_listed(active)
+    return retrain_id
 
 
 async def resolve_waiting_retrains(term: LeaderTerm, config: SnapshotSettings) -> None:
@@ -104,7 +113,7 @@ async def resolve_waiting_retrains(term: LeaderTerm, config: SnapshotSettings) -
 async def _resolve_retrain(term: LeaderTerm, config: SnapshotSettings, waiting_id: str, retrain: RetrainInput) -> None:
     problem = None
     try:
-        retrain = await _survey_retrain(term, config, retrain)
+        retrain = await _identify_retrain(term, config, retrain)
     except Exception as error:  # Whatever the files contain, it must not end the term.
         problem = f"waiting for the snapshot: {error}"
     async with term.lock_queue() as queue:

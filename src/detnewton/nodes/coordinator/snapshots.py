@@ -1,25 +1,32 @@
 """What one snapshot consists of, and the evidence that this is all of it. Every function blocks."""
 
+import hashlib
+import math
+import re
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
+import msgspec
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files
+from detnewton.data.listing import DataLocation, compute_site_digests, has_marker, list_snapshot_files
 from detnewton.data.manifest import MANIFEST_FILE_NAME, read_manifest
 from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.snapshots import DataFile, get_snapshot_uri, list_snapshots
+from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
+_TIME_NS = re.compile(r"[0-9]{1,19}")
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -31,13 +38,30 @@ class FirstSnapshotAbsentError(IncompleteSnapshotError):
 
 
 @dataclass(frozen=True)
-class Snapshot:
-    """Its entries have age 0."""
+class FileListing:
+    entries: Sequence[FileEntry] = ()
+    identities: bytes = encode_value([])
+    """The encoded path, size and version of each file."""
+    start_time_ns: float = math.inf
+    """The earliest modification time."""
 
-    name: str
-    files: dict[FileEntry, DataFile]
-    stored_manifest: list[ManifestEntry]
-    shards: list[ShardExpectation]
+
+@dataclass(frozen=True)
+class Snapshot:
+    catalog: Catalog
+    files: FileListing
+    """Unlike the catalog, it includes the files of shards that may be incomplete."""
+    identity: bytes
+    """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
+    is_marked: bool
+
+
+def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
+    """Return the digest of the MessagePack array of `identities`, without copying them."""
+    digest = hashlib.sha256(encode_value([msgspec.Raw(b"")] * len(identities)))
+    for identity in identities:
+        digest.update(identity)
+    return digest.hexdigest()[:32]
 
 
 def create_location(config: SnapshotSettings) -> DataLocation:
@@ -73,17 +97,21 @@ def iterate_older_snapshots(location: DataLocation, snapshot: str, parent: str =
 
 
 class SnapshotInspector:
-    """Lists each snapshot at most once, so use a new instance for each survey."""
+    """Lists each snapshot at most once, so use a new instance for each window."""
 
-    def __init__(self, config: SnapshotSettings, settings: DataSettings, marker: str) -> None:
+    def __init__(
+        self, config: SnapshotSettings, settings: DataSettings, marker: str, cached: Mapping[str, Snapshot]
+    ) -> None:
         """A snapshot must have the file `marker`, unless that is empty."""
         self.location = create_location(config)
         self._config = config
         self._settings = settings
         self._marker = marker
-        self._listings: dict[str, dict[FileEntry, DataFile]] = {}
+        self._listings = {name: snapshot.files for name, snapshot in cached.items()}
 
-    def inspect_snapshot(self, name: str, sent_manifest: Sequence[ManifestEntry] = ()) -> Snapshot:
+    def inspect_snapshot(
+        self, name: str, sent_manifest: Sequence[ManifestEntry] = (), *, requires_listing: bool = False
+    ) -> Snapshot:
         """Raise `IncompleteSnapshotError` unless the snapshot is evidently complete."""
         config = self._config
         if not config.has_root:
@@ -92,9 +120,10 @@ class SnapshotInspector:
                     "the snapshot's shards are unknown: send a manifest with the request, "
                     "or configure snapshots.root or snapshots.shards"
                 )
-            return Snapshot(name, {}, [], self._build_expectations({}, sent_manifest, not sent_manifest))
+            shards = self._build_expectations([], sent_manifest, not sent_manifest)
+            return _build_snapshot(name, FileListing(), shards, sent_manifest=sent_manifest)
         # The marker is read first: files that were listed before it appeared may be incomplete.
-        is_marked = self._has_marker(name)
+        is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
         stored_manifest = [] if sent_manifest else self._read_manifests(name)
@@ -103,25 +132,33 @@ class SnapshotInspector:
             files = self._list_files(name)
         except DataUnavailableError as error:
             # With a manifest, the coordinators need no access to the files.
-            if not (manifest or isinstance(error.__cause__, FileNotFoundError)):
+            if not ((manifest and not requires_listing) or isinstance(error.__cause__, FileNotFoundError)):
                 raise
-            files = {}
-        if is_marked and not (files or manifest or config.shards):
+            files = FileListing()
+        entries = files.entries
+        if is_marked and not (entries or manifest or config.shards):
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
-        complete_files = files if is_marked else self._select_complete_files(name, files, manifest, bool(sent_manifest))
-        shards = self._build_expectations(complete_files, manifest, not sent_manifest)
-        return Snapshot(name, files, stored_manifest, shards)
+        if not is_marked:
+            entries = self._select_complete_files(name, files, manifest, bool(sent_manifest))
+        shards = self._build_expectations(entries, manifest, not sent_manifest)
+        return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked)
 
     def list_snapshot(self, name: str) -> Snapshot:
         """Take the files present for the whole snapshot."""
-        return Snapshot(name, self._list_files(name), [], self._build_expectations(self._list_files(name), []))
+        files = self._list_files(name)
+        return _build_snapshot(name, files, self._build_expectations(files.entries, []))
 
-    def _has_marker(self, name: str) -> bool:
+    def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
 
-    def _list_files(self, name: str) -> dict[FileEntry, DataFile]:
+    def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
-            self._listings[name] = list_snapshot_files(self.location, name, 0)
+            files = list_snapshot_files(self.location, name)
+            self._listings[name] = FileListing(
+                list(files),
+                encode_value([_get_identity(entry) for entry in files]),
+                min((file.modification_time_ns or 0 for file in files.values()), default=math.inf),
+            )
         return self._listings[name]
 
     def _read_manifests(self, name: str) -> list[ManifestEntry]:
@@ -130,12 +167,12 @@ class SnapshotInspector:
         for prefix, uri in self.location.get_snapshot_uris(name).items():
             if (manifest := read_manifest(uri, self._settings)) is None:
                 return []
-            entries += [replace(entry, shard=prefix + entry.shard) for entry in manifest]
+            entries += [replace(entry, shard=prefix + entry.shard) for entry in manifest] if prefix else manifest
         return entries
 
     def _select_complete_files(
-        self, name: str, files: Mapping[FileEntry, DataFile], manifest: Sequence[ManifestEntry], is_sent: bool
-    ) -> dict[FileEntry, DataFile]:
+        self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool
+    ) -> Sequence[FileEntry]:
         """Return the files of the shards that are evidently complete in a snapshot without a marker.
 
         The other shards must have an exact size in `manifest`, to which the workers' rows then have to add up.
@@ -143,36 +180,37 @@ class SnapshotInspector:
         config, problem = self._config, f"snapshot {name!r} has no {SUCCESS_MARKER} file yet"
         if not (config.require_marker or config.shards or is_sent):
             self._compare_with_predecessors(name, files, manifest)
-            return dict(files)
+            return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
-        if not expected_shards or not (files or manifest):
+        if not expected_shards or not (files.entries or manifest):
             raise IncompleteSnapshotError(
                 f"{problem}, so shards may be missing; write it after the last shard, or configure snapshots.shards"
             )
         exact_shards = {entry.shard for entry in manifest if not entry.is_upper_bound}
         # The path of a file in a shard's directory has more components than the shard's name.
-        directory_shards = {entry.shard for entry in files if entry.path.count("/") > entry.shard.count("/")}
-        if not config.shards and (unexpected := sorted({entry.shard for entry in files} - expected_shards)):
+        directory_shards = {entry.shard for entry in files.entries if entry.path.count("/") > entry.shard.count("/")}
+        if not config.shards and (unexpected := sorted({entry.shard for entry in files.entries} - expected_shards)):
             raise IncompleteSnapshotError(f"{problem}, and its manifest omits the shard {unexpected[0]!r}")
         if unbounded := sorted(directory_shards - exact_shards):
             raise IncompleteSnapshotError(
                 f"{problem}, so the directory of shard {unbounded[0]!r} may lack files; "
                 f"write it after the last file, or write a {MANIFEST_FILE_NAME}"
             )
-        return {entry: file for entry, file in files.items() if entry.shard not in directory_shards}
+        return [entry for entry in files.entries if entry.shard not in directory_shards]
 
-    def _compare_with_predecessors(
-        self, name: str, files: Mapping[FileEntry, DataFile], manifest: Sequence[ManifestEntry]
-    ) -> None:
+    def _compare_with_predecessors(self, name: str, files: FileListing, manifest: Sequence[ManifestEntry]) -> None:
         """Raise `IncompleteSnapshotError` if a shard has fewer files than in an earlier snapshot."""
-        file_counts = Counter(entry.shard for entry in files)
+        file_counts = Counter(entry.shard for entry in files.entries)
         awaited_shards = {entry.shard for entry in manifest} - file_counts.keys()
         expected_counts: Counter[str] = Counter()
         for predecessor in islice(self._iterate_predecessors(name, files), COMPARED_SNAPSHOT_COUNT):
-            expected_counts |= Counter(entry.shard for entry in self._list_valid_files(predecessor))
-            if self._has_marker(predecessor):
+            counts = Counter(entry.shard for entry in self._list_valid_files(predecessor).entries)
+            # If every snapshot has its own file names, only their number can be compared.
+            if counts.total() > file_counts.total() or not counts.keys().isdisjoint(file_counts):
+                expected_counts |= counts
+            if self.has_marker(predecessor):
                 break
-        if not (files or manifest or expected_counts):
+        if not (files.entries or manifest or expected_counts):
             raise FirstSnapshotAbsentError(f"snapshot {name!r} has no data file and no {SUCCESS_MARKER} file yet")
         if lacking := sorted((expected_counts - file_counts).keys() - awaited_shards):
             raise IncompleteSnapshotError(
@@ -180,25 +218,25 @@ class SnapshotInspector:
                 f"snapshots have (first: {lacking[0]!r}); if it is complete, write its {SUCCESS_MARKER} file"
             )
 
-    def _iterate_predecessors(self, name: str, files: Mapping[FileEntry, DataFile]) -> Iterator[str]:
+    def _iterate_predecessors(self, name: str, files: FileListing) -> Iterator[str]:
         """Yield the snapshots with older names, then the siblings of other forms that were written earlier."""
         yield from iterate_older_snapshots(self.location, name)
         if "/" not in name:
             for other in sorted(list_child_names(self.location, ""), key=get_sort_key, reverse=True):
                 if get_form(other) != get_form(name) and (
-                    _get_start_time(self._list_valid_files(other)) < _get_start_time(files)
+                    self._list_valid_files(other).start_time_ns < files.start_time_ns
                 ):
                     yield other
 
-    def _list_valid_files(self, name: str) -> dict[FileEntry, DataFile]:
+    def _list_valid_files(self, name: str) -> FileListing:
         """Another directory of the root need not be a snapshot."""
         try:
             return self._list_files(name)
         except DetnewtonError:
-            return {}
+            return FileListing()
 
     def _build_expectations(
-        self, files: Mapping[FileEntry, DataFile], manifest: Sequence[ManifestEntry], adds_configured: bool = False
+        self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
     ) -> list[ShardExpectation]:
         """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
         config, weight = self._config, self._settings.weight
@@ -206,15 +244,20 @@ class SnapshotInspector:
         shard_files: dict[str, list[FileEntry]] = {}
         for file in files:
             shard_files.setdefault(file.shard, []).append(file)
-        shards = {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in shard_files}
-        for entry in manifest:
-            shards[entry.shard] = ShardExpectation(
+        shards = {
+            entry.shard: ShardExpectation(
                 age=0,
                 shard=entry.shard,
+                files=shard_files.get(entry.shard),
                 size=SplitSize(entry.row_count, entry.weight_sum),
                 is_upper_bound=entry.is_upper_bound,
                 fingerprint=entry.fingerprint,
             )
+            for entry in manifest
+        }
+        for shard, entries in shard_files.items():
+            if shard not in shards:
+                shards[shard] = ShardExpectation(age=0, shard=shard, files=entries, size=bound)
         late_shards = [shard for shard in config.shards if adds_configured and shard not in shards]
         if late_shards and (key := config.find_missing_bound(weight)):
             raise IncompleteSnapshotError(
@@ -222,8 +265,23 @@ class SnapshotInspector:
                 f"and snapshots.{key} is not set"
             )
         shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
-        return [replace(shards[shard], files=shard_files.get(shard)) for shard in sorted(shards)]
+        return [shards[shard] for shard in sorted(shards)]
 
 
-def _get_start_time(files: Mapping[FileEntry, DataFile]) -> float:
-    return min((file.modification_time_ns or 0 for file in files.values()), default=float("inf"))
+def _get_identity(entry: FileEntry) -> tuple[str, int, int | str]:
+    """A version that is a modification time is encoded as an integer, as in the retrain ids of format version 2."""
+    return entry.path, entry.byte_count, int(entry.version) if _TIME_NS.fullmatch(entry.version) else entry.version
+
+
+def _build_snapshot(
+    name: str,
+    files: FileListing,
+    shards: list[ShardExpectation],
+    stored_manifest: Sequence[ManifestEntry] = (),
+    sent_manifest: Sequence[ManifestEntry] = (),
+    is_marked: bool = False,
+) -> Snapshot:
+    identity = encode_value((name, [shard.shard for shard in shards], msgspec.Raw(files.identities), stored_manifest))
+    digest = compute_snapshots_digest([identity, encode_value(sent_manifest)] if sent_manifest else [identity])
+    catalog = Catalog(snapshot=name, shards=shards, digest=digest, site_digests=compute_site_digests(files.entries))
+    return Snapshot(catalog, files, identity, is_marked)

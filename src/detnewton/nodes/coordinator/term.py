@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager, contextmanager
 
 from msgspec.structs import replace
@@ -14,7 +14,7 @@ from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_queue
-from detnewton.nodes.coordinator.survey import Survey
+from detnewton.nodes.coordinator.window import CatalogCache
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.storage.archive.entry import Entry
@@ -50,8 +50,9 @@ class LeaderTerm:
         self.queue = queue
         self.changes = ChangeNotifier()
         """Notified after each saved change."""
-        self.last_survey: Survey | None = None
-        """Spares a retrain that starts right after its submission a second listing."""
+        self.catalogs = CatalogCache()
+        self.on_listed: Callable[[RetrainRecord], None] = lambda record: None
+        """Called under the queue's lock with a retrain that has become the active one, before that is saved."""
         self._fence = leadership.fence
         self._metrics = metrics
         self._lock = asyncio.Lock()

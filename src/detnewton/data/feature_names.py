@@ -1,0 +1,50 @@
+"""A snapshot's feature names, which the leader and the workers find in the same way."""
+
+import heapq
+from collections.abc import Callable, Sequence
+from typing import TypeVar
+
+from detnewton.data.encoding_advice import explain_error
+from detnewton.data.loading import read_feature_names
+from detnewton.data.snapshots import DataFile
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.settings import DataSettings
+
+File = TypeVar("File")
+
+_COMPARED_SCHEMA_COUNT = 3
+_MAX_SCHEMA_ATTEMPT_COUNT = 64
+
+
+def select_schema_files(files: Sequence[File], get_size: Callable[[File], int]) -> list[File]:
+    """Return the only files that `find_feature_names` may open: the first one, then the largest ones."""
+    return [*files[:1], *heapq.nlargest(_MAX_SCHEMA_ATTEMPT_COUNT - 1, files[1:], key=get_size)]
+
+
+def find_feature_names(files: Sequence[DataFile], settings: DataSettings) -> list[str]:
+    """Return the columns of most of a few files, so that one file with other columns does not invalidate the rest.
+
+    The first file gives their order if it has them. The columns of an empty file need not match the others'.
+    If no file is readable, raise the first one's error. Without files, return an empty list.
+    """
+    errors, schemas = [], []
+    first_names: list[str] = []
+    for file in select_schema_files(files, lambda file: file.size):
+        try:
+            names, has_rows = read_feature_names(file, settings)
+        except DetnewtonError as error:
+            errors.append((error, file))
+        else:
+            first_names = first_names or names
+            schemas += [(names, file.size)] * has_rows
+        if len(schemas) == _COMPARED_SCHEMA_COUNT:
+            break
+    if errors and not first_names:
+        cause, file = errors[0]
+        raise explain_error(cause, file, settings) if isinstance(cause, InputError) else cause
+
+    def count_votes(names: list[str]) -> tuple[int, int]:
+        sizes = [size for other_names, size in schemas if set(other_names) == set(names)]
+        return len(sizes), sum(sizes)
+
+    return max((names for names, _ in schemas), key=count_votes, default=first_names)

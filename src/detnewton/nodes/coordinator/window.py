@@ -1,0 +1,138 @@
+"""Selecting and listing the snapshots of a retrain's window. Every function blocks."""
+
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from itertools import islice
+
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.names import SUCCESS_MARKER
+from detnewton.errors import InputError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.settings import RetrainSpec
+from detnewton.nodes.coordinator.snapshots import (
+    IncompleteSnapshotError,
+    Snapshot,
+    SnapshotInspector,
+    compute_snapshots_digest,
+    iterate_older_snapshots,
+)
+from detnewton.numerics.parallel import map_in_threads
+
+THREAD_COUNT = 8
+LOOKBACK_FACTOR = 2
+"""A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
+
+SkipCauseFinder = Callable[[Catalog], str | None]
+"""Returns why a window must skip an older snapshot, or None. It is called outside the event loop."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class WindowListing:
+    spec: RetrainSpec
+    """With the digests of what was found."""
+    snapshots: list[Snapshot]
+    """Newest first."""
+    skipped_snapshots: dict[str, str]
+    """The cause for each older snapshot that was skipped."""
+    reusable_snapshots: dict[str, Snapshot]
+    """The `cached_snapshots` for a later window with the same marker and weight column."""
+    has_cached_snapshots: bool
+    finished_at: float
+    """Monotonic time."""
+
+
+def list_window(
+    config: SnapshotSettings,
+    spec: RetrainSpec,
+    marker: str = "",
+    find_skip_cause: SkipCauseFinder = lambda catalog: None,
+    cached_snapshots: Mapping[str, Snapshot] = {},
+) -> WindowListing:
+    """List the newest snapshot, and the older ones that are not in `cached_snapshots`.
+
+    Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
+    """
+    window_size = spec.settings.window
+    if window_size > 1 and not config.has_root:
+        raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
+    cached = {name: snapshot for name, snapshot in cached_snapshots.items() if name != spec.snapshot}
+    inspector = SnapshotInspector(config, spec.settings.get_data_settings(), marker, cached)
+    if config.trust_listing:
+        newest = inspector.list_snapshot(spec.snapshot)
+    else:
+        newest = inspector.inspect_snapshot(spec.snapshot, spec.manifest)
+    # The absence of a marker means nothing if the writer does not write any.
+    trusts_older = window_size > 1 and config.trust_listing and not inspector.has_marker(spec.snapshot)
+    reusable = {} if spec.manifest or config.trust_listing else {spec.snapshot: newest}
+
+    def inspect_older_snapshot(name: str) -> str | None:
+        """Return the cause for skipping it. A storage outage is none, and is raised."""
+        try:
+            if name in cached:
+                snapshot = cached[name]
+            elif trusts_older:
+                snapshot = inspector.list_snapshot(name)
+            else:
+                snapshot = inspector.inspect_snapshot(name, requires_listing=bool(newest.files.entries))
+        except (DataUnavailableError, InputError) as error:
+            is_persistent = isinstance(error.__cause__, FileNotFoundError | PermissionError)
+            if is_persistent or isinstance(error, IncompleteSnapshotError | InputError):
+                return str(error)
+            raise
+        if newest.files.entries and not snapshot.files.entries:
+            return f"snapshot {name!r} has no data file"
+        reusable[name] = snapshot
+        return find_skip_cause(snapshot.catalog)
+
+    names = islice(iterate_older_snapshots(inspector.location, spec.snapshot), LOOKBACK_FACTOR * window_size)
+    older: list[Snapshot] = []
+    skipped: dict[str, str] = {}
+    while batch := list(islice(names, window_size - 1 - len(older))):
+        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, THREAD_COUNT), strict=True):
+            if cause is None:
+                older.append(reusable[name])
+            else:
+                skipped[name] = cause
+    return WindowListing(
+        spec=replace(
+            spec,
+            listing_digest=compute_snapshots_digest([newest.identity]) if config.has_root or not spec.manifest else "",
+            window_digest=compute_snapshots_digest([snapshot.identity for snapshot in older]) if older else "",
+        ),
+        snapshots=[newest, *older],
+        skipped_snapshots=skipped,
+        reusable_snapshots=reusable,
+        has_cached_snapshots=not cached.keys().isdisjoint(reusable),
+        finished_at=time.monotonic(),
+    )
+
+
+class CatalogCache:
+    """The last window of each model's publishing retrains, and of its candidates."""
+
+    def __init__(self) -> None:
+        self._listings: dict[tuple[str, bool], tuple[str, WindowListing]] = {}
+        """With their markers, least recently listed first."""
+
+    def add_listing(self, listing: WindowListing, marker: str) -> None:
+        key = listing.spec.model, listing.spec.publish
+        self._listings.pop(key, None)
+        self._listings[key] = marker, listing
+
+    def find_listing(self, spec: RetrainSpec) -> WindowListing | None:
+        return next((listing for _, listing in self._listings.values() if listing.spec == spec), None)
+
+    def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
+        """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""
+        return {
+            name: snapshot
+            for other_marker, listing in self._listings.values()
+            if (other_marker or SUCCESS_MARKER) == (marker or SUCCESS_MARKER)
+            and listing.spec.settings.weight == spec.settings.weight
+            for name, snapshot in listing.reusable_snapshots.items()
+            if snapshot.is_marked or not marker
+        }
