@@ -4,7 +4,8 @@ import time
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
-from detnewton.nodes.coordinator.survey import survey_window
+from detnewton.nodes.coordinator.runner import convert_listing
+from detnewton.nodes.coordinator.window import list_window
 from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound
 from detnewton.retrain.machine import RetrainMachine
 from tests.network_faults.harness import RecordingReplica
@@ -28,15 +29,12 @@ class InMemoryLeader(RecordingReplica):
         """Return the commits of a retrain in which every round needs every split."""
         settings = TrainingSettings(l2=1e-3, gate=False, minimum_coverage=1.0, **settings)
         spec = RetrainSpec(snapshot=snapshot_directory.name, manifest=[], settings=settings)
-        survey = survey_window(SnapshotSettings(root=str(snapshot_directory.parent), trust_listing=True), spec)
+        listing = list_window(SnapshotSettings(root=str(snapshot_directory.parent), trust_listing=True), spec)
         machine = self.machine = RetrainMachine(
-            survey.spec,
+            listing.spec,
             TimingSettings(),
             retrain_id="retrain",
-            snapshots=survey.snapshots,
-            shards=survey.shards,
-            site_files=survey.site_files,
-            listing_digests=survey.listing_digests,
+            **convert_listing(listing),
             epoch=1,
             now=time.monotonic(),
         )

@@ -5,10 +5,11 @@ import errno
 import random
 
 import pytest
+from msgspec import structs
 
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.listing import DataLocation, compute_listing_digest, list_files
+from detnewton.data.listing import DataLocation, compute_listing_digest, list_snapshot_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
@@ -22,8 +23,13 @@ def paths(tmp_path):
     return write_shards(tmp_path / "hour-0", shard_count=4, row_count=100)
 
 
+def list_files(root):
+    files = list_snapshot_files(DataLocation(str(root)), "hour-0")
+    return {structs.replace(entry, version=""): file for entry, file in files.items()}
+
+
 async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
-    leader, entries = start_worker(), list(list_files(DataLocation(str(tmp_path)), ["hour-0"]))
+    leader, entries = start_worker(), list(list_files(tmp_path))
     digest = compute_listing_digest(entries)
 
     assert (await leader.assign_window("hour-0", listing_digests={"": digest})).files is None
@@ -31,7 +37,7 @@ async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
 
 
 async def test_pool_worker_sends_the_fingerprints_of_its_own_shards_before_it_answers(start_worker, tmp_path, paths):
-    leader, files = start_worker(), list_files(DataLocation(str(tmp_path)), ["hour-0"])
+    leader, files = start_worker(), list_files(tmp_path)
     digests = {"": compute_listing_digest(files)}
     assert not (await leader.assign_window("hour-0", listing_digests=digests, needs_fingerprints=True)).fingerprints
     entry = next(iter(files))

@@ -1,9 +1,12 @@
 """Snapshots whose data a retrain has refused. The model's later windows skip them until their files change."""
 
+from collections.abc import Callable
+
+from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import GateMeasure, RetrainState
 from detnewton.formats.settings import TrainingSettings
-from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord
+from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord, compute_content_digest
 from detnewton.nodes.coordinator.snapshot_order import get_form
 
 MAX_REFUSAL_COUNT = 50
@@ -13,6 +16,16 @@ MAX_REFUSAL_COUNT = 50
 def compute_refusal_digest(content_digest: str, settings: TrainingSettings) -> str:
     """Files that are invalid under some settings may be valid under others."""
     return compute_digest(encode_value((content_digest, settings)))[:16]
+
+
+def create_skip_cause_finder(model: ModelRecord, settings: TrainingSettings) -> Callable[[Catalog], str | None]:
+    digests = set(model.refusal_digests.values())
+
+    def find_skip_cause(catalog: Catalog) -> str | None:
+        digest = compute_refusal_digest(compute_content_digest([], catalog.digest), settings)
+        return "its own retrain was rejected, or failed on invalid data" if digest in digests else None
+
+    return find_skip_cause
 
 
 def update_refusals(model: ModelRecord, finished: RetrainRecord) -> None:

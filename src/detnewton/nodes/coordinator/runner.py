@@ -4,18 +4,22 @@ import asyncio
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeVar
+from typing import Any, TypeVar
+
+from msgspec.structs import replace
 
 from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import compute_listing_digest
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Progress, RetrainState
+from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
-from detnewton.nodes.coordinator.survey import Survey, survey_window
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.nodes.transport.hub import Hub
 from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction
 from detnewton.retrain.machine import RetrainMachine
@@ -28,12 +32,26 @@ TIMER_SECONDS = 0.02
 """Resolution of the machine's grace periods. Events wake the runner at once."""
 YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
-SURVEY_INTERVAL_SECONDS = 1.0
-"""A retrain that starts or is delayed lists its files again, unless the last listing is younger than this."""
-RECHECK_TIMEOUT_SECONDS = 5.0
-"""A storage outage delays a retrain whose rows are loaded by at most this long for each check of its files."""
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
+
+
+def convert_listing(listing: WindowListing) -> dict[str, Any]:
+    """Return the arguments of `RetrainMachine`, whose entries have an age, and neither a version nor a site."""
+    shards = []
+    site_files: dict[str, list[FileEntry]] = {}
+    for age, snapshot in enumerate(listing.snapshots):
+        entries = {entry: replace(entry, age=age, version="", site="") for entry in snapshot.files.entries}
+        for entry, converted in entries.items():
+            site_files.setdefault(entry.site, []).append(converted)
+        for shard in snapshot.catalog.shards:
+            shards.append(replace(shard, age=age, files=shard.files and [entries[entry] for entry in shard.files]))
+    return {
+        "snapshots": [snapshot.catalog.snapshot for snapshot in listing.snapshots],
+        "shards": shards,
+        "site_files": site_files,
+        "listing_digests": {site: compute_listing_digest(entries) for site, entries in site_files.items()},
+    }
 
 
 class RetrainRunner:
@@ -46,9 +64,8 @@ class RetrainRunner:
         self._hub = hub
         self._on_commit = on_commit
         self._machine: RetrainMachine | None = None
-        self._survey_problem = ""
-        self._changed_input: RetrainInput | None = None
-        """Set once the files differ from those that the retrain's id names."""
+        self._files: FileWatcher | None = None
+        self._awaits_confirmation = False
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
         self._wakeup = asyncio.Event()
@@ -56,8 +73,6 @@ class RetrainRunner:
         self._delayed_since: float | None = None
         self._is_loading = True
         """No saved round has covered every split yet."""
-        self._needs_recheck, self._is_rechecked = asyncio.Event(), asyncio.Event()
-        self._is_rechecked.set()
 
     @property
     def is_renewing(self) -> bool:
@@ -75,10 +90,10 @@ class RetrainRunner:
             return None
 
     def get_progress(self) -> Progress | None:
-        if self._machine is None and self._survey_problem:
+        if (self._machine is None or self._awaits_confirmation) and self._files and self._files.waiting_reason:
             return Progress(
                 state=RetrainState.DELAYED,
-                reason=f"waiting for the snapshot: {self._survey_problem}",
+                reason=self._files.waiting_reason,
                 round_number=0,
                 coverage=0.0,
                 awaited_shards=[],
@@ -93,24 +108,25 @@ class RetrainRunner:
         retrain = term.queue.submitted_inputs.get(record.id) or await read_input(term.store, record.id)
         if retrain is None:
             raise DetnewtonError(f"the store has no input for retrain {record.id}")
-        async with run_in_background(self._watch_files(retrain)):
+        files = self._files = FileWatcher(term, self._config.snapshots, retrain)
+        async with run_in_background(self._watch_files(retrain, files)):
             deferred: Instruction | None = None
             while self._is_current():
                 if self._error is not None:
                     raise self._error
-                if self._changed_input is not None and not self.is_renewing:
-                    await operations.replace_retrain(term, record, self._changed_input)
+                if files.changed_input is not None and not self.is_renewing:
+                    await operations.replace_retrain(term, record, files.changed_input)
                     return
                 instruction, deferred = deferred or self._send_instructions(), None
                 match instruction:
                     case CloseRound():
-                        if await self._wait_for_recheck():
-                            deferred = await self._commit_round()
+                        if await self._wait_for_recheck(files):
+                            deferred = await self._commit_round(files)
                     case Finish() if self.is_renewing:
                         return
                     case Finish(outcome):
-                        self._request_recheck()  # A file that is being replaced looks invalid.
-                        if not await self._wait_for_recheck():
+                        files.request_check()  # A file that is being replaced looks invalid.
+                        if outcome.is_input_error and not await self._wait_for_recheck(files):
                             continue
                         async with term.lock_queue() as queue:
                             if term.is_active(record):
@@ -121,17 +137,16 @@ class RetrainRunner:
                         await wait_for_event(self._wakeup, TIMER_SECONDS)
                         await self._yield_if_delayed()
 
-    def _request_recheck(self) -> None:
-        self._is_rechecked.clear()
-        self._needs_recheck.set()
-
-    async def _wait_for_recheck(self) -> bool:
-        """Return whether the files are still those of the submission, as far as they can be listed."""
-        if self.is_renewing:
-            return True
-        await wait_for_event(self._is_rechecked, RECHECK_TIMEOUT_SECONDS)
-        self._is_rechecked.set()
-        return self._changed_input is None
+    async def _wait_for_recheck(self, files: FileWatcher) -> bool:
+        self._awaits_confirmation = True
+        try:
+            while not self.is_renewing and self._is_current() and self._error is None:
+                with suppress(TimeoutError):
+                    return await asyncio.wait_for(files.wait_until_confirmed(), TIMER_SECONDS)
+                await self._yield_if_delayed()
+            return self.is_renewing
+        finally:
+            self._awaits_confirmation = False
 
     def _is_current(self) -> bool:
         if self._publication is None:
@@ -155,7 +170,7 @@ class RetrainRunner:
                     return instruction
         return None
 
-    async def _commit_round(self) -> Instruction | None:
+    async def _commit_round(self, files: FileWatcher) -> Instruction | None:
         """Save the closed round, and return an instruction that had to wait for that.
 
         The next request goes out first, so that the workers compute while the version is saved. That is safe: only
@@ -177,7 +192,7 @@ class RetrainRunner:
             self._machine.confirm_commit(combined_at)
             if self._is_loading:
                 # Files that changed during the loads would mix two versions. The listing overlaps the next round.
-                self._request_recheck()
+                files.request_check()
                 self._is_loading = bool(commit.summary.absent_shards)
             # The renewal's Hessians would compete with the publication for the leader's time and network.
             instruction = self._send_instructions() if commit.outcome is None else None
@@ -205,77 +220,43 @@ class RetrainRunner:
                 queue.requeue_active(f"queued again after a delay: {delay}", await self._term.read_head_version())
                 await self._term.save_changes()
 
-    async def _watch_files(self, retrain: RetrainInput) -> None:
+    async def _watch_files(self, retrain: RetrainInput, files: FileWatcher) -> None:
         """Start the machine, then read what it needs from the data root. It writes nothing, so it may be cancelled."""
         try:
             record = self.record
             await self._term.read_head_version()
-            resume, survey = await asyncio.gather(
+            resume, _ = await asyncio.gather(
                 self._term.log.load_resume_state(
                     record.id, record.after_version, record.model, not record.publish, is_head_current=True
                 ),
-                self._survey_files(retrain),
+                files.wait_for_window(),
             )
-            while survey is None:
-                await asyncio.sleep(SURVEY_INTERVAL_SECONDS)
-                survey = await self._survey_files(retrain)
-            self._start_machine(retrain, resume, survey)
-            await run_until_first_exit(self._measure_splits(survey), self._recheck_files(retrain))
+            if files.listing is not None:
+                self._start_machine(retrain, resume, files.listing)
+                await run_until_first_exit(
+                    self._measure_splits(files, files.listing), files.run(lambda: self._find_delay() is not None)
+                )
         except Exception as error:
             self._error = self._error or error
 
-    async def _survey_files(
-        self, retrain: RetrainInput, max_age_seconds: float = SURVEY_INTERVAL_SECONDS
-    ) -> Survey | None:
-        """Return the survey if it has found the files of the submission."""
-        last = self._term.last_survey
-        if last and last.spec == retrain.spec and time.monotonic() - last.finished_at < max_age_seconds:
-            return last
-        try:
-            arguments = self._config.snapshots, retrain.spec, retrain.marker, retrain.refusal_digests
-            survey = await run_in_daemon_thread(survey_window, *arguments)
-        except DataUnavailableError as error:
-            self._survey_problem = str(error)
-            return None
-        if survey.spec == retrain.spec or not retrain.spec.listing_digest:  # Release 0.1.0 stored no digest.
-            return survey
-        if survey.newest_file_count < retrain.file_count:
-            self._survey_problem = (
-                f"it has {survey.newest_file_count} of the {retrain.file_count} files that it had at the submission; "
-                "restore the others, or submit it again"
-            )
-        else:
-            self._changed_input = operations.attach_survey(retrain, survey)
-        return None
-
-    async def _recheck_files(self, retrain: RetrainInput) -> None:
-        """List the files again on request, and periodically while the retrain is delayed."""
-        while True:
-            await wait_for_event(self._needs_recheck, SURVEY_INTERVAL_SECONDS)
-            if self._needs_recheck.is_set() or self._find_delay() is not None:
-                self._needs_recheck.clear()
-                with suppress(DetnewtonError):
-                    await self._survey_files(retrain, max_age_seconds=0)
-                if not self._needs_recheck.is_set():
-                    self._is_rechecked.set()
-
-    async def _measure_splits(self, survey: Survey) -> None:
+    async def _measure_splits(self, files: FileWatcher, listing: WindowListing) -> None:
         assert self._machine is not None
+        entries = [{entry.path: entry for entry in snapshot.files.entries} for snapshot in listing.snapshots]
         while True:
             await asyncio.sleep(TIMER_SECONDS)
-            if splits := self._machine.list_unmeasured_splits(time.monotonic()):
-                self._machine.set_split_sizes(await run_in_daemon_thread(survey.measure_splits, splits))
+            for index, split in self._machine.list_unmeasured_splits(time.monotonic()).items():
+                size, name = SplitSize(), listing.snapshots[split.file.age].catalog.snapshot
+                if entry := entries[split.file.age].get(split.file.path):
+                    size = await run_in_daemon_thread(files.measure_split, name, replace(split, file=entry))
+                self._machine.set_split_sizes({index: size})
                 self._wakeup.set()
 
-    def _start_machine(self, retrain: RetrainInput, resume: ResumeState, survey: Survey) -> None:
+    def _start_machine(self, retrain: RetrainInput, resume: ResumeState, listing: WindowListing) -> None:
         self._machine = RetrainMachine(
             retrain.spec,
             self._config.timing,
             retrain_id=self.record.id,
-            snapshots=survey.snapshots,
-            shards=survey.shards,
-            site_files=survey.site_files,
-            listing_digests=survey.listing_digests,
+            **convert_listing(listing),
             epoch=self._term.epoch,
             now=time.monotonic(),
             age_seconds=max(0.0, time.time() - self.record.submitted_at),

@@ -5,7 +5,9 @@ from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import groupby
 
-from detnewton.data.encoding_advice import explain_error
+from msgspec.structs import replace
+
+from detnewton.data.feature_names import find_feature_names
 from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.listing import (
     DataLocation,
@@ -14,7 +16,6 @@ from detnewton.data.listing import (
     list_snapshot_files,
     measure_row_group,
 )
-from detnewton.data.loading import read_feature_names
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
@@ -22,8 +23,6 @@ from detnewton.formats.splits import FileEntry
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.retrain.messages import WorkerIdentity
 
-_COMPARED_SCHEMA_COUNT = 3
-_MAX_SCHEMA_ATTEMPT_COUNT = 64
 _LISTING_THREAD_COUNT = 8
 
 
@@ -77,7 +76,8 @@ class Storage:
             try:
                 # The marker is read first, so that a listing with the marker has every file.
                 is_marked = has_marker(self.location, snapshots[age], self.marker, site=site)
-                return is_marked, list_snapshot_files(self.location, snapshots[age], age, site=site, shard=shard)
+                files = list_snapshot_files(self.location, snapshots[age], site=site, shard=shard)
+                return is_marked, {replace(entry, age=age, version="", site=""): file for entry, file in files.items()}
             except DetnewtonError as error:
                 return False, error
 
@@ -90,7 +90,10 @@ class Storage:
             else:
                 listing.files |= result
         newest = {entry: file for entry, file in listing.files.items() if entry.age == 0}
-        _find_feature_names(listing, list(newest.values()), settings)
+        try:
+            listing.feature_names = find_feature_names(list(newest.values()), settings)
+        except DetnewtonError as error:
+            listing.schema_error = error
         if shard is None and (splittable := [file for entry, file in newest.items() if entry.is_splittable]):
             listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
         listing.is_expected = compute_listing_digest(listing.files) == expected_digest
@@ -104,30 +107,3 @@ class Storage:
 def _compute_cached_fingerprint(files: tuple[DataFile, ...]) -> str:
     """A window is listed repeatedly while files may be missing."""
     return compute_fingerprint(list(files))
-
-
-def _find_feature_names(listing: Listing, files: list[DataFile], settings: DataSettings) -> None:
-    """Take the columns of most of a few files, so that one file with other columns does not invalidate the rest.
-
-    The first file gives their order if it has them. The columns of an empty file need not match the others'.
-    """
-    errors, schemas = [], []
-    for file in files[:1] + sorted(files[1:], key=lambda file: -file.size):
-        try:
-            names, has_rows = read_feature_names(file, settings)
-        except DetnewtonError as error:
-            errors.append((error, file))
-        else:
-            listing.feature_names = listing.feature_names or names
-            schemas += [(names, file.size)] * has_rows
-        if len(schemas) == _COMPARED_SCHEMA_COUNT or len(errors) == _MAX_SCHEMA_ATTEMPT_COUNT:
-            break
-
-    def count_votes(names: list[str]) -> tuple[int, int]:
-        sizes = [size for other_names, size in schemas if set(other_names) == set(names)]
-        return len(sizes), sum(sizes)
-
-    listing.feature_names = max((names for names, _ in schemas), key=count_votes, default=listing.feature_names)
-    if errors and not listing.feature_names:
-        cause, file = errors[0]
-        listing.schema_error = explain_error(cause, file, settings) if isinstance(cause, InputError) else cause
