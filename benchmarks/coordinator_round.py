@@ -40,7 +40,8 @@ from detnewton.nodes.transport.uplink import Uplink
 from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import PROGRESS_INTERVAL_SECONDS, Inventory, Submission, WorkerProgress
+from detnewton.retrain.messages import Submission
+from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Inventory, WorkerProgress
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session

@@ -35,16 +35,8 @@ from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.transport.uplink import Uplink
 from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
-from detnewton.retrain.messages import (
-    PROGRESS_INTERVAL_SECONDS,
-    Allocation,
-    Assignment,
-    Inventory,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    WorkerProgress,
-)
+from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission
+from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Allocation, Inventory, WorkerProgress
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session

@@ -23,7 +23,7 @@ import pyarrow.parquet as pq
 
 from detnewton.data import direct_io, pipeline
 from detnewton.data.cache import ColumnKey
-from detnewton.data.listing import DataLocation, list_files
+from detnewton.data.listing import DataLocation, list_snapshot_files
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
@@ -111,7 +111,7 @@ class Bench:
     def __init__(self, directory, arguments, memory_limit=2**50):
         warm_up_kernels()
         self.arguments = arguments
-        self.files = list_files(DataLocation(str(directory.parent)), [directory.name])
+        self.files = list_snapshot_files(DataLocation(str(directory.parent)), directory.name)
         self.pipeline = pipeline.SplitPipeline(memory_limit, arguments.threads, lambda: None)
         self.numbers = itertools.count(1)
 

@@ -10,7 +10,7 @@ from numpy.testing import assert_array_equal
 
 from detnewton.data import direct_io
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.listing import DataLocation, list_files, measure_split
+from detnewton.data.listing import DataLocation, list_snapshot_files, measure_split
 from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
@@ -33,7 +33,7 @@ def test_parts_partition_the_rows_and_hold_out_the_same_ones(tmp_path, row_count
     directory = write_rows(tmp_path / "hour", row_count, group_size)
     settings = DataSettings(weight="w", holdout_fraction=0.2)
     whole, parts = (load_shard(directory, settings=settings, part_count=count) for count in (1, part_count))
-    [(entry, file)] = list_files(DataLocation(str(tmp_path)), ["hour"]).items()
+    [(entry, file)] = list_snapshot_files(DataLocation(str(tmp_path)), "hour").items()
 
     assert_array_equal(parts.features[:, 0], np.arange(row_count))
     assert_array_equal(parts.get_column("weights"), whole.get_column("weights"))
@@ -84,7 +84,7 @@ def test_content_hash_depends_only_on_the_values(tmp_path):
 
 def test_file_that_changes_during_its_load_is_unavailable(tmp_path):
     write_rows(tmp_path / "hour", 10)
-    [(entry, file)] = list_files(DataLocation(str(tmp_path)), ["hour"]).items()
+    [(entry, file)] = list_snapshot_files(DataLocation(str(tmp_path)), "hour").items()
     reader = SplitReader(SplitSource(Split(entry), (file,), "hour", 0, False), DataSettings(), ["flag", "index", "w"])
     os.utime(file.path, (0, 0))
     with pytest.raises(DataUnavailableError, match="changed while it was being read"):
@@ -94,7 +94,7 @@ def test_file_that_changes_during_its_load_is_unavailable(tmp_path):
 def test_size_is_known_as_far_as_the_file_can_be_read(tmp_path):
     write_rows(tmp_path / "hour", 2, w=[1, -1])
     (tmp_path / "hour" / "truncated.parquet").write_bytes(b"PAR1")
-    files = list_files(DataLocation(str(tmp_path)), ["hour"])
+    files = list_snapshot_files(DataLocation(str(tmp_path)), "hour")
     sizes = [measure_split(file, Split(entry), DataSettings(weight="w")) for entry, file in files.items()]
     assert sizes == [SplitSize(2, None), SplitSize(None, None)]
 

@@ -7,7 +7,8 @@ from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.objective.profile import SplitProfile
 from detnewton.retrain.instructions import Allocate
 from detnewton.retrain.machine import RetrainMachine
-from detnewton.retrain.messages import Inventory, SplitFailure, WorkerIdentity, WorkerProgress
+from detnewton.retrain.messages import WorkerIdentity
+from detnewton.scheduler.messages import Inventory, SplitFailure, WorkerProgress
 
 FILES = [FileEntry(0, f"s{index:02d}", f"s{index:02d}.csv", 1000, False) for index in range(20)]
 SHARDS = [file.shard for file in FILES]

@@ -24,15 +24,8 @@ from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
-from detnewton.retrain.messages import (
-    Allocation,
-    Assignment,
-    Inventory,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    WorkerProgress,
-)
+from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission
+from detnewton.scheduler.messages import Allocation, Inventory, WorkerProgress
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session

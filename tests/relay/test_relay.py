@@ -7,7 +7,8 @@ import numpy as np
 import pytest
 
 from detnewton.formats.settings import Curvature
-from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerProgress
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission
+from detnewton.scheduler.messages import Inventory, WorkerProgress
 from detnewton.retrain.replay import verify_record
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader

@@ -11,18 +11,8 @@ from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.numerics.split_rows import build_split_rows
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import (
-    PROGRESS_INTERVAL_SECONDS,
-    Allocation,
-    Assignment,
-    Inventory,
-    Rejection,
-    RejectionReason,
-    SplitFailure,
-    Submission,
-    WorkerIdentity,
-    WorkerProgress,
-)
+from detnewton.retrain.messages import Assignment, Rejection, RejectionReason, Submission, WorkerIdentity
+from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Allocation, Inventory, SplitFailure, WorkerProgress
 
 FULL_SHARE_BYTES = 4_000_000_000
 """2.5M rows of 400 features. The times below were measured for that share on 2 vCPUs."""

@@ -6,7 +6,7 @@ import pytest
 
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.splits import SplitSize
-from detnewton.retrain.messages import SplitFailure
+from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures
 from tests.retrain.simulation import Faults, Simulation

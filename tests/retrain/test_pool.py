@@ -9,7 +9,8 @@ import pytest
 from detnewton.formats.reports import MoveCause, RetrainState, WorkerState
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.retrain.instructions import Allocate
-from detnewton.retrain.messages import RejectionReason, SplitFailure
+from detnewton.retrain.messages import RejectionReason
+from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, create_pool, generate_large_hour
 from tests.retrain.faults import (
     DELAY_SECONDS,

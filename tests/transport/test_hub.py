@@ -9,7 +9,8 @@ from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.optimizer.task import count_hessian_values
-from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerIdentity, WorkerProgress
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerIdentity
+from detnewton.scheduler.messages import Inventory, WorkerProgress
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async

@@ -2,7 +2,8 @@
 
 import pytest
 
-from detnewton.retrain.messages import RejectionReason, WorkerProgress
+from detnewton.retrain.messages import RejectionReason
+from detnewton.scheduler.messages import WorkerProgress
 from tests.network_faults.harness import build_allocation, build_assignment
 from tests.support.waiting import wait_until_async
 

@@ -7,7 +7,8 @@ from aiohttp import web
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
-from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerIdentity, WorkerProgress
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerIdentity
+from detnewton.scheduler.messages import WorkerProgress
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
 from detnewton.security.tls import create_server_context

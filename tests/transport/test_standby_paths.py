@@ -5,7 +5,8 @@ from types import SimpleNamespace
 import pytest
 
 from detnewton.formats.codec import compute_digest
-from detnewton.retrain.messages import Acknowledgement, Inventory, Rejection, RejectionReason, Submission
+from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason, Submission
+from detnewton.scheduler.messages import Inventory
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.waiting import wait_until_async

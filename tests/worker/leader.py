@@ -11,16 +11,8 @@ from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.optimizer.task import RoundTask, Term
-from detnewton.retrain.messages import (
-    Allocation,
-    Assignment,
-    Inventory,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    WorkerMessage,
-    WorkerProgress,
-)
+from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission, WorkerMessage
+from detnewton.scheduler.messages import Allocation, Inventory, WorkerProgress
 from tests.support.waiting import wait_until_async
 
 

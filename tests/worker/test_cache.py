@@ -10,7 +10,7 @@ import pytest
 from detnewton.data.cache import SplitCache
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.retrain.messages import WorkerProgress
+from detnewton.scheduler.messages import WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 

@@ -13,7 +13,8 @@ from detnewton.data.listing import DataLocation, compute_listing_digest, list_sn
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
-from detnewton.retrain.messages import Inventory, Rejection, RejectionReason, Submission, WorkerProgress
+from detnewton.retrain.messages import Rejection, RejectionReason, Submission
+from detnewton.scheduler.messages import Inventory, WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 

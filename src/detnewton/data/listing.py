@@ -45,6 +45,10 @@ class DataLocation:
     site_partition: str | None = None
     """A partition key: a site reads only the files whose path has the component `KEY=SITE`."""
 
+    @property
+    def is_local(self) -> bool:
+        return not any("://" in root for root in (self.root or "", *self.site_roots.values()))
+
     def get_snapshot_uris(self, snapshot: str, site: str | None = None) -> dict[str, str]:
         """Return the snapshot's directories for `site`, or for all sites, by the prefix of their entries."""
         if not self.site_roots:

@@ -170,6 +170,16 @@ class SplitPipeline:
             self._start_loads()
             return True
 
+    def shrink_scan(self, scan: Scan, index: int) -> bool:
+        """Remove a split, and return True, unless the scan is complete or has taken one of its chunks."""
+        with self._condition:
+            if (split := self._splits.get(index)) and split.scan is scan:
+                if split.taken_chunks:
+                    return False
+                scan.remove_split(split)
+                self._condition.notify_all()
+            return not scan.is_complete
+
     def stop_scan(self, scan: Scan) -> None:
         with self._condition:
             scan.is_aborted, scan.is_evaluating, scan.last_chunk = not scan.is_complete, False, None

@@ -76,3 +76,18 @@ class ProfileSum:
             for name in column_names
         )
         return Encoding(columns=tuple(columns), allows_missing=allows_missing)
+
+
+def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
+    """Return the profile of a split from those of its files."""
+    total = ProfileSum()
+    for profile in profiles:
+        total.add_profile(profile)
+    row_count, weight_sum = (
+        sum(p.size.row_count or 0 for p in profiles),
+        sum(p.size.weight_sum or 0.0 for p in profiles),
+    )
+    counts = {name: truncate_counts(c, MAX_PROFILED_CATEGORY_COUNT) for name, c in total._category_counts.items()}
+    return SplitProfile(
+        size=SplitSize(row_count, weight_sum), category_counts=counts, missing_columns=sorted(total._missing_columns)
+    )

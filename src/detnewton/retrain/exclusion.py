@@ -153,7 +153,7 @@ class ExclusionPolicy:
         return minimum < 1 and coverage.compute_attainable_share(self._expand_mask(is_lost)) >= minimum
 
     def _find_minor_splits(self, is_lost: np.ndarray, coverage: Coverage) -> np.ndarray:
-        """Return those of `is_lost` that are, in all, a minor share of their snapshot in each site that may have them."""
+        """Return those of `is_lost` that are, in all, a minor share of their snapshot in each possible site."""
         table, is_minor = self._table, is_lost.copy()
         unlisted = [worker for worker in self._scheduler.workers.values() if worker.inventory is None]
         groups = defaultdict(list)

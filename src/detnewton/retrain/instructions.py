@@ -29,7 +29,7 @@ class Reply(msgspec.Struct, frozen=True):
 
 
 class Measure(msgspec.Struct, frozen=True):
-    """Read the sizes of splits that no worker has loaded. Pass a result for each, known or not, to `set_split_sizes`."""
+    """Read the sizes of splits that no worker has loaded. Pass each result, known or not, to `set_split_sizes`."""
 
     splits: dict[int, tuple[str, Split]]
     """By key, with their snapshots."""
@@ -37,6 +37,9 @@ class Measure(msgspec.Struct, frozen=True):
 
 class CloseRound(msgspec.Struct, frozen=True):
     """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
+
+    has_new_rows: bool
+    """It is the first to count one of its splits, whose file may have changed before it was read."""
 
 
 class Finish(msgspec.Struct, frozen=True):

@@ -107,6 +107,7 @@ class RetrainMachine:
         self._built: tuple[Commit, Parent] | None = None
         self._final_commit: Commit | None = None
         self._is_over = False
+        self._counted: tuple[str, int] | None = None
         self._measured_sizes: dict[int, SplitSize] = {}
         self._step_time = self._check_time = -math.inf
 
@@ -306,7 +307,7 @@ class RetrainMachine:
     def _check_renewal(self, supervisor: Supervisor, final_commit: Commit, now: float) -> None:
         """A renewal has no backups, and is abandoned if it lacks the coverage."""
         assert self._round is not None and final_commit.outcome is not None
-        assessment = supervisor.assess_request(now)
+        supervisor.assess_request(now)
         is_timed_out = now >= self.members.reporter.round_start_time + _RENEWAL_SECONDS
         if supervisor.quorum_time < math.inf:
             if is_timed_out or not supervisor.scheduler.has_punctual_work():
@@ -326,7 +327,9 @@ class RetrainMachine:
             has_shared_files=supervisor.scheduler.readers.has_shared_files,
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
-        self._instructions.append(CloseRound())
+        counted = supervisor.layout_id, len(supervisor.counted_splits)
+        self._instructions.append(CloseRound(has_new_rows=counted != self._counted))
+        self._counted = None if self._closed.inputs.absent_splits else counted
 
     def _send_allocations(self) -> None:
         if (supervisor := self.members.supervisor) is None or supervisor.collector is None:

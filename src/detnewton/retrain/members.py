@@ -12,6 +12,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerIdentity,
     WorkerMessage,
+    list_senders,
     reject_contribution,
 )
 from detnewton.retrain.profiling import ProfileRound
@@ -53,8 +54,7 @@ class Members:
             worker.is_connected = False
 
     def handle_message(self, message: WorkerMessage, now: float) -> None:
-        names = [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
-        for name in self.workers.keys() & names:
+        for name in filter(self.workers.__contains__, list_senders(message)):
             self.workers[name].record_contact(now)
         if isinstance(message, Submission):
             self._handle_submission(message, now)

@@ -144,5 +144,9 @@ class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 WorkerMessage = Inventory | WorkerProgress | Submission
 
 
+def list_senders(message: WorkerMessage) -> list[str]:
+    return [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
+
+
 def reject_contribution(contribution: Contribution, tag: RoundTag, reason: RejectionReason) -> Rejection:
     return Rejection(reason=reason, worker=contribution.worker, tag=tag, part_number=contribution.part_number)

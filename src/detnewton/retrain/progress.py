@@ -132,9 +132,9 @@ def _explain_delay(supervisor: Supervisor, statuses: np.ndarray) -> list[str]:
     masks = {text: table.find_shards(statuses == status) for status, text in _STATUS_TEXTS.items()}
     masks["have an unknown size and no upper bound"] = supervisor.get_coverage().find_unbounded_shards()
     return [
-        f"{table.name_counts[mask].sum()} shards {text} ({list_names(table.list_shard_names(mask, _LISTED_ITEM_COUNT))})"
+        f"{table.name_counts[mask].sum()} shards {text} ({list_names(names)})"
         for text, mask in masks.items()
-        if mask.any()
+        if (names := table.list_shard_names(mask, _LISTED_ITEM_COUNT))
     ]
 
 

@@ -98,8 +98,8 @@ def _verify_table(spec: RetrainSpec, table: SplitTable) -> None:
     _require(table.settings == spec.settings, "P3: the checkpoint's settings are not the retrain's")
     entries = {entry.shard: entry for entry in spec.manifest if not entry.is_upper_bound}
     for shard in (shard for shard, age in zip(table.shards, table.ages, strict=True) if age == 0):
-        if found := [entries.pop(name) for name in shard.names if name in entries]:
-            size = SplitSize(sum(entry.row_count for entry in found), math.fsum(entry.weight_sum for entry in found))
+        if items := [entries.pop(name) for name in shard.names if name in entries]:
+            size = SplitSize(sum(entry.row_count for entry in items), math.fsum(entry.weight_sum for entry in items))
             _require(shard.size == size, f"P3: the size of shard {shard.shard!r} is not the manifest's")
     _require(not entries, f"P3: the split table lacks shard {next(iter(entries), '')!r} of the manifest")
     parts: dict[tuple[int, str], list[tuple[int, int]]] = {}

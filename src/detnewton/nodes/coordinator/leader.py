@@ -13,6 +13,7 @@ from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
+from detnewton.nodes.coordinator.driver import MachineDriver
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers, read_expected_workers
 from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
 from detnewton.nodes.coordinator.records import RetrainRecord
@@ -24,7 +25,16 @@ from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.observability.metrics import CoordinatorMetrics
-from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerMessage, reject_contribution
+from detnewton.retrain.instructions import Commit
+from detnewton.retrain.messages import (
+    Rejection,
+    RejectionReason,
+    Submission,
+    WorkerMessage,
+    list_senders,
+    reject_contribution,
+)
+from detnewton.scheduler.planning import Planner
 from detnewton.security.tokens import TokenVerifier
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
@@ -74,25 +84,27 @@ class Leader:
         self._history = history
         self._metrics = metrics
         self._runner: RetrainRunner | None = None
+        self._driver: MachineDriver | None = None
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self.expected_workers:
             self.expected_workers.record_response(worker.identity.name)
-        if self._runner:
-            self._runner.apply_event(lambda machine, now: machine.connect_worker(worker.identity, now))
+        if self._driver:
+            self._driver.add_event(lambda members, now: members.connect_worker(worker.identity, now))
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
             self.expected_workers.record_disconnect(worker)
-        if self._runner:
-            self._runner.apply_event(lambda machine, now: machine.disconnect_worker(worker.identity.name, now))
+        if self._driver:
+            self._driver.add_event(lambda members, _: members.disconnect_worker(worker.identity.name))
 
     def handle_message(self, message: WorkerMessage) -> Iterable[Rejection]:
         rejections: list[Rejection] = []
-        if self.expected_workers and not isinstance(message, Submission):  # A report precedes each submission.
-            self.expected_workers.record_response(message.worker)
-        if self._runner:
-            rejections = self._runner.apply_event(lambda machine, now: machine.handle_message(message, now)) or []
+        if self.expected_workers:
+            for worker in list_senders(message):
+                self.expected_workers.record_response(worker)
+        if self._driver:
+            self._driver.add_event(lambda members, now: members.handle_message(message, now))
         elif isinstance(message, Submission):
             reason = RejectionReason.WRONG_RETRAIN if self.term else RejectionReason.NOT_LEADER
             rejections = [reject_contribution(entry, message.tag, reason) for entry in message.contributions]
@@ -169,21 +181,23 @@ class Leader:
         raise TermEndedError(self._history.problem)
 
     async def _run_queue(self, term: LeaderTerm) -> None:
+        """A retrain starts before its submission is saved. Its first commit follows that under the queue's lock."""
+        planner, term.on_listed = Planner(), lambda _: term.changes.notify_waiters()
         while True:
             changed = term.changes.get_next_change()
-            async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
-                record, snapshot = queue.get_active(), queue.control.schedule.preloaded_snapshot
+            record, snapshot = term.queue.get_active(), term.queue.control.schedule.preloaded_snapshot
             if record is not None:
-                await self._run_retrain(term, record)
+                await self._run_retrain(term, record, planner)
                 continue
             self._clear_commit_problem()
             self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
             await changed.wait()
 
-    async def _run_retrain(self, term: LeaderTerm, record: RetrainRecord) -> None:
+    async def _run_retrain(self, term: LeaderTerm, record: RetrainRecord, planner: Planner) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
         try:
-            self._runner = RetrainRunner(term, self._config, record, self.hub, self._clear_commit_problem)
+            self._driver = MachineDriver(self.hub, planner, self._config.timing, self._metrics.record_rejection)
+            self._runner = RetrainRunner(term, self._config, record, self._driver, self._handle_commit)
             await self._runner.run()
         except UNAVAILABLE_ERRORS:
             raise
@@ -192,8 +206,14 @@ class Leader:
         finally:
             if self._runner and self.expected_workers:
                 self.expected_workers.record_retrain_end(self._runner.get_progress())
-            self._runner = None
+            self._runner = self._driver = None
             self.hub.set_assignment(None)
+
+    def _handle_commit(self, commit: Commit) -> None:
+        """The reference that a retrain leaves goes out at once, so that the next one need not wait for it."""
+        self._clear_commit_problem()
+        if commit.model.converged and (digest := commit.reference_digest) and digest in commit.blobs:
+            self.hub.set_reference(digest, commit.blobs[digest])
 
     def _clear_commit_problem(self) -> None:
         self._commit_problem = ""

@@ -9,7 +9,7 @@ import numpy as np
 from detnewton.formats.codec import decode_value
 from detnewton.nodes.transport.frames import compute_contribution_limit
 from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
-from detnewton.retrain.messages import Rejection, RejectionReason, RoundRequest, RoundTag, Submission
+from detnewton.retrain.messages import Part, Rejection, RejectionReason, RoundRequest, RoundTag, Submission
 
 _BATCH_BYTES = 112 << 10
 """A batch without Hessians is sent at this size, so that the leader handles it while the next one fills."""
@@ -22,18 +22,13 @@ _RESUBMISSION_DELAY_SECONDS = 0.01
 """Time for the other rejections of the same sum to arrive."""
 _MAX_HESSIAN_MAGNITUDE = 1e140
 """Keeps any sum below the magnitude that the leader refuses."""
-_ALREADY_COUNTED_REASONS = (RejectionReason.DUPLICATE_SHARD, RejectionReason.DUPLICATE_WORKER)
-
-SplitSet = frozenset[int]
-"""The split indices of an allocation. A worker and its standby have equal sets."""
 
 
 class WorkerAnswer(NamedTuple):
     contribution: Contribution
     hessian: np.ndarray | None
     site: str
-    splits: SplitSet | None
-    """None unless the contribution names the worker's newest allocation."""
+    part: Part
 
 
 def combine_answers(tag: RoundTag, answers: list[WorkerAnswer]) -> Submission:
@@ -45,23 +40,24 @@ def combine_answers(tag: RoundTag, answers: list[WorkerAnswer]) -> Submission:
         total = np.zeros(len(hessians[0]))
         for hessian in hessians:
             total += hessian
-    return Submission(tag=tag, contributions=[answer.contribution for answer in answers], hessian=total)
+    return Submission(
+        tag=tag, contributions=[a.contribution for a in answers], parts=[a.part for a in answers], hessian=total
+    )
 
 
 class _Batch:
     """The answers that will form one submission, and the workers whose answers could still join them."""
 
     def __init__(self, *, is_sum: bool, start_time: float) -> None:
-        self.answers: dict[SplitSet | str | None, WorkerAnswer] = {}
-        self.awaited_workers: dict[SplitSet, set[str]] = {}
+        self.answers: list[WorkerAnswer] = []
+        self.awaited_workers: set[str] = set()
         self._is_sum = is_sum
         self._start_time = self._earliest_flush_time = start_time
         self._quiet_deadline = self._delay_deadline = math.inf
         self._byte_count = 0
 
     def add_answer(self, answer: WorkerAnswer, now: float) -> None:
-        """In a sum, `answer` replaces one for the same splits."""
-        self.answers[answer.splits if self._is_sum else answer.contribution.worker] = answer
+        self.answers.append(answer)
         self._byte_count += _count_bytes(answer.contribution)
         quiet_seconds = delay_seconds = _BATCH_DELAY_SECONDS
         if self._is_sum:
@@ -83,7 +79,7 @@ class _Batch:
         return min(self._quiet_deadline, self._delay_deadline)
 
     def take_answers(self) -> list[WorkerAnswer]:
-        answers, self.answers = list(self.answers.values()), {}
+        answers, self.answers = self.answers, []
         self._byte_count, self._delay_deadline = 0, math.inf
         return answers
 
@@ -91,71 +87,49 @@ class _Batch:
 class RoundAggregator:
     """Keeps every Hessian until the round ends, so that a rejected sum can be formed again without some workers.
 
-    The leader alone decides what counts. An answer that it will probably reject, because it is repeated or names an
-    old allocation, is forwarded alone, so that it invalidates no sum.
+    The leader alone decides what counts. Only the first part that a worker sends here enters a sum.
     """
 
     def __init__(self, request: RoundRequest, now: float) -> None:
         self.tag = request.tag
-        self._task = decode_value(request.task, RoundTask)
+        self._task = decode_value(request.task, RoundTask) if request.task else None
         self._dimension = request.dimension
         self._start_time = now
         self._plain_batch = _Batch(is_sum=False, start_time=now)
         self._sums: dict[str, _Batch] = defaultdict(lambda: _Batch(is_sum=True, start_time=now))
         self._single_answers: list[WorkerAnswer] = []
-        self._awaited: dict[str, tuple[_Batch, SplitSet]] = {}
-        self._answered_splits: set[SplitSet] = set()
-        self._summable_answers: dict[str, WorkerAnswer] = {}
-        # In order of arrival. Only the first is in a sum; the others are its standbys.
-        self._candidates: dict[SplitSet, list[WorkerAnswer]] = {}
+        self._answered_workers: set[str] = set()
+        self._summed_answers: dict[tuple[str, int | None], WorkerAnswer] = {}
 
-    def set_awaited_splits(self, worker: str, site: str, splits: SplitSet) -> None:
-        """Let batches wait for `worker`, unless `splits` is empty or answered."""
-        if previous := self._awaited.pop(worker, None):
-            batch, previous_splits = previous
-            batch.awaited_workers[previous_splits].remove(worker)
-            if not batch.awaited_workers[previous_splits]:
-                del batch.awaited_workers[previous_splits]
-        if splits and splits not in self._answered_splits and worker not in self._summable_answers:
-            batch = self._sums[site] if self._task.expects_hessian(worker) else self._plain_batch
-            batch.awaited_workers.setdefault(splits, set()).add(worker)
-            self._awaited[worker] = (batch, splits)
+    def set_awaited(self, worker: str, site: str, is_awaited: bool) -> None:
+        """Let batches wait for `worker`, until it has answered."""
+        batch = self._sums[site] if self._task and self._task.expects_hessian(worker) else self._plain_batch
+        if is_awaited and worker not in self._answered_workers:
+            batch.awaited_workers.add(worker)
+        else:
+            batch.awaited_workers.discard(worker)
 
     def add_answer(self, answer: WorkerAnswer, now: float) -> RejectionReason | None:
         """Accept `answer` for forwarding, or return the reason why not."""
         if reason := self._validate_answer(answer):
             return reason
-        worker, splits = answer.contribution.worker, answer.splits
-        if awaited := self._awaited.get(worker):
-            for peer in list(awaited[0].awaited_workers[awaited[1]]) if splits else [worker]:
-                self.set_awaited_splits(peer, answer.site, frozenset())
-        if splits:
-            self._answered_splits.add(splits)
-        if answer.hessian is None and worker not in self._plain_batch.answers:
+        contribution, worker = answer.contribution, answer.contribution.worker
+        if answer.hessian is None and not answer.part.profiles:
             self._plain_batch.add_answer(answer, now)
-        elif answer.hessian is None or not splits or worker in self._summable_answers:
-            self._single_answers.append(answer)
+        elif worker in self._sums[answer.site].awaited_workers and not contribution.is_supplement:
+            self._summed_answers[worker, contribution.part_number] = answer
+            self._sums[answer.site].add_answer(answer, now)
         else:
-            self._summable_answers[worker] = answer
-            candidates = self._candidates.setdefault(splits, [])
-            candidates.append(answer)
-            if len(candidates) == 1:
-                self._sums[answer.site].add_answer(answer, now)
+            self._single_answers.append(answer)
+        self._answered_workers.add(worker)
+        self.set_awaited(worker, answer.site, False)
         return None
 
     def handle_rejection(self, rejection: Rejection, now: float) -> None:
-        """Forward again an answer that was rejected only for its sum, or else its standby's."""
-        answer = self._summable_answers.get(rejection.worker)
-        if answer is None:
-            return
-        assert answer.splits is not None
-        candidates = self._candidates[answer.splits]
-        if rejection.reason is RejectionReason.OVERLAPPING_SUM:
+        """Forward again an answer that was rejected only for its sum."""
+        answer = self._summed_answers.get((rejection.worker, rejection.part_number))
+        if answer is not None and rejection.reason is RejectionReason.OVERLAPPING_SUM:
             self._sums[answer.site].resubmit_answer(answer, now)
-        elif rejection.reason not in _ALREADY_COUNTED_REASONS and candidates and candidates[0] is answer:
-            del candidates[0]
-            if candidates:
-                self._sums[candidates[0].site].resubmit_answer(candidates[0], now)
 
     def get_flush_time(self) -> float:
         """Return when `take_due_groups` has a result, or infinity if nothing is pending."""

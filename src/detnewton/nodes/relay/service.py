@@ -11,7 +11,7 @@ import msgspec
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import RoundAggregator, SplitSet, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
 from detnewton.nodes.transport.frames import PathMessage, Preload, WorkerLeft
@@ -20,16 +20,14 @@ from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import (
     Acknowledgement,
-    Allocation,
     Assignment,
-    Inventory,
     Rejection,
     RejectionReason,
     RoundRequest,
     Submission,
     WorkerMessage,
-    WorkerProgress,
 )
+from detnewton.scheduler.messages import Allocation, Inventory, Role, WorkerProgress
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -48,7 +46,7 @@ _URGENT_DELAY_SECONDS = 0.005
 class _WorkerState:
     site: str
     allocation_number: int | None = None
-    splits: SplitSet = frozenset()
+    has_primaries: bool = False
 
 
 class Relay:
@@ -116,9 +114,10 @@ class Relay:
     def handle_allocation(self, allocation: Allocation) -> None:
         state = self._workers.get(allocation.worker)
         if state is not None and state.allocation_number != allocation.number:
-            state.allocation_number, state.splits = allocation.number, frozenset(allocation.splits)
+            state.allocation_number = allocation.number
+            state.has_primaries = any(task.role is not Role.BACKUP for task in allocation.tasks)
             self.hub.send_allocation(allocation)
-            self._update_awaited_splits(allocation.worker, state)
+            self._update_awaited(allocation.worker, state)
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
         self._replace_aggregator(request)
@@ -154,14 +153,14 @@ class Relay:
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         name = worker.identity.name
         self.hub.discard_allocation(name)  # The leader sends the newest one when the worker returns.
-        self._update_awaited_splits(name, _WorkerState(self._workers.pop(name).site))
+        self._update_awaited(name, _WorkerState(self._workers.pop(name).site))
         self._send_reports()
         self._send_to_replicas(encode_value(WorkerLeft(name)))
 
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
-        is_urgent = isinstance(message, Inventory) or bool(message.failures or message.profiles)
+        is_urgent = isinstance(message, Inventory) or bool(message.failures)
         delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
         self._reports.append(message)
         self._report_deadline = min(self._report_deadline, time.monotonic() + delay_seconds)
@@ -179,9 +178,7 @@ class Relay:
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
-            state = self._workers[worker]
-            splits = state.splits if contribution.part_number == state.allocation_number else None
-            answer = WorkerAnswer(contribution, submission.hessian, state.site, splits)
+            answer = WorkerAnswer(contribution, submission.hessian, self._workers[worker].site, submission.parts[0])
             reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:
@@ -189,15 +186,15 @@ class Relay:
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
         return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
 
-    def _update_awaited_splits(self, worker: str, state: _WorkerState) -> None:
+    def _update_awaited(self, worker: str, state: _WorkerState) -> None:
         if self._aggregator is not None:
-            self._aggregator.set_awaited_splits(worker, state.site, state.splits)
+            self._aggregator.set_awaited(worker, state.site, state.has_primaries and self.hub.is_subscribed(worker))
             self._schedule_flush()
 
     def _replace_aggregator(self, request: RoundRequest | None) -> None:
         self._aggregator = None if request is None else RoundAggregator(request, time.monotonic())
         for worker, state in self._workers.items():
-            self._update_awaited_splits(worker, state)
+            self._update_awaited(worker, state)
 
     def _schedule_flush(self) -> None:
         """Flush now if anything is due. A timer that is set too early stays, and is set again when it fires."""
@@ -214,7 +211,7 @@ class Relay:
 
     def _flush_due_messages(self) -> None:
         self._flush_time = math.inf
-        self._send_reports()  # A split is reported before the first contribution that covers it.
+        self._send_reports()
         if (aggregator := self._aggregator) is not None:
             for answers in aggregator.take_due_groups(time.monotonic()):
                 if len(answers) > 1 and answers[0].hessian is not None:

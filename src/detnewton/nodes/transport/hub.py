@@ -38,7 +38,6 @@ from detnewton.nodes.transport.references import MAX_REFERENCE_COUNT, ReferenceC
 from detnewton.nodes.transport.registry import ConnectedWorker, Connection, Registry
 from detnewton.retrain.messages import (
     Acknowledgement,
-    Allocation,
     Assignment,
     Rejection,
     RejectionReason,
@@ -48,6 +47,7 @@ from detnewton.retrain.messages import (
     WorkerMessage,
     reject_contribution,
 )
+from detnewton.scheduler.messages import Allocation
 from detnewton.security.http import build_unauthorized_error, get_bearer_token
 from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, RelayClaims, TokenVerifier, WorkerClaims
 
@@ -456,5 +456,8 @@ class Hub:
         """Pass on the authorized contributions, unless a Hessian sum ties them to the others."""
         authorized = [item for item in submission.contributions if item.worker in connection.authorized_workers]
         if submission.hessian is None:
-            return self._listener.handle_message(msgspec.structs.replace(submission, contributions=authorized))
+            pairs = zip(submission.contributions, submission.parts, strict=True)
+            parts = [part for item, part in pairs if item.worker in connection.authorized_workers]
+            submission = msgspec.structs.replace(submission, contributions=authorized, parts=parts)
+            return self._listener.handle_message(submission)
         return [reject_contribution(item, submission.tag, RejectionReason.OVERLAPPING_SUM) for item in authorized]

@@ -5,11 +5,14 @@ import contextlib
 import gc
 import resource
 import signal
+import sys
 from collections.abc import Coroutine
 from typing import Any
 
 import uvloop
 
+_SWITCH_INTERVAL_SECONDS = 0.001
+"""After each system call, the event loop waits this long for a thread that computes in Python."""
 _GC_THRESHOLD = 20_000
 """Above the number of objects that a round keeps alive on a hub. The default of 700 traverses them many times."""
 
@@ -24,6 +27,7 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     gc.freeze()
     gc.set_threshold(_GC_THRESHOLD)
     uvloop.run(run_cancellable())

@@ -31,7 +31,8 @@ from detnewton.nodes.transport.frames import (
     needs_reference,
 )
 from detnewton.nodes.transport.references import ReferenceCache
-from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.scheduler.messages import Allocation
 
 logger = logging.getLogger(__name__)
 

@@ -2,7 +2,7 @@
 
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.splits import MAX_ERROR_LENGTH, SplitSize
-from detnewton.retrain.messages import SplitFailure
+from detnewton.scheduler.messages import SplitFailure
 
 
 def describe_error(error: Exception) -> str:

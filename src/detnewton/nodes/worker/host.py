@@ -1,158 +1,218 @@
-"""What a worker keeps across assignments: its splits, its listing and its last answer."""
+"""The engine of a real worker: loads splits through the pipeline, and evaluates each part in a thread."""
 
 import itertools
 import logging
 import threading
+import time
 import traceback
-from dataclasses import dataclass
+from collections.abc import Callable
+from contextlib import suppress
+from functools import lru_cache
 
-import msgspec
-import numpy as np
-
-from detnewton.concurrency.tasks import run_in_daemon_thread
-from detnewton.data.cache import ColumnKey, get_file_key
-from detnewton.data.errors import DataUnavailableError
-from detnewton.data.pipeline import ScanAbortedError, SplitSource
+from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
+from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
-from detnewton.formats.settings import DataSettings, compute_decay
-from detnewton.formats.splits import FileEntry, Split
-from detnewton.nodes.transport.frames import Preload
-from detnewton.nodes.worker.inventory import Listing, Storage
-from detnewton.nodes.worker.profiler import ProfileCache
-from detnewton.nodes.worker.whole_pipeline import WholePipeline, WholeScan
+from detnewton.formats.settings import compute_decay
+from detnewton.formats.splits import Split, SplitSize
+from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
+from detnewton.nodes.worker.failures import describe_failure
+from detnewton.nodes.worker.inventory import Listing
+from detnewton.nodes.worker.profiler import Profiler
 from detnewton.numerics.split_rows import SplitRows
-from detnewton.optimizer.task import Contribution, RoundTask
+from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import Allocation, Assignment, RoundRequest, RoundTag, Submission
+from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
+from detnewton.scheduler.division import Division
+from detnewton.scheduler.messages import SplitFailure, compute_split_key
 
 logger = logging.getLogger(__name__)
 
-
-@dataclass(frozen=True)
-class ScanResult:
-    tag: RoundTag
-    version: int
-    """Of the pipeline's allocation that it covers."""
-    contribution: Contribution
-    hessian: np.ndarray | None
-
-    def build_submission(self, allocation_number: int) -> Submission:
-        contribution = msgspec.structs.replace(self.contribution, part_number=allocation_number)
-        return Submission(tag=self.tag, contributions=[contribution], hessian=self.hessian)
+_ERROR_PAUSE_SECONDS = 0.5
 
 
 class SplitHost:
-    """Call the methods on the event loop. Loading continues through a reconnection and through a change of leader."""
+    """An `Engine` for one assignment. `on_result` is called in another thread."""
 
-    def __init__(self, storage: Storage, pipeline: WholePipeline) -> None:
-        self.identity = storage.identity
-        self.pipeline = pipeline
-        self.profiles: ProfileCache = {}
-        self._storage = storage
-        self._retrain_id: str | None = None
-        self._listing = Listing()
-        self._step = self._create_step()
-        self._step_lock = threading.Lock()
-        self._answer: ScanResult | None = None
-        self._hessian_source = 0
-        """Stands for the round and the allocated splits at the start of the last scan."""
-
-    async def list_files(self, assignment: Assignment, expected_digest: str | None) -> Listing:
-        """A storage outage does not withdraw the files that were listed for the same retrain: they may be in memory."""
-        if assignment.retrain_id != self._retrain_id:
-            self._retrain_id, self._listing = assignment.retrain_id, Listing()
-            self._step, self._answer = self._create_step(), None
-        arguments = assignment.snapshots, assignment.data_settings, expected_digest, assignment.needs_fingerprints
-        listing = await run_in_daemon_thread(self._storage.list_window, *arguments)
-        listed_ages = {entry.age for entry in self._listing.files}
-        errors = listing.listing_errors
-        if not any(isinstance(errors.get(age), DataUnavailableError) for age in listed_ages):
-            self._listing = listing
-        return self._listing
-
-    async def preload_window(self, preload: Preload) -> bool:
-        """Start loading the worker's own shard. Return False if some of its files may still be missing."""
-        if self.identity.shard is None:
-            return True
-        listing = await run_in_daemon_thread(self._storage.list_window, preload.snapshots, preload.data_settings)
-        self._load_shard(listing, preload.data_settings)
-        logger.info("preloading", extra={"snapshot": preload.snapshots[0], "file_count": len(listing.files)})
-        return not any(isinstance(error, DataUnavailableError) for error in listing.listing_errors.values())
-
-    def start_loading(self, assignment: Assignment, listing: Listing) -> None:
-        """A worker with a shard credential will be allocated all its files, so it need not wait for the leader."""
-        if self.identity.shard is not None:
-            self._load_shard(listing, assignment.data_settings)
-
-    def allocate_splits(self, assignment: Assignment, allocation: Allocation, listing: Listing) -> None:
-        columns = ColumnKey(assignment.data_settings, tuple(allocation.feature_names), allocation.encoding)
-        self._allocate(allocation.splits, listing, columns)
-
-    def list_cached_splits(self, listing: Listing, settings: DataSettings) -> list[Split]:
-        entries = {get_file_key(file): entry for entry, file in listing.files.items()}
-        names = () if settings.needs_encoding else tuple(sorted(listing.feature_names))
-        splits = (
-            Split(entries[key.rows.files[0]], key.rows.part, key.rows.part_count)
-            for key in list(self.pipeline._cache._splits)
-            if key.rows.files[0] in entries
-            and key.columns.settings == settings
-            and names in ((), key.columns.feature_names)
-        )
-        return list(dict.fromkeys(splits))
-
-    async def evaluate_request(self, assignment: Assignment, request: RoundRequest, blob: bytes | None) -> ScanResult:
-        """Scan the allocated splits; raise `ScanAbortedError` if the scan is stopped."""
-        previous, version = self._answer, self.pipeline.version
-        if previous is not None and (previous.tag, previous.version) == (request.tag, version):
-            return previous
-        source = version << 32 | request.tag.round_number
-        is_reopened, self._hessian_source = source == self._hessian_source, source
-        arguments = self._step, self.pipeline.start_whole_scan(), source, request, blob, assignment.half_life
-        answer = await run_in_daemon_thread(self._evaluate_scan, *arguments)
-        self.pipeline.stop_whole_scan()
-        if is_reopened and answer.version != version:
-            raise ScanAbortedError  # The step may have reused a Hessian that lacks the splits added meanwhile.
-        self._answer = answer
-        return answer
-
-    def _evaluate_scan(
+    def __init__(
         self,
-        step: WorkerStep,
-        scan: WholeScan,
-        hessian_source: int,
-        request: RoundRequest,
-        blob: bytes | None,
-        half_life: float | None,
-    ) -> ScanResult:
-        def apply_row_weights(index: int, split: SplitSource, rows: SplitRows) -> WeightedRows:
-            return WeightedRows(index, rows, compute_decay(split.age, half_life), split.age)
+        identity: WorkerIdentity,
+        assignment: Assignment,
+        listing: Listing,
+        pipeline: SplitPipeline,
+        on_result: Callable[[int, PartResult | None], None],
+        previous: "SplitHost | None",
+    ) -> None:
+        self.listing = listing
+        self._identity = identity
+        self._assignment = assignment
+        self._pipeline = pipeline
+        self._on_result = on_result
+        self._profiler: Profiler | None = None
+        self._scans: dict[int, Scan] = {}
+        self._splits: dict[int, AllocatedSplit] = {}
+        self._unlisted: dict[int, SplitFailure] = {}
+        self._logged_failures: set[str] = set()
+        is_same_retrain = previous is not None and previous._assignment.retrain_id == assignment.retrain_id
+        self._hessians: _HessianCache = (
+            previous._hessians if previous and is_same_retrain else _HessianCache(self._create_step())
+        )
 
-        task = decode_value(request.task, RoundTask)
-        chunks = itertools.starmap(apply_row_weights, self.pipeline.read_whole_scan(scan))
-        try:
-            with self._step_lock:
-                result = step.evaluate(
-                    task, blob, hessian_source, self.pipeline.count_rows(self.pipeline.sources), chunks
-                )
-        except Exception as error:
-            traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
-            raise
-        return ScanResult(request.tag, scan.version, *result)
+    @property
+    def has_failures(self) -> bool:
+        return bool(self._logged_failures)
+
+    def select_cached_splits(self, splits: dict[int, tuple[str, Split]]) -> list[int]:
+        """Return the keys of those that are in memory, or are being loaded."""
+        keys, ages = [], {snapshot: age for age, snapshot in enumerate(self._assignment.snapshots)}
+        for key, (snapshot, split) in splits.items():
+            with suppress(DetnewtonError, KeyError):
+                source = self._build_source(AllocatedSplit(split, ages[snapshot], is_backup=False))
+                keys += [key] * self._pipeline.is_cached(source, self._assignment.data_settings)
+        return keys
+
+    def preload_shard(self) -> dict[int, tuple[str, Split]]:
+        """A worker with a shard's credential will be allocated all its files, so it need not wait for the leader."""
+        snapshots, settings, names = (
+            self._assignment.snapshots,
+            self._assignment.data_settings,
+            self.listing.feature_names,
+        )
+        if self._identity.shard is None or not names or settings.needs_encoding:
+            return {}
+        splits = [
+            AllocatedSplit(split, age, is_backup=False)
+            for age, item in enumerate(self.listing.snapshots.values())
+            for split in Division().build_splits(item.holding.files or ())
+        ]
+        sources = dict(enumerate(map(self._build_source, splits), -len(splits)))
+        self._pipeline.allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))), snapshots)
+        return {compute_split_key(snapshots[age], split): (snapshots[age], split) for split, age, _ in splits}
+
+    def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
+        self._splits, self._unlisted, sources = splits, {}, {}
+        for index, split in splits.items():
+            try:
+                sources[index] = self._build_source(split)
+            except DetnewtonError as error:
+                self._unlisted[index] = describe_failure(error, SplitSize())
+        columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        if request.task:
+            self._profiler = None
+            key = ColumnKey(settings, columns.names, columns.encoding)
+            self._pipeline.allocate_splits(sources, key, self._assignment.snapshots)
+        else:
+            self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline.thread_count)
+            self._profiler.set_splits(sources, list(columns.names))
+
+    def start_part(
+        self, number: int, request: RoundRequest, reference_blob: bytes | None, splits: list[int], is_supplement: bool
+    ) -> None:
+        evaluate: Callable[[], PartResult | None]
+        if self._profiler is not None:
+            evaluate = self._profiler.create_part(number, splits, is_supplement)
+        else:
+            self._scans = {other: scan for other, scan in self._scans.items() if not scan.is_complete}
+            scan = self._scans[number] = self._pipeline.start_scan(splits)
+            source = request.tag.round_number, {index: self._splits[index].split for index in splits}
+            row_count = self._pipeline.count_rows(i for i, split in self._splits.items() if not split.is_backup)
+
+            def evaluate() -> PartResult | None:
+                return self._evaluate_scan(scan, request, reference_blob, row_count, None if is_supplement else source)
+
+        threading.Thread(target=self._run_part, args=(number, evaluate), daemon=True).start()
+
+    def extend_part(self, number: int, splits: list[int]) -> bool:
+        return number in self._scans and self._pipeline.extend_scan(self._scans[number], splits)
+
+    def shrink_part(self, number: int, index: int) -> bool:
+        if self._profiler is not None:
+            return self._profiler.shrink_part(number, index)
+        return number in self._scans and self._pipeline.shrink_scan(self._scans[number], index)
+
+    def stop_part(self, number: int) -> None:
+        if scan := self._scans.pop(number, None):
+            self._pipeline.stop_scan(scan)
+        elif self._profiler is not None:
+            self._profiler.stop_part(number)
+
+    def get_progress(self) -> dict[int, SplitProgress]:
+        if self._profiler is not None:
+            progress = self._profiler.get_progress()
+        else:
+            progress = {}
+            for index, state in self._pipeline.get_states().items():
+                failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
+                progress[index] = SplitProgress(state.completed_share, state.summary, failure, state.is_resident)
+        progress |= {index: SplitProgress(failure=failure) for index, failure in self._unlisted.items()}
+        for message in {item.failure.message for item in progress.values() if item.failure} - self._logged_failures:
+            self._logged_failures.add(message)
+            logger.warning("cannot load a split: %s", message)
+        return progress
+
+    def get_usage(self) -> tuple[int, int]:
+        return self._pipeline.read_byte_count, self._pipeline.estimate_capacity()
+
+    def _build_source(self, item: AllocatedSplit) -> SplitSource:
+        snapshot = self._assignment.snapshots[item.age]
+        return SplitSource(
+            item.split, self.listing.find_files(snapshot, item.split), snapshot, item.age, item.is_backup
+        )
 
     def _create_step(self) -> WorkerStep:
-        return WorkerStep(self.identity.name, self.identity.site, self.pipeline.thread_count)
+        return WorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
 
-    def _load_shard(self, listing: Listing, settings: DataSettings) -> None:
-        cached: dict[FileEntry, list[Split]] = {}
-        for split in self.list_cached_splits(listing, settings):
-            cached.setdefault(split.file, []).append(split)
-        splits = [split for entry in listing.files for split in cached.get(entry, [Split(entry)])]
-        if listing.feature_names and not settings.needs_encoding:
-            columns = ColumnKey(settings, tuple(sorted(listing.feature_names)))
-            self._allocate(dict(enumerate(splits, -len(splits))), listing, columns)
+    def _run_part(self, number: int, evaluate: Callable[[], PartResult | None]) -> None:
+        result = None
+        try:
+            result = evaluate()
+        except Exception as error:
+            if not isinstance(error, ScanAbortedError):
+                logger.exception("cannot evaluate the request")
+                time.sleep(_ERROR_PAUSE_SECONDS)
+            traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
+        self._on_result(number, result)
 
-    def _allocate(self, splits: dict[int, Split], listing: Listing, columns: ColumnKey) -> None:
-        files = {entry: ((file,), str(get_file_key(file))) for entry, file in listing.files.items()}
-        found = {i: files.get(s.file, ((), "")) for i, s in splits.items()}
-        sources = {i: SplitSource(s, found[i][0], found[i][1], s.file.age, False) for i, s in splits.items()}
-        self.pipeline.allocate_all(sources, columns, {snapshot for _, snapshot in files.values()})
+    def _evaluate_scan(
+        self, scan: Scan, request: RoundRequest, blob: bytes | None, row_count: int, source: "_HessianSource | None"
+    ) -> PartResult | None:
+        """`source` is None for a supplement."""
+
+        def apply_row_weights(index: int, item: SplitSource, rows: SplitRows) -> WeightedRows:
+            return WeightedRows(index, rows, compute_decay(item.age, self._assignment.half_life), item.age)
+
+        cache, chunks = self._hessians, itertools.starmap(apply_row_weights, self._pipeline.read_scan(scan))
+        try:
+            task = decode_value(request.task, RoundTask)
+            if source is None:
+                result = self._create_step().evaluate(task, blob, 0, row_count, chunks, is_supplement=True)
+                return PartResult(scan.indices, *result)
+            with cache.lock:
+                is_repeated, cache.source = source == cache.source, None
+                cache.source_id += not is_repeated
+                result = cache.step.evaluate(task, blob, cache.source_id, row_count, chunks)
+                if scan.indices == sorted(source[1]):
+                    cache.source = source
+                elif is_repeated and task.is_hessian_new:
+                    return None  # The step has reused the Hessian of the splits with which the scan began.
+            return PartResult(scan.indices, *result)
+        finally:
+            self._pipeline.stop_scan(scan)
+
+
+_HessianSource = tuple[int, dict[int, Split]]
+"""A round's number, and the splits of a first primary part."""
+
+
+class _HessianCache:
+    """It outlives a change of leader, after which a round is repeated."""
+
+    def __init__(self, step: WorkerStep) -> None:
+        self.step = step
+        self.lock = threading.Lock()
+        self.source: _HessianSource | None = None
+        self.source_id = 0
+
+
+@lru_cache(maxsize=1)
+def _decode_columns(data: bytes) -> Columns:
+    return decode_value(data, Columns)

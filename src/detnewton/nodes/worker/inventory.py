@@ -1,58 +1,64 @@
 """What a worker finds in its storage for one window."""
 
-from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import lru_cache
-from itertools import groupby
 
-from msgspec.structs import replace
-
+from detnewton.data.errors import DataUnavailableError
 from detnewton.data.feature_names import find_feature_names
-from detnewton.data.fingerprint import compute_fingerprint
 from detnewton.data.listing import (
+    EVERY_SITE,
     DataLocation,
     compute_listing_digest,
+    compute_site_digests,
     has_marker,
     list_snapshot_files,
+    locate_file,
     measure_row_group,
 )
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import FileEntry
+from detnewton.formats.splits import Split
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.retrain.messages import WorkerIdentity
+from detnewton.retrain.messages import Assignment, WorkerIdentity
+from detnewton.scheduler.messages import Holding
 
 _LISTING_THREAD_COUNT = 8
 
 
+@dataclass(frozen=True)
+class SnapshotListing:
+    holding: Holding = field(default_factory=Holding)
+    files: dict[str, DataFile] | None = None
+    """By relative path. None if the worker relies on the leader's listing."""
+    error: DetnewtonError | None = None
+
+
 @dataclass
 class Listing:
-    files: dict[FileEntry, DataFile] = field(default_factory=dict)
-    is_expected: bool = False
-    """The files have the digest that the leader expects."""
-    marked_ages: list[int] = field(default_factory=list)
-    listing_errors: dict[int, DetnewtonError] = field(default_factory=dict)
-    """By age."""
-    feature_names: list[str] = field(default_factory=list)
-    schema_error: DetnewtonError | None = None
+    location: DataLocation
+    snapshots: dict[str, SnapshotListing] = field(default_factory=dict)
+    feature_names: list[str] | None = None
     row_group_byte_count: int = 0
-    fingerprints: dict[str, str] = field(default_factory=dict)
+    schema_error: DetnewtonError | None = None
 
-    def compute_fingerprints(self, shards: set[str]) -> dict[str, str]:
-        """Omit a shard of the newest snapshot that cannot be read. Loading it reports the cause."""
-        fingerprints = {}
-        selected = (entry for entry in self.files if entry.age == 0 and entry.shard in shards)
-        for name, entries in groupby(selected, lambda entry: entry.shard):
-            files = sorted((self.files[entry] for entry in entries), key=lambda file: file.path.split("/"))
-            with suppress(DetnewtonError):
-                fingerprints[name] = _compute_cached_fingerprint(tuple(files))
-        return fingerprints
+    @property
+    def is_complete(self) -> bool:
+        holdings = (item.holding for item in self.snapshots.values())
+        return all(holding.files is None or holding.is_marked for holding in holdings) and not self.find_error()
 
     def find_error(self) -> DetnewtonError | None:
         """A snapshot that is absent from this disk is no error if another one is present."""
-        errors = [error for error in self.listing_errors.values() if isinstance(error, InputError) or not self.files]
-        return errors[0] if errors else self.schema_error
+        has_files = any(item.holding.files != [] for item in self.snapshots.values())
+        errors = (item.error for item in self.snapshots.values() if isinstance(item.error, InputError) or not has_files)
+        return next(filter(None, errors), self.schema_error)
+
+    def find_files(self, snapshot: str, split: Split) -> tuple[DataFile, ...]:
+        """Raise `DataUnavailableError` if one of the split's files is not listed."""
+        if (files := self.snapshots[snapshot].files) is None:
+            return tuple(locate_file(self.location, snapshot, entry) for entry in split.files)
+        for entry in split.files:
+            if entry.path not in files or files[entry.path].size != entry.byte_count:
+                raise DataUnavailableError(f"file {entry.path} of {entry.byte_count} bytes is not listed")
+        return tuple(files[entry.path] for entry in split.files)
 
 
 @dataclass(frozen=True)
@@ -60,50 +66,49 @@ class Storage:
     location: DataLocation
     identity: WorkerIdentity
     marker: str
+    is_private: bool = False
+    """The worker has a data directory of its own, which may hold only some of the files."""
 
-    def list_window(
-        self,
-        snapshots: list[str],
-        settings: DataSettings,
-        expected_digest: str | None = None,
-        needs_fingerprints: bool = False,
-    ) -> Listing:
-        """Block until the storage has answered. Errors are part of the result."""
-        listing = Listing()
-        site, shard = self.identity.site, self.identity.shard
+    def list_window(self, assignment: Assignment, previous: Listing, has_failures: bool = False) -> Listing:
+        """Block until the storage has answered. Errors are part of the result.
 
-        def list_snapshot(age: int) -> tuple[bool, dict[FileEntry, DataFile] | DetnewtonError]:
+        After a failed read, the same path on this machine is no longer assumed to be the leader's directory.
+        """
+        is_shared = not (self.is_private or self.identity.shard or (has_failures and self.location.is_local))
+
+        def list_snapshot(age: int) -> SnapshotListing:
+            name, digests = assignment.snapshots[age], assignment.site_digests[age] if assignment.site_digests else {}
+            if is_shared and digests and not (age == 0 and assignment.needs_feature_names):
+                return SnapshotListing()
+            item = self._list_snapshot(name, digests)
+            # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
+            is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
+            return previous.snapshots[name] if is_outage else item
+
+        ages = range(len(assignment.snapshots))
+        items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
+        listing = Listing(self.location, dict(zip(assignment.snapshots, items, strict=True)))
+        newest = listing.snapshots[name := assignment.snapshots[0]]
+        if previous.feature_names and previous.snapshots[name].holding == newest.holding:
+            listing.feature_names, listing.row_group_byte_count = previous.feature_names, previous.row_group_byte_count
+        elif assignment.needs_feature_names and (files := list((newest.files or {}).values())):
             try:
-                # The marker is read first, so that a listing with the marker has every file.
-                is_marked = has_marker(self.location, snapshots[age], self.marker, site=site)
-                files = list_snapshot_files(self.location, snapshots[age], site=site, shard=shard)
-                return is_marked, {replace(entry, age=age, version="", site=""): file for entry, file in files.items()}
+                listing.feature_names = find_feature_names(files, assignment.data_settings)
             except DetnewtonError as error:
-                return False, error
-
-        ages = range(len(snapshots))
-        results = map_in_threads(list_snapshot, ages, min(len(ages), _LISTING_THREAD_COUNT))
-        for age, (is_marked, result) in enumerate(results):
-            listing.marked_ages += [age] * is_marked
-            if isinstance(result, DetnewtonError):
-                listing.listing_errors[age] = result
-            else:
-                listing.files |= result
-        newest = {entry: file for entry, file in listing.files.items() if entry.age == 0}
-        try:
-            listing.feature_names = find_feature_names(list(newest.values()), settings)
-        except DetnewtonError as error:
-            listing.schema_error = error
-        if shard is None and (splittable := [file for entry, file in newest.items() if entry.is_splittable]):
-            listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
-        listing.is_expected = compute_listing_digest(listing.files) == expected_digest
-        # Otherwise every member of a pool would hash every file. It hashes the shards that it is allocated instead.
-        if needs_fingerprints and not listing.is_expected:
-            listing.fingerprints = listing.compute_fingerprints({entry.shard for entry in newest})
+                listing.schema_error = error
+            if self.identity.shard is None and (splittable := [file for file in files if file.is_splittable]):
+                listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
         return listing
 
-
-@lru_cache(maxsize=4096)
-def _compute_cached_fingerprint(files: tuple[DataFile, ...]) -> str:
-    """A window is listed repeatedly while files may be missing."""
-    return compute_fingerprint(list(files))
+    def _list_snapshot(self, name: str, site_digests: dict[str, str]) -> SnapshotListing:
+        site, shard = self.identity.site, self.identity.shard
+        try:
+            # The marker is read first, so that a listing with the marker has every file.
+            is_marked = has_marker(self.location, name, self.marker, site=site)
+            files = list_snapshot_files(self.location, name, site=site, shard=shard)
+        except DetnewtonError as error:
+            return SnapshotListing(Holding([], digest="none"), {}, error)
+        expected = {key: digest for key, digest in site_digests.items() if key in (site, EVERY_SITE)}
+        holding = Holding(list(files), is_marked, f"{compute_listing_digest(files)[:16]}{is_marked:d}")
+        is_shared = shard is None and expected and compute_site_digests(files) == expected
+        return SnapshotListing(Holding() if is_shared else holding, {entry.path: file for entry, file in files.items()})

@@ -31,6 +31,7 @@ def run_worker(
     worker_name: str | None = None,
     location: DataLocation,
     marker: str = SUCCESS_MARKER,
+    is_private: bool = False,
     replica_urls: Sequence[str],
     relay_urls: Sequence[str] = (),
     preload: Preload | None = None,
@@ -44,7 +45,7 @@ def run_worker(
     ordered_relay_urls = random.Random(identity.name).sample(list(relay_urls), len(relay_urls))
 
     async def serve_leader() -> None:
-        worker = WorkerService(Storage(location, identity, marker), memory_limit, thread_count, preload)
+        worker = WorkerService(Storage(location, identity, marker, is_private), memory_limit, thread_count, preload)
         urls = [*replica_urls, *relay_urls]
         async with (
             create_session(credentials.token, credentials.ca_certificate_path, urls) as session,

@@ -1,21 +1,35 @@
-"""The worker's loop: one session for each assignment, and preloading between them."""
+"""The worker's loop: runs one session for each assignment, and preloads between them."""
 
 import asyncio
+import itertools
 import logging
+import math
+import time
+from collections.abc import Callable
 from contextlib import suppress
 
-from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit
+from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.data.pipeline import SplitPipeline
+from detnewton.errors import InputError
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
+from detnewton.nodes.worker.engine import PartResult
+from detnewton.nodes.worker.failures import describe_error
 from detnewton.nodes.worker.host import SplitHost
-from detnewton.nodes.worker.inventory import Storage
-from detnewton.nodes.worker.session import Session
-from detnewton.nodes.worker.whole_pipeline import WholePipeline
+from detnewton.nodes.worker.inventory import Listing, Storage
+from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import warm_up_kernels
-from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest
+from detnewton.scheduler.messages import Allocation, Inventory
 
 logger = logging.getLogger(__name__)
+
+_LISTING_PAUSE_FACTOR = 20
+"""Listing again takes at most a twentieth of the time."""
+_COMPLETE_LISTING_SECONDS = 5.0
+_MAX_OTHER_SPLIT_COUNT = 4096
+"""Of snapshots outside the window. Another model's retrain may find them cached."""
 
 
 class WorkerService:
@@ -24,10 +38,15 @@ class WorkerService:
     def __init__(self, storage: Storage, memory_limit: int, thread_count: int, preload: Preload | None = None) -> None:
         self.uplink = Uplink(self)
         self._loop = asyncio.get_running_loop()
-        self._host = SplitHost(storage, WholePipeline(memory_limit, thread_count, self._notify_load_failure))
-        self._session: Session | None = None
+        self._storage = storage
         self._preload = preload
-        self._state_changed = asyncio.Event()
+        self._state_changed, self._has_event, self._has_failure = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: self._call_on_loop(self._has_event.set))
+        self._memory = SessionMemory(itertools.count(time.time_ns() // 1000))
+        self._host: SplitHost | None = None
+        self._session: Session | None = None
+        """The last one. It continues if its assignment returns after a lost connection."""
+        self._is_assigned = False
 
     def handle_link_opened(self, link: Link) -> None:
         """Nothing is sent until the hub sends an assignment."""
@@ -36,55 +55,135 @@ class WorkerService:
         """The uplink reports the loss of the assignment by itself."""
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        def send_message(message: WorkerMessage) -> None:
-            if session is self._session:
-                self.uplink.send_message(message)
-
-        self._session = session = Session(self._host, assignment, send_message) if assignment else None
-        if assignment is not None:
-            self._preload = None
+        self._is_assigned, session = assignment is not None, self._session
+        if assignment is not None and session is not None and assignment == session.assignment:
+            session.handle_new_path(time.monotonic())
+        elif assignment is not None:
+            host, self._preload = self._replace_host(assignment), None
+            self._session = Session(
+                self._storage.identity.name,
+                assignment,
+                host,
+                self._memory,
+                lambda *item: self.uplink.send_message(*item),
+            )
         self._state_changed.set()
 
     def handle_allocation(self, allocation: Allocation) -> None:
-        if self._session is not None:
-            self._session.handle_allocation(allocation)
+        self._apply_event(lambda session: session.handle_allocation(allocation))
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
-        if self._session is not None:
-            self._session.handle_request(request, reference_blob)
+        self._apply_event(lambda session: session.handle_request(request, reference_blob, time.monotonic()))
 
     def handle_preload(self, preload: Preload) -> None:
         self._preload = preload
-        if self._session is None:
+        if not self._is_assigned:
             self._state_changed.set()
 
     def handle_rejection(self, rejection: Rejection) -> None:
         logger.info("message rejected", extra={"reason": rejection.reason, "detail": rejection.detail})
-        if self._session is not None:
-            self._session.handle_rejection(rejection)
+        self._apply_event(lambda session: session.handle_rejection(rejection))
 
     def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
-        """The session repeats nothing."""
+        self._apply_event(lambda session: session.handle_acknowledgement(acknowledgement))
 
     async def run(self) -> None:
         await run_in_daemon_thread(warm_up_kernels)
         while True:
             self._state_changed.clear()
-            work = self._session.run() if self._session else self._prepare_next_retrain()
-            await run_until_first_exit(work, self._state_changed.wait())
+            if self._is_assigned and (session := self._session) and (host := self._host):
+                work = [self._advance_session(session, host), self._refresh_inventory(session, host)]
+            else:
+                work = [self._prepare_next_retrain()]
+            await run_until_first_exit(*work, self._wait_for_change())
+
+    async def _wait_for_change(self) -> None:
+        await self._state_changed.wait()
+
+    def _replace_host(self, assignment: Assignment) -> SplitHost:
+        def finish_part(number: int, result: PartResult | None) -> None:
+            self._call_on_loop(lambda: self._apply_event(lambda s: s.finish_part(number, result, time.monotonic())))
+
+        self.handle_request(None, None)
+        listing, self._session = Listing(self._storage.location), None
+        self._host = SplitHost(self._storage.identity, assignment, listing, self._pipeline, finish_part, self._host)
+        return self._host
+
+    def _apply_event(self, event: Callable[[Session], None]) -> None:
+        if self._session is not None:
+            event(self._session)
+            self._has_event.set()
+
+    def _call_on_loop(self, callback: Callable[[], None]) -> None:
+        with suppress(RuntimeError):  # The event loop is closed.
+            self._loop.call_soon_threadsafe(callback)
+
+    async def _advance_session(self, session: Session, host: SplitHost) -> None:
+        while session is self._session:
+            self._has_event.clear()
+            had_failures, wake_time = host.has_failures, session.advance(time.monotonic())
+            if host.has_failures and not had_failures:
+                self._has_failure.set()
+            await wait_for_event(self._has_event, None if math.isinf(wake_time) else wake_time - time.monotonic())
+
+    async def _refresh_inventory(self, session: Session, host: SplitHost) -> None:
+        """List the files, and again from time to time, because copies may arrive or disappear."""
+        backoff, cached_keys, assignment = Backoff(), None, session.assignment
+        while True:
+            self._has_failure.clear()
+            start_time = time.monotonic()
+            listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing, host.has_failures)
+            if session is not self._session:
+                return
+            pause_seconds, is_first = (
+                _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time),
+                not host.listing.snapshots,
+            )
+            if (error := listing.find_error()) and str(error) != str(host.listing.find_error()):
+                logger.warning("cannot list the snapshot: %s", describe_error(error))
+            host.listing = listing
+            cached_keys = self._find_cached_keys(host, is_first) if cached_keys is None else cached_keys
+            session.set_inventory(
+                Inventory(
+                    retrain_id=assignment.retrain_id,
+                    assignment_number=assignment.number,
+                    worker=self._storage.identity.name,
+                    holdings=[item.holding for item in listing.snapshots.values()],
+                    cached_keys=cached_keys,
+                    feature_names=listing.feature_names,
+                    row_group_byte_count=listing.row_group_byte_count,
+                    thread_count=self._pipeline.thread_count,
+                    capacity=self._pipeline.estimate_capacity(),
+                    error=describe_error(error) if error else "",
+                    is_input_error=isinstance(error, InputError),
+                )
+            )
+            delay_seconds = _COMPLETE_LISTING_SECONDS if listing.is_complete else backoff.draw_delay()
+            await wait_for_event(self._has_failure, max(delay_seconds, pause_seconds))
+
+    def _find_cached_keys(self, host: SplitHost, is_new_session: bool) -> list[int]:
+        memory = self._memory
+        memory.splits |= host.preload_shard() if is_new_session else {}
+        keys = host.select_cached_splits(memory.splits)
+        if is_new_session and not (self._session and self._session.has_allocation):
+            others = [key for key, (snapshot, _) in memory.splits.items() if snapshot not in host.listing.snapshots]
+            memory.splits = {key: memory.splits[key] for key in others[-_MAX_OTHER_SPLIT_COUNT:] + keys}
+            memory.content_hashes = {key: value for key, value in memory.content_hashes.items() if key in memory.splits}
+        return keys
 
     async def _prepare_next_retrain(self) -> None:
         preload, backoff = self._preload, Backoff()
-        while preload is not None and not await self._host.preload_window(preload):
-            await asyncio.sleep(backoff.draw_delay())
-        if self._host.identity.shard is None:
-            await run_in_daemon_thread(self._host.pipeline.prepare_headroom)
+        if self._storage.identity.shard is None:
+            await run_in_daemon_thread(self._pipeline.prepare_headroom)
+        elif preload is not None:
+            snapshots, settings = preload.snapshots, preload.data_settings
+            assignment = Assignment(
+                retrain_id="", epoch=0, snapshots=snapshots, data_settings=settings, needs_feature_names=True
+            )
+            host = self._replace_host(assignment)
+            while not host.listing.feature_names and not isinstance(host.listing.find_error(), InputError):
+                await asyncio.sleep(backoff.draw_delay() if host.listing.snapshots else 0)
+                host.listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing)
+            self._memory.splits |= host.preload_shard()
+            logger.info("preloading", extra={"snapshot": snapshots[0]})
         await self._state_changed.wait()
-
-    def _notify_load_failure(self) -> None:
-        with suppress(RuntimeError):  # The event loop is closed.
-            self._loop.call_soon_threadsafe(self._handle_load_failure)
-
-    def _handle_load_failure(self) -> None:
-        if self._session is not None:
-            self._session.handle_load_failure()

@@ -1,281 +1,292 @@
-"""A worker's part in one assignment: its inventory, its reports of the allocated splits, and its answers."""
+"""A worker's side of one assignment: which parts it evaluates, and what it sends. No I/O; time is an argument."""
 
-import asyncio
-import logging
-import time
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
 
-from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
-from detnewton.data.listing import EVERY_SITE
-from detnewton.data.pipeline import LoadFailure, ScanAbortedError
-from detnewton.errors import InputError
-from detnewton.formats.splits import SplitSummary
-from detnewton.nodes.transport.backoff import Backoff
-from detnewton.nodes.worker.failures import describe_error, describe_failure
-from detnewton.nodes.worker.host import SplitHost
-from detnewton.nodes.worker.inventory import Listing
-from detnewton.nodes.worker.profiler import SplitProfiler
+from msgspec.structs import replace
+
+from detnewton.formats.splits import Split
+from detnewton.nodes.worker.engine import AllocatedSplit, Engine, PartResult, SplitProgress
 from detnewton.retrain.messages import (
-    PROGRESS_INTERVAL_SECONDS,
-    Allocation,
+    Acknowledgement,
     Assignment,
-    Inventory,
+    Part,
     Rejection,
     RejectionReason,
     RoundRequest,
-    SplitFailure,
+    Submission,
     WorkerMessage,
-    WorkerProgress,
 )
+from detnewton.scheduler.messages import Allocation, Holding, Inventory, Role, SplitFailure, Task, WorkerProgress
 
-logger = logging.getLogger(__name__)
+_IDLE_REPORT_FACTOR = 3
+_REPEAT_FACTOR = 3
+"""Both are multiples of the report interval."""
+_MIN_BYTES_PER_SECOND = 200_000
+"""A part is repeated only after it could have been delivered at this rate, so that repeats cause no congestion."""
+_MAX_REPEAT_SECONDS = 2.0
+_PATH_REASONS = (RejectionReason.NOT_LEADER, RejectionReason.UNAUTHORIZED, RejectionReason.OVERLAPPING_SUM)
+"""Another path may accept a part that is rejected for one of these."""
 
-_LISTING_PAUSE_FACTOR = 4
-"""Listing again takes at most about a fifth of the time."""
+Attempt = tuple[int, int]
+"""`Task.index` and `Task.attempt`."""
+
+
+@dataclass
+class SessionMemory:
+    """What sessions pass on, so that only changes are sent. The leader asks again for whatever it lacks."""
+
+    part_numbers: Iterator[int]
+    """They differ from those of an earlier process of the same name."""
+    epoch: int = 0
+    splits: dict[int, tuple[str, Split]] = field(default_factory=dict)
+    """By key, with their snapshots."""
+    content_hashes: dict[int, str] = field(default_factory=dict)
+    """By key: of the summaries that the leader has accepted."""
+    holding_digests: dict[str, str] = field(default_factory=dict)
+    """By snapshot: those of the last inventory."""
+
+
+@dataclass
+class _SentPart:
+    submission: Submission
+    attempts: set[Attempt]
+    timeout: float
+    repeat_time: float
+    """Infinite once the leader has replied."""
 
 
 class Session:
-    """The `handle_` methods only record the newest state. The loops of `run` work towards it, and none blocks."""
+    """The `handle_` methods and `finish_part` only record an event. Call `advance` after them."""
 
-    def __init__(self, host: SplitHost, assignment: Assignment, send_message: Callable[[WorkerMessage], None]) -> None:
-        self._host = host
-        self._assignment = assignment
+    def __init__(
+        self,
+        worker: str,
+        assignment: Assignment,
+        engine: Engine,
+        memory: SessionMemory,
+        send_message: Callable[[WorkerMessage, bool], None],
+    ) -> None:
+        """The second argument of `send_message` asks for another path."""
+        if memory.epoch != assignment.epoch:
+            memory.epoch, memory.content_hashes, memory.holding_digests = assignment.epoch, {}, {}
+        self.assignment = assignment
+        self._worker = worker
+        self._engine = engine
+        self._memory = memory
         self._send_message = send_message
-        self._profiler = SplitProfiler(assignment, host.profiles, host.pipeline.thread_count, send_message)
-        self._listing: Listing | None = None
+        self._first_read_byte_count = engine.get_usage()[0]
         self._inventory: Inventory | None = None
         self._allocation: Allocation | None = None
         self._request: RoundRequest | None = None
         self._reference_blob: bytes | None = None
-        self._request_time = self._answer_time = 0.0
-        self._answered_number: int | None = None
-        """The allocation under which the request was answered."""
-        self._is_answer_stale = False
-        self._repetition_backoff = Backoff()
-        self._listing_backoff = Backoff()
-        self._needs_repetition = False
-        self._reported: dict[int, SplitSummary | SplitFailure] = {}
-        self._content_hashes: dict[int, str] = {}
-        self._has_changed_split = False
-        self._fingerprints: dict[str, str] = {}
-        self._hashed_shards: set[str] = set()
-        self._first_read_byte_count = host.pipeline.read_byte_count
-        self._needs_listing, self._needs_report, self._needs_answer = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._splits: dict[int, AllocatedSplit] | None = None
+        self._keys: dict[int, int] = {}
+        self._failures: dict[Attempt, SplitFailure] = {}
+        self._running: dict[int, set[Attempt]] = {}
+        """By part number. This field and those below are of the current request."""
+        self._primary_number: int | None = None
+        self._sent: dict[int, _SentPart] = {}
+        self._omitted: set[Attempt] = set()
+        self._request_time = self._report_time = -math.inf
+
+    @property
+    def has_allocation(self) -> bool:
+        return self._allocation is not None
+
+    def set_inventory(self, inventory: Inventory) -> None:
+        """`inventory` has every holding in full."""
+        if self._inventory is None or replace(inventory, capacity=self._inventory.capacity) != self._inventory:
+            self._inventory = inventory
+            self._send_inventory()
+
+    def handle_new_path(self, now: float) -> None:
+        """The old path may have lost messages."""
+        self._memory.holding_digests = {}
+        self._send_inventory()
+        for part in self._sent.values():
+            if part.repeat_time < math.inf:
+                self._send_message(part.submission, False)
+                part.repeat_time = now + part.timeout
 
     def handle_allocation(self, allocation: Allocation) -> None:
-        self._profiler.set_allocation(allocation)
-        if not allocation.profiled_splits and (self._allocation is None or allocation.number > self._allocation.number):
+        if self._allocation is None or allocation.number > self._allocation.number:
             self._allocation = allocation
-            self._reported = {index: result for index, result in self._reported.items() if index in allocation.splits}
-            self._apply_allocation()
+            for task in allocation.tasks:
+                if task.split is not None:
+                    self._memory.splits[task.key] = self.assignment.snapshots[task.age], task.split
+                    self._memory.content_hashes.pop(task.key, None)
 
-    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
-        if request is None or self._request is None or request.tag != self._request.tag:
-            self._host.pipeline.stop_whole_scan()
-            self._request_time = time.monotonic()
-        self._request, self._reference_blob = request, reference_blob
-        self._answered_number, self._is_answer_stale = None, False
-        self._needs_answer.set()
+    def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None, now: float) -> None:
+        if request is not None and self._request is not None and request.tag == self._request.tag:
+            return
+        for number in self._running:
+            self._engine.stop_part(number)
+        self._request, self._reference_blob, self._request_time, self._splits = request, reference_blob, now, None
+        self._running, self._primary_number, self._sent, self._omitted = {}, None, {}, set()
+        self._report_time = -math.inf
+
+    def handle_acknowledgement(self, reply: Acknowledgement | Rejection) -> None:
+        if part := self._find_part(reply):
+            part.repeat_time = math.inf
+            for index, summary in part.submission.parts[0].summaries.items():
+                self._memory.content_hashes[self._keys[index]] = summary.content_hash
 
     def handle_rejection(self, rejection: Rejection) -> None:
-        is_current = self._request is not None and rejection.tag == self._request.tag
-        if rejection.reason is RejectionReason.NOT_ANNOUNCED:
-            # The leader forgets a worker at a disconnection, which can overtake a reply held by a relay.
-            self._needs_repetition = True
-        elif rejection.reason is RejectionReason.STALE_ALLOCATION and is_current:
-            self._is_answer_stale = True
-        self._needs_answer.set()
+        part, reason = self._find_part(rejection), rejection.reason
+        if reason is RejectionReason.NOT_ANNOUNCED:
+            self._memory.content_hashes, self._memory.holding_digests = {}, {}
+            self._send_inventory()
+        if reason is RejectionReason.DUPLICATE_WORKER:
+            self.handle_acknowledgement(rejection)
+        elif part and reason in (RejectionReason.NOT_ANNOUNCED, RejectionReason.STALE_ALLOCATION):
+            del self._sent[part.submission.contributions[0].part_number]
+        elif part and reason not in _PATH_REASONS:
+            part.repeat_time = math.inf
 
-    def handle_load_failure(self) -> None:
-        self._needs_report.set()
-
-    async def run(self) -> None:
-        try:
-            await run_until_first_exit(
-                self._refresh_listing(), self._report_periodically(), self._answer_requests(), self._profiler.run()
-            )
-        finally:
-            self._host.pipeline.stop_whole_scan()
-
-    async def _refresh_listing(self) -> None:
-        """List the files, and again while some may be missing or a split has failed, which is then tried again."""
-        while True:
-            self._needs_listing.clear()
-            start_time = time.monotonic()
-            self._listing = listing = await self._host.list_files(self._assignment, self._get_expected_digest())
-            pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
-            if self._allocation is None:
-                self._host.start_loading(self._assignment, listing)
-            inventory = self._update_inventory(listing)
-            self._profiler.set_listing(listing)
-            self._apply_allocation()
-            if self._is_listing_final(listing, inventory):
-                await self._needs_listing.wait()
-            await asyncio.sleep(max(self._listing_backoff.draw_delay(), pause_seconds))
-
-    def _update_inventory(self, listing: Listing) -> Inventory:
-        inventory = self._build_inventory(listing)
-        if inventory != self._inventory:
-            self._inventory = inventory
-            self._send_message(inventory)
-        return inventory
-
-    def _build_inventory(self, listing: Listing) -> Inventory:
-        assignment, host, error = self._assignment, self._host, listing.find_error()
-        return Inventory(
-            retrain_id=assignment.retrain_id,
-            worker=host.identity.name,
-            files=None if listing.is_expected else list(listing.files),
-            marked_ages=listing.marked_ages,
-            fingerprints=self._fingerprints | listing.fingerprints,
-            feature_names=listing.feature_names,
-            cached_splits=(
-                self._inventory.cached_splits
-                if self._inventory and self._allocation
-                else host.list_cached_splits(listing, assignment.data_settings)
-            ),
-            row_group_byte_count=listing.row_group_byte_count,
-            thread_count=host.pipeline.thread_count,
-            memory_limit=host.pipeline.memory_limit,
-            error=describe_error(error) if error else "",
-            is_input_error=isinstance(error, InputError),
-        )
-
-    def _get_expected_digest(self) -> str | None:
-        identity, digests = self._host.identity, self._assignment.listing_digests
-        return digests.get(identity.site, digests.get(EVERY_SITE)) if identity.shard is None else None
-
-    def _is_listing_final(self, listing: Listing, inventory: Inventory) -> bool:
-        is_marked = len(listing.marked_ages) == len(self._assignment.snapshots)
-        return not inventory.error and (inventory.files is None or (is_marked and not self._get_expected_digest()))
-
-    def _apply_allocation(self) -> None:
-        if self._allocation is not None and self._listing is not None:
-            self._host.allocate_splits(self._assignment, self._allocation, self._listing)
-            self._needs_report.set()
-            self._needs_answer.set()
-
-    async def _report_periodically(self) -> None:
-        while True:
-            is_busy = False
-            self._needs_report.clear()
-            if self._allocation is not None and self._listing is not None:
-                is_busy = self._report_progress(self._allocation)
-            await wait_for_event(self._needs_report, PROGRESS_INTERVAL_SECONDS if is_busy else None)
-
-    def _report_progress(self, allocation: Allocation, is_forced: bool = False) -> bool:
-        """Send what is new. Return whether the worker is still loading or computing."""
-        pipeline, results = self._host.pipeline, self._collect_results(allocation)
-        # The leader must know a shard's fingerprint first, or it would take a stale copy for the expected content.
-        unhashed = self._find_unhashed_shards(allocation)
-        results = {
-            index: result
-            for index, result in results.items()
-            if isinstance(result, SplitFailure) or allocation.splits[index].file.shard not in unhashed
-        }
-        changes = {index: result for index, result in results.items() if self._reported.get(index) != result}
-        self._reported |= changes
-        failures = {index: result for index, result in changes.items() if isinstance(result, SplitFailure)}
-        for failure in failures.values():
-            logger.warning("cannot load a split: %s", failure.message)
-            self._listing_backoff.reset()
-        if any(isinstance(result, SplitFailure) for result in results.values()):
-            self._needs_listing.set()
-        is_answered = self._answered_number is not None
-        is_busy = len(results) < len(allocation.splits) or self._is_answer_due()
-        if is_busy or changes or is_forced:
-            end_time = self._answer_time if is_answered else time.monotonic()
-            self._send_message(
-                WorkerProgress(
-                    retrain_id=self._assignment.retrain_id,
-                    epoch=self._assignment.epoch,
-                    worker=self._host.identity.name,
-                    loaded={index: result for index, result in changes.items() if isinstance(result, SplitSummary)},
-                    failures=failures,
-                    round_number=self._request.tag.round_number if self._request else 0,
-                    completed_share=(
-                        1.0 if self._answered_number == allocation.number else pipeline.compute_completed_share()
-                    ),
-                    busy_seconds=end_time - self._request_time if self._request else 0.0,
-                    read_byte_count=round(pipeline.read_byte_count - self._first_read_byte_count),
-                )
-            )
-        return is_busy
-
-    def _collect_results(self, allocation: Allocation) -> dict[int, SplitSummary | SplitFailure]:
-        """A split whose content differs from what this session first reported has failed."""
-        results: dict[int, SplitSummary | SplitFailure] = {}
-        self._has_changed_split = False
-        for index, result in self._host.pipeline.get_results().items():
-            if isinstance(result, LoadFailure):
-                results[index] = describe_failure(result.error, result.size)
-            elif self._content_hashes.setdefault(index, result.content_hash) != result.content_hash:
-                message = f"file {allocation.splits[index].file.path}: its rows changed since they were first read"
-                results[index] = SplitFailure(message=message, is_input_error=True)
-                self._has_changed_split = True
-            else:
-                results[index] = result
-        return results
-
-    def _find_unhashed_shards(self, allocation: Allocation) -> set[str]:
-        if not self._assignment.needs_fingerprints or self._listing is None or not self._listing.is_expected:
-            return set()
-        return {split.file.shard for split in allocation.splits.values() if split.file.age == 0} - self._hashed_shards
-
-    def _is_answer_due(self) -> bool:
-        request, allocation = self._request, self._allocation
-        if request is None or allocation is None or self._listing is None or not allocation.splits:
-            return False
-        return self._answered_number is None or (self._is_answer_stale and allocation.number > self._answered_number)
-
-    async def _answer_requests(self) -> None:
-        backoff = Backoff()
-        while True:
-            await self._needs_answer.wait()
-            self._needs_answer.clear()
-            if self._needs_repetition:
-                await self._repeat_messages()
-            if not self._is_answer_due():
-                continue
-            try:
-                await self._answer_request()
-            except ScanAbortedError:
-                self._needs_answer.set()
-            except Exception:
-                logger.exception("cannot evaluate the request")
-                await asyncio.sleep(backoff.draw_delay())
-                self._needs_answer.set()
-
-    async def _repeat_messages(self) -> None:
-        await asyncio.sleep(self._repetition_backoff.draw_delay())
-        self._needs_repetition, self._answered_number, self._reported = False, None, {}
-        if self._inventory is not None:
-            self._send_message(self._inventory)
-        self._needs_report.set()
-
-    async def _answer_request(self) -> None:
-        request = self._request
-        assert request is not None
-        self._answered_number, self._is_answer_stale = None, False
-        report_timer = asyncio.get_running_loop().call_later(PROGRESS_INTERVAL_SECONDS, self._needs_report.set)
-        try:
-            answer = await self._host.evaluate_request(self._assignment, request, self._reference_blob)
-        finally:
-            report_timer.cancel()
-        allocation, listing = self._allocation, self._listing
-        assert allocation is not None and listing is not None
-        if self._request is None or self._request.tag != request.tag or answer.version != self._host.pipeline.version:
-            raise ScanAbortedError
-        if shards := self._find_unhashed_shards(allocation):
-            self._fingerprints |= await run_in_daemon_thread(listing.compute_fingerprints, shards)
-            self._hashed_shards |= shards
-            self._update_inventory(self._listing or listing)
-            self._needs_report.set()
-            raise ScanAbortedError  # The host keeps the answer, which is checked again against the newest state.
-        self._collect_results(allocation)
-        if self._has_changed_split:
-            self._needs_report.set()
+    def finish_part(self, number: int, result: PartResult | None, now: float) -> None:
+        """Without a result, the part's splits are evaluated anew."""
+        if (attempts := self._running.pop(number, None)) is None:
             return
-        self._answered_number, self._answer_time = allocation.number, time.monotonic()
-        self._report_progress(allocation, is_forced=True)
-        self._send_message(answer.build_submission(allocation.number))
+        is_backup = number != self._primary_number
+        self._primary_number = self._primary_number if is_backup else None
+        progress, hashes = self._engine.get_progress(), self._memory.content_hashes
+        if result is None or not (splits := set(result.splits)) or not progress.keys() >= splits:
+            return
+        summaries = {index: summary for index in result.splits if (summary := progress[index].summary)}
+        part = Part(
+            splits=result.splits,
+            is_backup=is_backup,
+            is_kept=is_backup and progress[result.splits[0]].is_resident,
+            summaries={i: item for i, item in summaries.items() if item.content_hash != hashes.get(self._keys[i])},
+            profiles=dict(result.profiles),
+            read_byte_count=self._engine.get_usage()[0] - self._first_read_byte_count,
+        )
+        assert self._request is not None
+        contribution = replace(result.contribution, part_number=number)
+        submission = Submission(
+            tag=self._request.tag, contributions=[contribution], parts=[part], hessian=result.hessian
+        )
+        byte_count = sum(array.nbytes for array in (*contribution.get_arrays(), result.hessian) if array is not None)
+        timeout = _REPEAT_FACTOR * self.assignment.report_seconds + byte_count / _MIN_BYTES_PER_SECOND
+        self._sent[number] = _SentPart(submission, {a for a in attempts if a[0] in splits}, timeout, now + timeout)
+        self._report_time = now
+        self._send_message(submission, False)
+
+    def advance(self, now: float) -> float:
+        """Start what is due and send what is due. Return when to call this again, unless an event comes first."""
+        if (request := self._request) is None:
+            return math.inf
+        tasks: dict[Attempt, Task] = {}
+        if self._inventory and self._allocation and self._allocation.layout_id == request.layout_id:
+            tasks = self._list_tasks(self._allocation, request)
+            self._collect_failures(tasks)
+            self._update_parts(request, tasks)
+        for part in self._sent.values():
+            if now >= part.repeat_time:
+                self._send_message(part.submission, True)
+                part.timeout = max(part.timeout, min(2 * part.timeout, _MAX_REPEAT_SECONDS))
+                part.repeat_time = now + part.timeout
+        repeat_time = min((part.repeat_time for part in self._sent.values()), default=math.inf)
+        is_busy = bool(self._running) or repeat_time < math.inf
+        interval = self.assignment.report_seconds * (1 if is_busy else _IDLE_REPORT_FACTOR)
+        if is_busy and not self._failures:
+            self._report_time = max(self._report_time, self._request_time)
+        if now >= self._report_time + interval:
+            self._report_time = now
+            self._send_message(self._build_report(request, tasks, now), False)
+        return min(repeat_time, self._report_time + interval)
+
+    def _find_part(self, reply: Acknowledgement | Rejection) -> _SentPart | None:
+        is_current = self._request is not None and reply.tag == self._request.tag
+        return self._sent.get(reply.part_number) if is_current and reply.part_number is not None else None
+
+    def _send_inventory(self) -> None:
+        if (inventory := self._inventory) is None:
+            return
+        pairs = zip(self.assignment.snapshots, inventory.holdings, strict=True)
+        holdings, known = (
+            {name: item for name, item in pairs if isinstance(item, Holding)},
+            self._memory.holding_digests,
+        )
+        self._memory.holding_digests = {name: item.digest for name, item in holdings.items()}
+        items = [item.digest if known.get(name) == item.digest else item for name, item in holdings.items()]
+        keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
+        self._send_message(replace(inventory, holdings=items, cached_keys=keys), False)
+
+    def _list_tasks(self, allocation: Allocation, request: RoundRequest) -> dict[Attempt, Task]:
+        """A task whose split is unknown waits for the allocation that follows the inventory."""
+        tasks = {(task.index, task.attempt): task for task in allocation.tasks if task.key in self._memory.splits}
+        if allocation.request_digest == request.tag.request_digest:
+            return tasks
+        return {
+            attempt: replace(task, role=Role.PRIMARY) for attempt, task in tasks.items() if task.role != Role.BACKUP
+        }
+
+    def _collect_failures(self, tasks: dict[Attempt, Task]) -> None:
+        self._failures = {attempt: failure for attempt, failure in self._failures.items() if attempt in tasks}
+        progress = self._engine.get_progress() if self._splits else {}
+        for index, attempt in tasks.keys() - self._failures.keys():
+            if index in progress and (failure := progress[index].failure):
+                self._failures[index, attempt], self._report_time = replace(failure, attempt=attempt), -math.inf
+
+    def _update_parts(self, request: RoundRequest, tasks: dict[Attempt, Task]) -> None:
+        optional = {attempt for attempt, task in tasks.items() if task.role in (Role.COVERED, Role.ANSWERED)}
+        for number, attempts in list(self._running.items()):
+            for attempt in sorted(attempts - (tasks.keys() - optional - self._failures.keys())):
+                if self._engine.shrink_part(number, attempt[0]):
+                    attempts.remove(attempt)
+            if not attempts or not attempts <= tasks.keys() - self._failures.keys():
+                self._engine.stop_part(number)
+                self.finish_part(number, None, 0.0)
+        started = set().union(*self._running.values(), *(part.attempts for part in self._sent.values()))
+        self._omitted |= optional - started
+        needed = {a: task for a, task in tasks.items() if a not in self._failures and a not in self._omitted}
+        splits = {
+            task.index: AllocatedSplit(self._memory.splits[task.key][1], task.age, task.role is Role.BACKUP)
+            for task in needed.values()
+        }
+        if splits != self._splits:
+            self._splits = splits
+            self._keys |= {task.index: task.key for task in needed.values()}
+            self._engine.set_splits(request, splits)
+        pending = [attempt for attempt in needed if attempt not in started]
+        if primaries := [attempt for attempt in pending if tasks[attempt].role is Role.PRIMARY]:
+            if self._primary_number is None:
+                has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
+                has_answered |= any(task.role is Role.ANSWERED for task in tasks.values())
+                self._primary_number = self._start_part(request, primaries, has_answered)
+            elif self._engine.extend_part(self._primary_number, [index for index, _ in primaries]):
+                self._running[self._primary_number].update(primaries)
+        for attempt in pending:
+            if tasks[attempt].role is Role.BACKUP:
+                self._start_part(request, [attempt], is_supplement=True)
+
+    def _start_part(self, request: RoundRequest, attempts: list[Attempt], is_supplement: bool) -> int:
+        self._running[number := next(self._memory.part_numbers)] = set(attempts)
+        self._engine.start_part(number, request, self._reference_blob, [index for index, _ in attempts], is_supplement)
+        return number
+
+    def _build_report(self, request: RoundRequest, tasks: dict[Attempt, Task], now: float) -> WorkerProgress:
+        progress, running = self._engine.get_progress(), set().union(*self._running.values())
+        finished, byte_counts = self._omitted.union(*(part.attempts for part in self._sent.values())), [0.0, 0.0]
+        for attempt, task in tasks.items():
+            share = (
+                progress.get(task.index, SplitProgress()).completed_share if attempt in running else attempt in finished
+            )
+            byte_counts[task.role is Role.BACKUP] += share * max(self._memory.splits[task.key][1].byte_count, 1.0)
+        read_byte_count, capacity = self._engine.get_usage()
+        return WorkerProgress(
+            retrain_id=self.assignment.retrain_id,
+            worker=self._worker,
+            request_digest=request.tag.request_digest,
+            has_inventory=self._inventory is not None,
+            allocation_number=self._allocation.number if self._allocation else 0,
+            completed_byte_count=byte_counts[False],
+            backup_byte_count=byte_counts[True],
+            elapsed_seconds=now - self._request_time,
+            read_byte_count=read_byte_count - self._first_read_byte_count,
+            capacity=capacity,
+            failures={index: failure for (index, _), failure in self._failures.items()},
+        )

@@ -31,7 +31,7 @@ MAX_PAGE_LENGTH = 1000
 
 
 class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
-    """The arguments of the same names of `RetrainMachine`."""
+    """The fields of the same names of `RetrainStart`."""
 
     published_model: Model | None
     checkpoint: bytes | None
@@ -154,10 +154,11 @@ class VersionLog:
         encoded = build_round_entry(commit, parent, time.time(), model_name, is_candidate)
         # The parent's blobs are on a majority, and no replica deletes the blobs of the newest version.
         stored_digests = parent.entry.get_blob_digests() if parent else set()
-        older_blobs = await self._read_blobs(encoded.entry.get_blob_digests() - stored_digests - commit.blobs.keys())
+        older_blobs = await self.read_blobs(encoded.entry.get_blob_digests() - stored_digests - commit.blobs.keys())
         if older_blobs is None:
             raise HistoryUnavailableError(f"version {next_version} depends on a blob that no replica has")
-        await self._appender.append_entry(encoded, commit.blobs | older_blobs, fence, writes or {})
+        new_blobs = {digest: blob for digest, blob in commit.blobs.items() if digest not in stored_digests}
+        await self._appender.append_entry(encoded, new_blobs | older_blobs, fence, writes or {})
         return encoded.entry
 
     async def republish_version(
@@ -172,7 +173,7 @@ class VersionLog:
         if source is None or parent is None:
             raise UnknownVersionError(f"version {source_version} does not exist")
         checkpoint = _get_converged_checkpoint(source)
-        blobs = await self._read_blobs(checkpoint.get_blob_digests()) if checkpoint else None
+        blobs = await self.read_blobs(checkpoint.get_blob_digests()) if checkpoint else None
         if blobs is None:
             checkpoint, blobs = None, {}
         encoded = build_republish_entry(source, parent, checkpoint, time.time())
@@ -183,7 +184,7 @@ class VersionLog:
     async def _read_entry(self, version: int) -> Entry:
         return self._follower.channel_entries.get(version) or (await self._archive.read_entry(version)).entry
 
-    async def _read_blobs(self, digests: Iterable[str]) -> dict[str, bytes] | None:
+    async def read_blobs(self, digests: Iterable[str]) -> dict[str, bytes] | None:
         """Return the blobs by digest, or None if one of them no longer exists."""
         blobs = {}
         for digest in digests:
@@ -196,7 +197,7 @@ class VersionLog:
         """Return the checkpoint's blob and its reference blob."""
         if checkpoint is None:
             return None, None
-        blobs = await self._read_blobs(checkpoint.get_blob_digests())
+        blobs = await self.read_blobs(checkpoint.get_blob_digests())
         if blobs is None:
             logger.error("no replica has the checkpoint of version %d; continuing without it", checkpoint.version)
             return None, None

@@ -1,0 +1,128 @@
+"""Runs a retrain's state machine in a thread, so that no planning or scheduling blocks the event loop."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
+from detnewton.formats.reports import Progress
+from detnewton.formats.settings import TimingSettings
+from detnewton.formats.splits import Split, SplitSize
+from detnewton.nodes.transport.hub import Hub
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction, Measure, Reply
+from detnewton.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.retrain.members import Members
+from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason
+from detnewton.scheduler.planning import Planner
+
+T = TypeVar("T")
+Event = Callable[[Members, float], None]
+
+TIMER_SECONDS = 0.02
+"""Resolution of the machine's timeouts. Events wake it at once."""
+_PROGRESS_SECONDS = 0.1
+_PROGRESS_COST_FACTOR = 20
+_ALLOCATIONS_PER_YIELD = 200
+_MEASURING_THREAD_COUNT = 8
+
+_EXECUTOR = ThreadPoolExecutor(1, "retrain")
+"""Machines share a planner, so a cancelled one's last call must end before the next one's first."""
+
+
+class MachineDriver:
+    """Carries out the instructions for the workers, and leaves the others for `take_decision`."""
+
+    def __init__(
+        self, hub: Hub, planner: Planner, timing: TimingSettings, count_rejection: Callable[[RejectionReason], None]
+    ) -> None:
+        self.machine: RetrainMachine | None = None
+        self.progress: Progress | None = None
+        self._decision: CloseRound | Finish | None = None
+        self.has_decision = asyncio.Event()
+        self._hub = hub
+        self._planner = planner
+        self._timing = timing
+        self._count_rejection = count_rejection
+        self._events: list[Event] = []
+        self._wakeup = asyncio.Event()
+        self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
+        self._progress_time = 0.0
+
+    def add_event(self, event: Event) -> None:
+        if self.machine is not None:
+            self._events.append(event)
+            self._wakeup.set()
+
+    def take_decision(self) -> CloseRound | Finish | None:
+        decision, self._decision = self._decision, None
+        self.has_decision.clear()
+        return decision
+
+    async def call_machine(self, function: Callable[[RetrainMachine], T]) -> T:
+        assert self.machine is not None
+        result = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, function, self.machine)
+        self._wakeup.set()
+        return result
+
+    async def run(
+        self, machine_type: type[RetrainMachine], start: RetrainStart, measure_split: Callable[[str, Split], SplitSize]
+    ) -> None:
+        """Runs until it is cancelled."""
+        arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
+        machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
+        for worker in self._hub.get_workers():
+            machine.members.connect_worker(worker.identity, time.monotonic())
+        self.machine = machine
+        self._hub.set_assignment(machine.assignment)
+        await run_until_first_exit(self._pass_instructions(machine), self._measure_splits(measure_split))
+
+    async def _pass_instructions(self, machine: RetrainMachine) -> None:
+        while True:
+            self._wakeup.clear()
+            events, self._events = self._events, []
+            for instruction in await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._step, machine, events):
+                match instruction:
+                    case Allocate(allocations):
+                        for count, allocation in enumerate(allocations, 1):
+                            self._hub.send_allocation(allocation)
+                            if count % _ALLOCATIONS_PER_YIELD == 0:
+                                await asyncio.sleep(0)
+                    case Broadcast(request, reference_blob):
+                        self._hub.set_request(request, reference_blob)
+                    case Reply(replies):
+                        self._send_replies(replies)
+                    case Measure():
+                        self._measurements.put_nowait(instruction)
+                    case _:
+                        self._decision = instruction
+                        self.has_decision.set()
+            await wait_for_event(self._wakeup, TIMER_SECONDS)
+
+    def _send_replies(self, replies: list[Acknowledgement | Rejection]) -> None:
+        for reply in replies:
+            if isinstance(reply, Acknowledgement):
+                self._hub.send_acknowledgement(reply)
+            else:
+                self._count_rejection(reply.reason)
+                self._hub.send_rejection(reply)
+
+    def _step(self, machine: RetrainMachine, events: list[Event]) -> list[Instruction]:
+        now = time.monotonic()
+        for event in events:
+            event(machine.members, now)
+        instructions = list(iter(lambda: machine.poll(time.monotonic()), None))
+        if (now := time.monotonic()) >= self._progress_time and not any(isinstance(i, Broadcast) for i in instructions):
+            self.progress = machine.get_progress(now)
+            self._progress_time = now + max(_PROGRESS_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - now))
+        return instructions
+
+    async def _measure_splits(self, measure_split: Callable[[str, Split], SplitSize]) -> None:
+        def measure_all(splits: dict[int, tuple[str, Split]]) -> Callable[[RetrainMachine], None]:
+            sizes = list(map_in_threads(lambda item: measure_split(*item), splits.values(), _MEASURING_THREAD_COUNT))
+            return lambda machine: machine.set_split_sizes(dict(zip(splits, sizes, strict=True)))
+
+        while True:
+            await self.call_machine(await run_in_daemon_thread(measure_all, (await self._measurements.get()).splits))
