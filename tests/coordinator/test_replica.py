@@ -88,7 +88,7 @@ async def test_unreadable_checkpoint_does_not_fail_the_retrain(start_replica, mo
 
 async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start_replica, monkeypatch):
     """The machine publishes in its first round, and then never finishes."""
-    instructions = [CloseRound()]
+    instructions = [CloseRound(has_new_rows=True)]
     monkeypatch.setattr(RetrainMachine, "poll", lambda *_: instructions.pop() if instructions else None)
     monkeypatch.setattr(RetrainMachine, "confirm_commit", lambda *_: None)
     monkeypatch.setattr(

@@ -38,7 +38,7 @@ class InventoryWait:
         return not self._awaited_workers
 
     def is_over(self, workers: Collection[Worker], now: float) -> bool:
-        share = sum(worker.is_connected for worker in self._awaited_workers) / len(workers) if workers else 1.0
+        share = sum(worker.is_connected for worker in self._awaited_workers) / max(len(workers), 1)
         quiet_seconds = grace = self._timing.straggler_grace_seconds
         if share <= _FEW_OUTSTANDING_SHARE:
             quiet_seconds = min(grace, _FEW_OUTSTANDING_SECONDS) * (share > 0)

@@ -70,7 +70,7 @@ class Planner:
             holdings = {worker: worker.holdings[age] for worker in workers if worker.holdings[age].files}
             key = catalog.snapshot, catalog.digest, settings
             table, worker_count, _ = self._tables.get(key, (None, 0, 0))
-            is_too_coarse = age == 0 and len(workers) >= 2 * worker_count
+            is_too_coarse = len(workers) >= 2 * worker_count and (age == 0 or not (table and table.columns_digest))
             if table is None or is_too_coarse or any(table.match_holding(h).has_new_files for h in holdings.values()):
                 builder, worker_count = _TableBuilder(catalog, holdings), len(workers)
                 division = Division(builder.count_bytes() / max(worker_count, 1), row_group_byte_count)

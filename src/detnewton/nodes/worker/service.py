@@ -185,5 +185,6 @@ class WorkerService:
                 await asyncio.sleep(backoff.draw_delay() if host.listing.snapshots else 0)
                 host.listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing)
             self._memory.splits |= host.preload_shard()
-            logger.info("preloading", extra={"snapshot": snapshots[0]})
+            file_count = len(host.listing.snapshots[snapshots[0]].files or ())
+            logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
         await self._state_changed.wait()

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -84,8 +85,12 @@ def _verify_record(digest: str, get_dependency: _ReadBlob) -> _Verified:
 
 
 def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:
-    """Compare as JSON values: decoding into today's structs would add fields that an older record lacks."""
-    return bool(msgspec.json.decode(msgspec.json.encode(recorded)) == msgspec.json.decode(served_json))
+    """An older entry may lack a field that has its default value, but may have none that the record lacks."""
+    expected, served = msgspec.json.decode(msgspec.json.encode(recorded)), msgspec.json.decode(served_json)
+    with suppress(msgspec.ValidationError):
+        completed = msgspec.json.encode(msgspec.json.decode(served_json, type=type(recorded)))
+        return bool(served.keys() <= expected.keys() and msgspec.json.decode(completed) == expected)
+    return False
 
 
 def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None) -> None:
