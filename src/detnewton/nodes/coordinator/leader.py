@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections import deque
 from collections.abc import Iterable
 
 import msgspec
@@ -182,10 +183,20 @@ class Leader:
 
     async def _run_queue(self, term: LeaderTerm) -> None:
         """A retrain starts before its submission is saved. Its first commit follows that under the queue's lock."""
-        planner, term.on_listed = Planner(), lambda _: term.changes.notify_waiters()
+        planner, listed_records = Planner(), deque[RetrainRecord](maxlen=1)
+
+        def start_early(record: RetrainRecord) -> None:
+            listed_records.append(record)
+            term.changes.notify_waiters()
+
+        term.on_listed = start_early
         while True:
+            if listed_records and term.is_active(listed := listed_records.pop()):
+                await self._run_retrain(term, listed, planner)
+                continue
             changed = term.changes.get_next_change()
-            record, snapshot = term.queue.get_active(), term.queue.control.schedule.preloaded_snapshot
+            async with term.lock_queue() as queue:  # Under the lock, the queue holds only saved changes.
+                record, snapshot = queue.get_active(), queue.control.schedule.preloaded_snapshot
             if record is not None:
                 await self._run_retrain(term, record, planner)
                 continue
