@@ -1,22 +1,29 @@
-"""A worker on the virtual clock. Its contributions are the real `WorkerStep`'s, and only their timing is modelled."""
+"""A worker process on a virtual clock: the real `Session` and `WorkerStep`, with modelled disks, cores and memory."""
 
-import hashlib
-from dataclasses import dataclass
+import itertools
+import math
+from dataclasses import dataclass, field
 
-import numpy as np
+import msgspec
 
-from detnewton.formats.codec import decode_value
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
-from detnewton.formats.splits import SplitSize, SplitSummary
-from detnewton.numerics.split_rows import build_split_rows
+from detnewton.formats.splits import Split, SplitSummary
+from detnewton.nodes.worker.engine import PartResult, SplitProgress
+from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.retrain.messages import Assignment, Rejection, RejectionReason, Submission, WorkerIdentity
-from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Allocation, Inventory, SplitFailure, WorkerProgress
+from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, WorkerIdentity
+from detnewton.scheduler.messages import Allocation, Holding, Inventory, SplitFailure
 
-FULL_SHARE_BYTES = 4_000_000_000
-"""2.5M rows of 400 features. The times below were measured for that share on 2 vCPUs."""
-READ_SECONDS, DECODE_SECONDS, GRADIENT_SECONDS, HESSIAN_SECONDS = 3.4, 0.9, 0.2, 1.2
+FULL_SHARE_BYTES = 3_300_000_000
+"""2.5M rows of 400 features. The times below are the medians for that share on 200 machines with 2 vCPUs."""
+READ_SECONDS, DECODE_SECONDS, GRADIENT_SECONDS, HESSIAN_SECONDS = 3.0, 4.1, 0.26, 0.45
+NEW_PAGE_FACTOR, SPARE_PAGE_SHARE = 3.0, 0.25
+MEMORY_PER_FILE_BYTE = 1.25
+CHUNK_BYTES = 45_000_000
+STEP_SECONDS = 0.2
 
 
 @dataclass(frozen=True)
@@ -25,247 +32,214 @@ class WorkerSpec:
     site: str = "default"
     shard: str | None = None
     paths: frozenset | None = None
-    """The files that a pool's worker can read; None for all of its site's."""
+    """The files on a pool worker's own disk; None if it reads all of its site's."""
     thread_count: int = 2
-    memory_limit: int = 0
-
-
-class SimulatedWorker:
-    """One process. `cluster` provides the files, the faults, the clock and the network."""
-
-    def __init__(self, spec, cluster):
-        self.spec, self._cluster = spec, cluster
-        self.identity = WorkerIdentity(spec.name, spec.site, spec.shard)
-        self._cache = {}
-        """(snapshot, path, part, part_count) -> (rows, summary)"""
-        self._assignment, self._generation = None, 0
-
-    def handle_message(self, message):
-        self._advance_work()
-        match message:
-            case Assignment():
-                self._start_assignment(message)
-            case Allocation() if self._allocation is None or message.number > self._allocation.number:
-                self._allocation = message
-                self._failed &= message.splits.keys()
-                self._send_progress()
-            case Rejection(reason=RejectionReason.STALE_ALLOCATION) if (
-                self._request and message.tag == self._request.tag
-            ):
-                self._is_answer_stale = True
-            case Rejection(reason=RejectionReason.NOT_ANNOUNCED):
-                self._answered_number, self._reported = None, set()
-                self._send_inventory()
-            case (request, reference_blob):
-                self._start_request(request, reference_blob)
-        self._schedule_work()
-
-    def stop(self):
-        self._generation += 1
-
-    def _start_assignment(self, assignment):
-        self._assignment, self._allocation, self._request, self._task = assignment, None, None, None
-        self._step = WorkerStep(self.spec.name, self.spec.site, 1)
-        self._reported, self._failed, self._loaded_shares, self._computed_shares = set(), set(), {}, {}
-        self._answered_number, self._is_answer_stale = None, False
-        self._read_byte_count, self._work_time, self._report_time = 0.0, self._cluster.now, self._cluster.now
-        self._cache = {key: value for key, value in self._cache.items() if key[0] in assignment.snapshots}
-        self._send_inventory()
-
-    def _start_request(self, request, reference_blob):
-        if self._request is None or self._request.task != request.task:
-            self._computed_shares = {}
-            self._loaded_shares = {index: share for index, share in self._loaded_shares.items() if share < 1}
-        self._request, self._reference_blob, self._task = request, reference_blob, decode_value(request.task, RoundTask)
-        self._answered_number, self._is_answer_stale = None, False
-        self._request_time = self._report_time = self._cluster.now
-
-    def _send_inventory(self):
-        files, is_expected = self._cluster.list_files(self.spec)
-        ages = {snapshot: age for age, snapshot in enumerate(self._assignment.snapshots)}
-        newest = next((file for file in files if file.age == 0), None)
-        inventory = Inventory(
-            retrain_id=self._assignment.retrain_id,
-            worker=self.spec.name,
-            files=None if is_expected else files,
-            marked_ages=list(ages.values()) if self._cluster.faults.finds_marker(self.spec.name) else [],
-            feature_names=self._cluster.get_rows(self.spec, newest).get_feature_names() if newest else [],
-            cached_splits=[self._cluster.build_split(ages[snapshot], *rest) for snapshot, *rest in self._cache],
-            thread_count=self.spec.thread_count,
-            memory_limit=self.spec.memory_limit,
-        )
-        self._cluster.send_to_leader(self, inventory)
-
-    def _get_key(self, split):
-        return self._assignment.snapshots[split.file.age], split.file.path, split.part, split.part_count
-
-    def _is_answer_due(self):
-        if self._request is None or self._allocation is None or not self._allocation.splits:
-            return False
-        return self._answered_number is None or (
-            self._is_answer_stale and self._allocation.number > self._answered_number
-        )
-
-    def _list_tasks(self):
-        """Yield (shares, index, seconds for the whole) of what remains, in the order of the allocation."""
-        disk, cpu = self._cluster.faults.get_slowness(self.spec.name, self._cluster.now)
-        cpu *= 2 / self.spec.thread_count
-        load_seconds, is_due = (
-            max(READ_SECONDS * disk * 2 / self.spec.thread_count, DECODE_SECONDS * cpu),
-            self._is_answer_due(),
-        )
-        compute_seconds = cpu * (GRADIENT_SECONDS + HESSIAN_SECONDS * (is_due and self._task.is_hessian_new))
-        for index, split in self._allocation.splits.items() if self._allocation else ():
-            size = split.byte_count / FULL_SHARE_BYTES
-            if index in self._failed:
-                continue
-            if self._get_key(split) not in self._cache:
-                yield self._loaded_shares, index, size * load_seconds
-            if is_due and self._computed_shares.get(index, 0) < 1:
-                yield self._computed_shares, index, size * compute_seconds
-
-    def _advance_work(self):
-        if self._assignment is None:
-            return
-        seconds, self._work_time = self._cluster.now - self._work_time + 1e-9, self._cluster.now
-        for shares, index, task_seconds in list(self._list_tasks()):
-            old_share = shares.get(index, 0.0)
-            shares[index] = min(1.0, old_share + seconds / max(task_seconds, 1e-12))
-            seconds -= (shares[index] - old_share) * task_seconds
-            if shares is self._loaded_shares:
-                self._read_byte_count += (shares[index] - old_share) * self._allocation.splits[index].byte_count
-            if shares[index] < 1:
-                break
-            if shares is self._loaded_shares:
-                self._load_split(index, self._allocation.splits[index])
-
-    def _load_split(self, index, split):
-        source = self._cluster.get_rows(self.spec, split.file)
-        if missing := set(self._allocation.feature_names) - set(source.get_feature_names()):
-            message = f"file {split.file.path}: column {min(missing)!r} is missing"
-            failure = SplitFailure(message=message, is_input_error=True, size=source.measure_split(split))
-        else:
-            failure = self._cluster.faults.get_load_failure(self.spec.name, split.file.path, self._cluster.now)
-        if failure is None:
-            self._cache[self._get_key(split)] = source.load_split(split, self._allocation.feature_names)
-            return
-        self._failed.add(index)
-        self._loaded_shares[index] = 0.0
-        self._send_progress({index: failure})
-        if not failure.is_input_error:
-            self._cluster.schedule_event(1.0, lambda: self._retry_load(index))
-
-    def _retry_load(self, index):
-        self._advance_work()
-        self._failed.discard(index)
-        self._schedule_work()
-
-    def _schedule_work(self):
-        self._generation += 1
-        tasks, generation = list(self._list_tasks()), self._generation
-        if tasks or self._is_answer_due():
-            remaining = sum((1 - shares.get(index, 0.0)) * seconds for shares, index, seconds in tasks)
-            until_report = self._report_time + PROGRESS_INTERVAL_SECONDS - self._cluster.now
-            delay = max(0.0, min(np.inf if self._failed and not tasks else remaining, until_report))
-            self._cluster.schedule_event(delay, lambda: generation == self._generation and self._continue_work())
-
-    def _continue_work(self):
-        self._advance_work()
-        is_done = not self._failed and not any(self._list_tasks())
-        if is_done and self._is_answer_due():
-            self._send_answer()
-        elif is_done or self._cluster.now >= self._report_time + PROGRESS_INTERVAL_SECONDS - 1e-9:
-            self._send_progress()
-        self._schedule_work()
-
-    def _send_progress(self, failures=None):
-        splits, self._report_time = self._allocation.splits, self._cluster.now
-        loaded = {
-            i: self._cache[key][1]
-            for i, s in splits.items()
-            if i not in self._reported and (key := self._get_key(s)) in self._cache
-        }
-        self._reported = (self._reported & splits.keys()) | loaded.keys()
-        shares = (self._measure_share(i) for i in splits)
-        byte_counts = [split.byte_count for split in splits.values()]
-        report = WorkerProgress(
-            retrain_id=self._assignment.retrain_id,
-            epoch=self._assignment.epoch,
-            worker=self.spec.name,
-            loaded=loaded,
-            failures=failures or {},
-            round_number=self._request.tag.round_number if self._request else 0,
-            completed_share=float(np.dot(list(shares), byte_counts) / max(sum(byte_counts), 1e-9)),
-            busy_seconds=self._cluster.now - self._request_time if self._request else 0.0,
-            read_byte_count=round(self._read_byte_count),
-            allocation_number=self._allocation.number,
-        )
-        self._cluster.send_to_leader(self, report)
-
-    def _measure_share(self, index):
-        computed_share = 0.0 if index in self._failed else self._computed_shares.get(index, 0.0)
-        return (
-            0.9 * self._loaded_shares[index] + 0.1 * computed_share if index in self._loaded_shares else computed_share
-        )
-
-    def _send_answer(self):
-        self._send_progress()
-        self._answered_number, self._is_answer_stale = self._allocation.number, False
-        splits = [
-            WeightedRows(
-                index, self._cache[self._get_key(split)][0], compute_decay(split.file.age, self._assignment.half_life)
-            )
-            for index, split in self._allocation.splits.items()
-        ]
-        row_count = sum(item.rows.row_count for item in splits)
-        contribution, hessian = self._step.evaluate(
-            self._task, self._reference_blob, self._answered_number, row_count, splits
-        )
-        self._cluster.send_to_leader(
-            self, Submission(tag=self._request.tag, contributions=[contribution], hessian=hessian)
-        )
+    memory_limit: float = math.inf
 
 
 @dataclass
-class Rows:
-    """One file."""
+class _Part:
+    task: RoundTask
+    reference_blob: bytes | None
+    is_supplement: bool
+    shares: dict
+    """The completed share of each split."""
+    rows: dict = field(default_factory=dict)
 
-    features: np.ndarray
-    labels: np.ndarray
-    weights: np.ndarray | None = None
-    offsets: np.ndarray | None = None
-    site: str = "default"
-    feature_names: list | None = None
-    is_held_out: np.ndarray | None = None
-    byte_count: int | None = None
-    """The size that sets its times; by default, that of its features in float32."""
 
-    def get_feature_names(self):
-        return self.feature_names or [f"x{index}" for index in range(self.features.shape[1])]
+class SimulatedWorker:
+    """The `Engine` of its session. It works on one split at a time, with all its cores."""
 
-    def measure_split(self, split):
-        rows = self._select_rows(split)
-        row_count = rows.stop - rows.start
-        return SplitSize(row_count, float(row_count if self.weights is None else self.weights[rows].sum(dtype=float)))
+    def __init__(self, spec, cluster, first_part_number):
+        self.spec = spec
+        self.identity = WorkerIdentity(spec.name, spec.site, spec.shard)
+        self.session = None
+        self.load_count = 0
+        self._cluster = cluster
+        self._memory = SessionMemory(itertools.count(first_part_number))
+        self._capacity = min(spec.memory_limit / MEMORY_PER_FILE_BYTE, 1e18)
+        self._cache = {}
+        """By (snapshot, split), from the oldest to the newest: the file bytes."""
+        self._touched_byte_count = self._read_byte_count = 0
+        self._splits, self._summaries, self._failures, self._parts, self._loaded_shares = {}, {}, {}, {}, {}
+        self._is_working, self._wake_time = False, math.inf
 
-    def load_split(self, split, feature_names):
-        selected, own_names = self._select_rows(split), self.get_feature_names()
-        features = self.features[selected][:, [own_names.index(name) for name in feature_names]]
-        columns = [
-            None if item is None else item[selected]
-            for item in (self.labels, self.weights, self.offsets, self.is_held_out)
-        ]
-        rows = build_split_rows(features, *columns)
-        content = b"".join(array.tobytes() for array in (features, *columns) if array is not None)
-        return rows, SplitSummary(
-            content_hash=hashlib.sha1(content).hexdigest(),
-            row_count=rows.row_count,
-            weight_sum=rows.moments.weight_sum + rows.held_out_weight_sum,
-            training_row_count=rows.training_row_count,
-            training_weight_sum=rows.moments.weight_sum,
-            squared_weight_sum=rows.squared_weight_sum,
-            click_weight_sum=rows.moments.click_weight_sum,
+    def stop(self):
+        self.session, self._parts = None, {}
+
+    def reset_timers(self):
+        self._is_working, self._wake_time = False, math.inf
+
+    def handle_message(self, message):
+        if isinstance(message, Assignment):
+            self._start_session(message)
+        elif self.session is None:
+            return
+        elif isinstance(message, Allocation):
+            self.session.handle_allocation(message)
+        elif isinstance(message, Acknowledgement):
+            self.session.handle_acknowledgement(message)
+        elif isinstance(message, Rejection):
+            self.session.handle_rejection(message)
+        else:
+            self.session.handle_request(*message, self._cluster.now)
+        self._wake_at(self._cluster.now + 0.001)
+
+    def set_splits(self, request, splits):
+        self._splits, self._feature_names = splits, msgspec.msgpack.decode(request.columns)[0]
+        self._failures = {index: failure for index, failure in self._failures.items() if index in splits}
+
+    def start_part(self, number, request, reference_blob, splits, is_supplement):
+        assert not any(part.shares.keys() & splits for part in self._parts.values())
+        task = decode_value(request.task, RoundTask)
+        self._parts[number] = _Part(task, reference_blob, is_supplement, dict.fromkeys(splits, 0.0))
+        if not self._is_working:
+            self._is_working = True
+            self._cluster.schedule_event(0, self._choose_work)
+
+    def extend_part(self, number, splits):
+        self._parts[number].shares |= dict.fromkeys(splits, 0.0)
+        return True
+
+    def shrink_part(self, number, index):
+        share = self._parts[number].shares.get(index, 0.0)
+        if share and (share == 1 or share * self._splits[index].split.byte_count >= CHUNK_BYTES):
+            return False
+        self._parts[number].shares.pop(index, None)
+        return True
+
+    def stop_part(self, number):
+        del self._parts[number]
+
+    def get_progress(self):
+        shares = {index: share for part in self._parts.values() for index, share in part.shares.items()}
+        return {
+            i: SplitProgress(shares.get(i, 0.0), self._summaries.get(key), self._failures.get(i), key in self._cache)
+            for i in self._splits
+            if (key := self._get_key(i))
+        }
+
+    def get_usage(self):
+        return round(self._read_byte_count), round(self._capacity)
+
+    def _get_key(self, index):
+        return self.session.assignment.snapshots[self._splits[index].age], self._splits[index].split
+
+    def _start_session(self, assignment):
+        cluster, holdings = self._cluster, []
+        self._touched_byte_count = max(self._touched_byte_count, (1 + SPARE_PAGE_SHARE) * sum(self._cache.values()))
+        self._cache = {key: size for key, size in self._cache.items() if key[0] in assignment.snapshots}
+        self._parts, self._splits, self._step = {}, {}, WorkerStep(self.spec.name, self.spec.site, 1)
+        self.session = Session(self.spec.name, assignment, self, self._memory, self._send_message)
+        for age, digests in enumerate(assignment.site_digests):
+            files, is_shared = cluster.list_files(self.spec, age)
+            is_marked = cluster.faults.finds_marker(self.spec.name)
+            holdings.append(
+                Holding() if is_shared and digests else Holding(files, is_marked, str(hash(encode_value(files))))
+            )
+            if age == 0:
+                names = cluster.get_rows(self.spec, 0, files[0]).get_feature_names() if files else None
+        self.session.set_inventory(
+            Inventory(
+                retrain_id=assignment.retrain_id,
+                assignment_number=assignment.number,
+                worker=self.spec.name,
+                holdings=holdings,
+                cached_keys=[key for key, item in self._memory.splits.items() if item in self._cache],
+                feature_names=names if assignment.needs_feature_names else None,
+                row_group_byte_count=cluster.row_group_byte_count,
+                thread_count=self.spec.thread_count,
+                capacity=round(self._capacity),
+            )
         )
 
-    def _select_rows(self, split):
-        return slice(*(len(self.labels) * part // split.part_count for part in (split.part, split.part + 1)))
+    def _send_message(self, message, is_repeat):
+        self._cluster.send_to_leader(self, message, is_repeat)
+
+    def _wake_at(self, time):
+        def advance_session():
+            if self._wake_time == time:
+                self._wake_time = math.inf
+                self._wake_at(self.session.advance(max(time, self._cluster.now)) if self.session else math.inf)
+
+        if time < self._wake_time:
+            self._wake_time = time
+            self._cluster.schedule_event(time - self._cluster.now, advance_session)
+
+    def _choose_work(self):
+        """Primary splits go first, and among them those in memory."""
+        for number in [number for number, part in self._parts.items() if min(part.shares.values(), default=1) == 1]:
+            self._finish_part(number)
+        options = [(number, i) for number, part in self._parts.items() for i, share in part.shares.items() if share < 1]
+        if not options:
+            self._is_working = False
+            return
+        number, index = min(
+            options, key=lambda o: (self._splits[o[1]].is_backup, self._get_key(o[1]) not in self._cache)
+        )
+        part, key, cluster = self._parts[number], self._get_key(index), self._cluster
+        disk, cpu = cluster.faults.get_slowness(self.spec.name, cluster.now)
+        has_hessian = part.task.is_hessian_new and (part.task.kind is RoundKind.POOLED or not part.is_supplement)
+        seconds, end_share = cpu * (GRADIENT_SECONDS + HESSIAN_SECONDS * has_hessian), 1.0
+        loaded_share = 1.0 if key in self._cache else self._loaded_shares.get(key, 0.0)
+        if is_loading := part.shares[index] >= loaded_share:
+            needs_pages = self._touched_byte_count < sum(self._cache.values()) + key[1].byte_count <= self._capacity
+            seconds += max(disk * READ_SECONDS, cpu * DECODE_SECONDS * (NEW_PAGE_FACTOR if needs_pages else 1))
+        else:
+            end_share = loaded_share
+        seconds *= max(key[1].byte_count, 1) / FULL_SHARE_BYTES * 2 / self.spec.thread_count
+        end_share = min(end_share, part.shares[index] + STEP_SECONDS / seconds)
+
+        def complete_step():
+            if self._parts.get(number) is part and index in part.shares and index in self._splits:
+                self._complete_step(part, index, end_share, is_loading)
+            self._choose_work()
+
+        cluster.schedule_event((end_share - part.shares[index]) * seconds, complete_step)
+
+    def _complete_step(self, part, index, share, is_loading):
+        key, cluster, (split, age, _) = self._get_key(index), self._cluster, self._splits[index]
+        if is_loading:
+            if failure := next(filter(None, (self._find_failure(age, file) for file in split.files)), None):
+                self._failures[index] = failure
+                del part.shares[index]
+                self._wake_at(cluster.now)
+                return
+            self._read_byte_count += (share - part.shares[index]) * split.byte_count
+            self._loaded_shares[key] = share % 1
+            if share == 1:
+                self.load_count += 1
+                self._keep_split(key)
+        part.shares[index] = share
+        if share == 1:
+            splits = [Split(file, split.part, split.part_count) for file in split.files]
+            results = [cluster.load_split(self.spec, age, item, self._feature_names) for item in splits]
+            columns = zip(*(msgspec.structs.astuple(summary) for _, summary in results), strict=True)
+            self._summaries[key] = SplitSummary("".join(next(columns)), *map(sum, columns))
+            decay = compute_decay(age, self.session.assignment.half_life)
+            part.rows[index] = [WeightedRows(index, rows, decay, age) for rows, _ in results]
+
+    def _find_failure(self, age, file):
+        names = self._cluster.get_rows(self.spec, age, file).get_feature_names()
+        if missing := set(self._feature_names) - set(names):
+            return SplitFailure(message=f"file {file.path}: missing columns {sorted(missing)}", is_input_error=True)
+        return self._cluster.faults.get_load_failure(self.spec.name, file.path, self._cluster.now)
+
+    def _keep_split(self, key):
+        """Only splits that are not allocated are evicted. Without room, the new one has been streamed."""
+        allocated = set(map(self._get_key, self._splits))
+        for other in [other for other in self._cache if other not in allocated]:
+            if sum(self._cache.values()) + key[1].byte_count > self._capacity:
+                del self._cache[other]
+        if sum(self._cache.values()) + key[1].byte_count <= self._capacity:
+            self._cache[key] = key[1].byte_count
+
+    def _finish_part(self, number):
+        part, result = self._parts.pop(number), None
+        if rows := [item for index in sorted(part.shares) for item in part.rows[index]]:
+            step = WorkerStep(self.spec.name, self.spec.site, 1) if part.is_supplement else self._step
+            row_count = sum(item.rows.row_count for item in rows)
+            answer = step.evaluate(part.task, part.reference_blob, number, row_count, rows, part.is_supplement)
+            result = PartResult(sorted(part.shares), *answer)
+        self.session.finish_part(number, result, self._cluster.now)
+        self._wake_at(self._cluster.now)

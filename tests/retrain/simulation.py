@@ -1,29 +1,35 @@
-"""The real state machine and the real `WorkerStep`, wired in memory with a virtual clock and programmable faults."""
+"""The real state machine and real workers' sessions, wired in memory with a virtual clock and programmable faults."""
 
 import heapq
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from detnewton.data.synthetic import generate_shard
 from detnewton.errors import InputError
+from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
-from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish
-from detnewton.retrain.machine import RetrainMachine
-from detnewton.retrain.messages import Submission, WorkerMessage
+from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Measure, Reply
+from detnewton.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.retrain.messages import Rejection, Submission, WorkerMessage
 from detnewton.retrain.replay import verify_record
-from tests.retrain.simulated_worker import Rows, SimulatedWorker, WorkerSpec
+from detnewton.scheduler.planning import Planner
+from tests.retrain.invariants import InvariantChecker
+from tests.retrain.rows import Rows
+from tests.retrain.simulated_worker import SimulatedWorker, WorkerSpec
 from tests.support.reference import Dataset, compute_gap
 
 __all__ = ["Faults", "Result", "Rows", "Simulation", "WorkerSpec"]
 
 LATENCY_SECONDS = 0.08
 """One way."""
+BYTES_PER_SECOND = 125e6
+"""From one site to the leader."""
 COMMIT_SECONDS = 0.1
 POLL_SECONDS = 0.02
 IDLE_POLL_SECONDS = 0.25
@@ -51,10 +57,18 @@ def get_shard_name(path):
     return path.partition("/")[0]
 
 
-def build_dataset(files, missing_shards=(), older=(), half_life=None):
+def build_dataset(files, missing_shards=(), older=(), half_life=None, older_names=()):
     """`older` holds the files of a window's older snapshots."""
-    included = [(rows, 1.0) for path, rows in files.items() if not {path, get_shard_name(path)} & set(missing_shards)]
-    included += [(rows, compute_decay(age, half_life)) for age, item in enumerate(older, 1) for rows in item.values()]
+    missing, prefixes = (
+        set(missing_shards),
+        itertools.chain([""], (f"{n}/" for n in older_names), itertools.repeat("/")),
+    )
+    included = [
+        (rows, compute_decay(age, half_life))
+        for age, (item, prefix) in enumerate(zip([files, *older], prefixes, strict=False))
+        for path, rows in item.items()
+        if missing.isdisjoint((prefix + path, prefix + get_shard_name(path)))
+    ]
     weights = [
         decay * (np.ones(len(rows.labels)) if rows.weights is None else rows.weights) for rows, decay in included
     ]
@@ -67,7 +81,7 @@ def build_dataset(files, missing_shards=(), older=(), half_life=None):
 
 def compute_model_gap(model, files, older=()):
     """Return the gap on the files that `model` declares, against the independent solver."""
-    dataset = build_dataset(files, model.missing_shards, older, model.half_life)
+    dataset = build_dataset(files, model.missing_shards, older, model.half_life, model.older_snapshots)
     return compute_gap(dataset, model.l2, model.coefficients, model.intercept)
 
 
@@ -77,6 +91,14 @@ class Faults:
     def get_delays(self, worker, round_number):
         """Return the extra delay of each copy of the worker's submission."""
         return [0.0]
+
+    def get_repeat_delays(self, worker, round_number):
+        """The same for a submission that is repeated over the second path."""
+        return self.get_delays(worker, round_number)
+
+    def get_latency(self, site, now):
+        """Return the time that a message takes between the leader and the site."""
+        return LATENCY_SECONDS
 
     def is_alive(self, worker, now):
         """A worker that returns is a new process."""
@@ -102,6 +124,9 @@ class Faults:
 
     def should_fail_over(self, now):
         return False
+
+    def is_leader_running(self, now):
+        return True
 
     def observe_instruction(self, instruction, now):
         """Lets a fault be timed by the retrain's progress."""
@@ -138,7 +163,12 @@ class Result:
 class Simulation:
     """A cluster that outlives retrains: its saved blobs, its published model and its workers' caches."""
 
-    def __init__(self, *, timing=None, should_verify=True):
+    def __init__(self, *, timing=None, should_verify=True, row_group_byte_count=0, size_factor=1):
+        """Messages to the leader count `size_factor` times their size, which stands for more features."""
+        self.row_group_byte_count = row_group_byte_count
+        self._size_factor = size_factor
+        self._planner = None
+        self._part_numbers = itertools.count(0, 10**6)
         self.timing = timing or TimingSettings()
         self.blobs = {}
         self.published = None
@@ -174,103 +204,122 @@ class Simulation:
         self.faults, self._initial_model, self._is_listed = faults or Faults(), initial_model, is_listed
         self._window = [files, *older]
         self._snapshots = [self._name_snapshot(item) for item in self._window]
-        self._entries = [
-            self._build_entry(age, *item) for age, part in enumerate(self._window) for item in part.items()
-        ]
         shard_sites = {get_shard_name(path): rows.site for path, rows in files.items()}
         shard_workers = [(name, name) for name in shard_sites] + [(f"{name}-standby", name) for name in standby_shards]
         self._specs = workers or [WorkerSpec(name, shard_sites[shard], shard) for name, shard in shard_workers]
         self._processes = {spec: self._processes[spec] for spec in self._specs if spec in self._processes}
-        self._site_files, shard_files = defaultdict(list), defaultdict(list)
-        for entry in self._entries:
-            self._site_files[self._window[entry.age][entry.path].site].append(entry)
-            shard_files[entry.age, entry.shard].append(entry)
-        self._shards = [
-            ShardExpectation(
-                age=age,
-                shard=shard,
-                files=entries if is_listed else None,
-                size=sizes[shard] if (is_declared := age == 0 and shard in (sizes or ())) else SplitSize(),
-                is_upper_bound=is_upper_bound or not is_declared,
-            )
-            for (age, shard), entries in shard_files.items()
+        self._site_files, self._loaded_splits = defaultdict(dict), {}
+        self._catalogs = [
+            self._build_catalog(age, (age == 0 and sizes) or {}, is_upper_bound) for age in range(len(self._window))
         ]
         if any(rows.weights is not None and (rows.weights != 1).any() for rows in files.values()):
             settings.setdefault("weight", "weight")
         settings = TrainingSettings(window=len(self._window), **settings)
         self._spec = RetrainSpec(snapshot=self._snapshots[0], manifest=[], settings=settings)
         self._result, self.now, self._events, self._sequence = Result(), 0.0, [], itertools.count()
-        self._retrain_id, self._active_time = f"retrain-{self._epoch}", 0.0
-        self._elect_leader()
+        self._retrain_id, self._active_time = f"retrain-{next(self._part_numbers)}", 0.0
+        self._link_times, self._progress_time = defaultdict(float), 0.0
+        for process in self._processes.values():
+            process.reset_timers()
+        self._start_machine(is_new_leader=self._planner is None)
         while not self._is_finished() and self.now < timeout:
             self._process_due_events()
         self._result.seconds = self._result.seconds or self.now
         return self._result
 
-    def list_files(self, spec):
-        """Return the worker's files, and whether they are the ones that the leader expects in its site."""
-        site_files = self._site_files[spec.site]
+    def list_files(self, spec, age):
+        """Return the worker's files of one snapshot, and whether they are all of its site's."""
+        site_files = self._site_files[age, spec.site]
+        if spec.shard is None and spec.paths is None and type(self.faults).get_copy is Faults.get_copy:
+            return list(site_files.values()), True
+        paths = site_files if spec.paths is None else sorted(spec.paths & site_files.keys())
         entries = [
-            self._build_entry(entry.age, entry.path, rows)
-            for entry in site_files
-            if spec.shard in (None, entry.shard) and (spec.paths is None or entry.path in spec.paths)
-            if (rows := self.get_rows(spec, entry)) is not None
+            _build_entry(path, rows)
+            for path in paths
+            if spec.shard in (None, site_files[path].shard)
+            if (rows := self.get_rows(spec, age, site_files[path])) is not None
         ]
-        return entries, self._is_listed and spec.shard is None and entries == site_files
+        return entries, spec.shard is None and spec.paths is None and entries == list(site_files.values())
 
-    def get_rows(self, spec, file):
-        return self.faults.get_copy(spec.name, file.path, self._window[file.age][file.path])
+    def get_rows(self, spec, age, file):
+        return self.faults.get_copy(spec.name, file.path, self._window[age][file.path])
 
-    def build_split(self, age, path, part, part_count):
-        return Split(self._build_entry(age, path, self._window[age][path]), part, part_count)
+    def load_split(self, spec, age, split, feature_names):
+        rows = self.get_rows(spec, age, split.file)
+        if (key := (id(rows), split)) not in self._loaded_splits:
+            self._loaded_splits[key] = rows, rows.load_split(split, feature_names)
+        return self._loaded_splits[key][1]
 
     def schedule_event(self, delay, action):
         heapq.heappush(self._events, (self.now + delay, next(self._sequence), action))
 
-    def send_to_leader(self, process, message):
+    def send_to_leader(self, process, message, is_repeat):
         name, frame, connection = process.spec.name, encode_value(message), self._connections.get(process.spec.name)
-        delays = self.faults.get_delays(name, message.tag.round_number) if isinstance(message, Submission) else [0.0]
+        get_delays = self.faults.get_repeat_delays if is_repeat else self.faults.get_delays
+        latency = self._reserve_link(
+            process.spec.site, "up", self._size_factor * len(frame) * isinstance(message, Submission)
+        )
 
         def deliver():
-            for rejection in self._machine.handle_message(decode_value(frame, WorkerMessage), self.now):
-                self._result.rejections.append(rejection)
-                self._send_to_worker(name, rejection)
+            if self.faults.is_leader_running(self.now):
+                self._machine.members.handle_message(decode_value(frame, WorkerMessage), self.now)
 
-        for delay in delays:
-            self.schedule_event(LATENCY_SECONDS + delay, lambda: self._transmit(name, connection, deliver))
+        for delay in get_delays(name, message.tag.round_number) if isinstance(message, Submission) else [0.0]:
+            self.schedule_event(latency + delay, lambda: self._transmit(name, connection, deliver))
+
+    def _reserve_link(self, site, direction, byte_count):
+        """Return when the message arrives, from now. A link preserves the order."""
+        start_time = max(self._link_times[site, direction], self.now + self.faults.get_latency(site, self.now))
+        self._link_times[site, direction] = start_time + max(byte_count, 100) / BYTES_PER_SECOND
+        return self._link_times[site, direction] - self.now
+
+    def _build_catalog(self, age, sizes, is_upper_bound):
+        shard_files = defaultdict(list)
+        for path, rows in sorted(self._window[age].items()):
+            self._site_files[age, rows.site][path] = entry = _build_entry(path, rows)
+            shard_files[entry.shard].append(entry)
+        shards = [
+            ShardExpectation(
+                age=0,
+                shard=shard,
+                files=entries if self._is_listed else None,
+                size=sizes.get(shard, SplitSize()),
+                is_upper_bound=is_upper_bound or shard not in sizes,
+            )
+            for shard, entries in sorted(shard_files.items())
+        ]
+        digest, site_digests = str(hash(encode_value(shards))), {"": "listed"} if self._is_listed else {}
+        return Catalog(snapshot=self._snapshots[age], shards=shards, digest=digest, site_digests=site_digests)
 
     def _name_snapshot(self, files):
         """The same object is the same snapshot, whose splits the workers may have cached."""
         return self._snapshot_names.setdefault(id(files), (f"hour-{len(self._snapshot_names)}", files))[0]
 
-    def _build_entry(self, age, path, rows):
-        return FileEntry(age, get_shard_name(path), path, rows.byte_count or 4 * rows.features.size, True)
-
     def _is_finished(self):
         result = self._result
         return result.outcome is not None and (self._machine is None or self._machine.is_finished)
 
-    def _elect_leader(self):
-        self._epoch += 1
+    def _start_machine(self, is_new_leader):
+        if is_new_leader:
+            self._epoch, self._planner = self._epoch + 1, Planner()
         resumed = self._result.commits[-1] if self._result.commits else None
         source = resumed or self.published
-        self._machine = RetrainMachine(
-            self._spec,
-            self.timing,
+        names = Counter(tuple(rows.get_feature_names()) for rows in self._window[0].values()).most_common(1)[0][0]
+        start = RetrainStart(
             retrain_id=self._retrain_id,
-            snapshots=self._snapshots,
-            shards=self._shards,
-            site_files=dict(self._site_files),
-            listing_digests={},
+            spec=self._spec,
+            window=Window(catalogs=self._catalogs, feature_names=list(names) if self._is_listed else None),
             epoch=self._epoch,
-            now=self.now,
             age_seconds=self.now,
             published_model=self.published and self.published.model,
             initial_model=self._initial_model,
             checkpoint=resumed and self.blobs[resumed.checkpoint_digest],
+            table_blobs=self.blobs,
             previous_checkpoint=self.published and self.blobs[self.published.checkpoint_digest],
             reference_blob=source and self.blobs.get(source.reference_digest),
         )
+        self._machine = RetrainMachine(start, self.timing, self._planner, len(self._specs), self.now)
+        self._checker = InvariantChecker(self._machine)
         self._connections, self._allocations, self._request, self._poll_time = {}, {}, None, self.now
 
     def _transmit(self, name, connection, deliver):
@@ -295,14 +344,14 @@ class Simulation:
                 if process := self._processes.pop(spec, None):
                     process.stop()
                 if self._connections.pop(spec.name, None):
-                    self._machine.disconnect_worker(spec.name, self.now)
+                    self._machine.members.disconnect_worker(spec.name)
             elif connection is not None:
                 self._flush_connection(spec.name, connection)
             else:
-                process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(spec, self)
+                process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(spec, self, next(self._part_numbers))
                 process.stop()
                 self._connections[spec.name] = _Connection(process)
-                self._machine.connect_worker(process.identity, self.now)
+                self._machine.members.connect_worker(process.identity, self.now)
                 for message in filter(
                     None, (self._machine.assignment, self._allocations.get(spec.name), self._request)
                 ):
@@ -314,25 +363,26 @@ class Simulation:
                 if self._result.outcome is not None:
                     self._machine = None  # The new leader does not resume a renewal.
                     return
-                self._elect_leader()
+                self._start_machine(is_new_leader=True)
             self._poll_time = self.now + (POLL_SECONDS if self.now < self._active_time + 3 else IDLE_POLL_SECONDS)
             self._update_connections()
-            self._record_progress()
+            if self.now >= self._progress_time:
+                self._record_progress()
         while self._events and self._events[0][0] <= self.now:
             heapq.heappop(self._events)[2]()
-        while self._machine and (instruction := self._machine.poll(self.now)):
+        while (
+            self._machine and self.faults.is_leader_running(self.now) and (instruction := self._machine.poll(self.now))
+        ):
             self.faults.observe_instruction(instruction, self.now)
+            self._checker.check_instruction(instruction)
             self._execute_instruction(instruction)
-        if self._machine and (splits := self._machine.list_unmeasured_splits(self.now)):
-            sizes = {i: self._window[s.file.age][s.file.path].measure_split(s) for i, s in splits.items()}
-            self._machine.set_split_sizes(sizes)
         self.now = max(self.now, min(self._poll_time, self._events[0][0] if self._events else np.inf))
 
     def _record_progress(self):
-        result = self._result
-        if result.outcome is None and (progress := self._machine.get_progress(self.now)) is not result.progress:
-            result.progress = progress
-            result.moves.update(progress.moves)
+        result, self._progress_time = self._result, self.now + IDLE_POLL_SECONDS
+        if result.outcome is None:
+            result.progress = progress = self._machine.get_progress(self.now)
+            result.moves = set(progress.moves)
             if progress.state is RetrainState.DELAYED and progress.reason not in (
                 item[1] for item in result.delays[-1:]
             ):
@@ -348,10 +398,21 @@ class Simulation:
                 self._request = request, reference_blob
                 for name in self._connections:
                     self._send_to_worker(name, self._request)
+            case Reply(replies):
+                self._result.rejections += [reply for reply in replies if isinstance(reply, Rejection)]
+                for reply in replies:
+                    self._send_to_worker(reply.worker, reply)
+            case Measure(splits):
+                self._machine.set_split_sizes({key: self._measure_split(*item) for key, item in splits.items()})
             case CloseRound():
                 self._save_commit()
             case Finish(outcome):
                 self._result.outcome = outcome
+
+    def _measure_split(self, snapshot, split):
+        files = self._window[self._snapshots.index(snapshot)]
+        sizes = [files[file.path].measure_split(split) for file in split.files]
+        return SplitSize(sum(size.row_count for size in sizes), sum(size.weight_sum for size in sizes))
 
     def _save_commit(self):
         self._record_progress()
@@ -366,7 +427,7 @@ class Simulation:
         if self._should_verify:
             dependencies = {digest: self.blobs[digest] for digest in commit.dependency_digests}
             verify_record(commit.record_digest, dependencies.__getitem__)
-        self._machine.confirm_commit(self.now)
+        self._machine.confirm_commit()
         if commit.summary.kind is RoundKind.RENEWAL:
             self._result.renewal = self.published = commit
             return
@@ -375,6 +436,10 @@ class Simulation:
             self._result.outcome, self._result.seconds = commit.outcome, self.now + COMMIT_SECONDS
             if commit.outcome.state is RetrainState.PUBLISHED:
                 self.published = commit
+
+
+def _build_entry(path, rows):
+    return FileEntry(0, get_shard_name(path), path, rows.byte_count or 4 * rows.features.size, True, site=rows.site)
 
 
 @dataclass

@@ -4,10 +4,10 @@ from collections import defaultdict
 
 import numpy as np
 import pytest
+from detnewton.retrain.assignment import Pool, plan_assignment
 from msgspec.structs import replace
 
 from detnewton.formats.splits import FileEntry
-from detnewton.retrain.assignment import Pool, plan_assignment
 
 GIGABYTE = 10**9
 

@@ -8,8 +8,8 @@ import pytest
 from detnewton.data.synthetic_spec import Layout, ShardSizes
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import TimingSettings
-from detnewton.scheduler.messages import SplitFailure
 from detnewton.retrain.records import Checkpoint, RoundRecord
+from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.simulation import Faults, Simulation
 
