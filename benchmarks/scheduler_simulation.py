@@ -41,6 +41,9 @@ def main():
         f"{len(trials)} retrains, {len(errors)} violations, {len(late)} late, {sum(t.coverage < 1 for t in trials)} partial"
     )
     print(f"undisturbed times from the last fault's end to the publication (median, 99%, worst): {ratios}")
+    print(
+        f"late against a warm retrain although workers restarted: {sum(t.warm_ratio > 2 for t in trials) - len(late)}"
+    )
     sys.exit(bool(errors or late))
 
 

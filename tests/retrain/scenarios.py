@@ -186,18 +186,26 @@ def draw_faults(cluster, undisturbed_seconds, seed):
 class Trial(NamedTuple):
     seed: int
     worker_count: int
-    undisturbed_seconds: float
+    warm_ratio: float
+    """The time from the end of the last fault to the publication, over that of an undisturbed warm retrain."""
     recovery_ratio: float
-    """The time from the end of the last fault to the publication, over the undisturbed time."""
+    """The same, but over that of a cold one if a worker has restarted: a new process has no rows and no pages."""
     coverage: float
 
 
 def run_trials(first_seed, count, worker_count=None):
     """Yield a trial for each of `count` seeds, which are consecutive hours of the cluster of `first_seed`."""
     cluster = draw_cluster(first_seed, worker_count)
-    undisturbed_seconds = [cluster.run_hour() for _ in range(cluster.window + 1)][-1].seconds
+    for _ in range(cluster.window - 1):
+        cluster.generate_hour()
+    cold_seconds, undisturbed_seconds = (cluster.run_hour().seconds for _ in range(2))
+    was_restarted = False
     for seed in range(first_seed, first_seed + count):
         result = cluster.run_hour(faults := draw_faults(cluster, undisturbed_seconds, seed))
         end = max(fault.end + fault.factor * (fault.kind == "late site") for fault in faults)
-        ratio = (result.seconds - end) / undisturbed_seconds
-        yield Trial(seed, cluster.worker_count, undisturbed_seconds, ratio, result.model.coverage)
+        has_restart = was_restarted or any(fault.kind == "dead" for fault in faults)
+        was_restarted = any(fault.kind == "dead" for fault in faults)
+        ratio = (result.seconds - end) / (cold_seconds if has_restart else undisturbed_seconds)
+        yield Trial(
+            seed, cluster.worker_count, (result.seconds - end) / undisturbed_seconds, ratio, result.model.coverage
+        )

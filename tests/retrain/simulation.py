@@ -348,7 +348,9 @@ class Simulation:
             elif connection is not None:
                 self._flush_connection(spec.name, connection)
             else:
-                process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(spec, self, next(self._part_numbers))
+                process = self._processes[spec] = self._processes.get(spec) or SimulatedWorker(
+                    spec, self, next(self._part_numbers)
+                )
                 process.stop()
                 self._connections[spec.name] = _Connection(process)
                 self._machine.members.connect_worker(process.identity, self.now)

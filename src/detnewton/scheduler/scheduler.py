@@ -4,6 +4,7 @@ Within a request nothing is taken from a worker, unless it has failed to read it
 See journal/scheduler.md.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 
@@ -93,7 +94,7 @@ class Scheduler:
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
-            limit = _INITIAL_SHARE * byte_count / sum(worker.thread_count for worker in workers)
+            limit = _INITIAL_SHARE * byte_count / sum(w.thread_count for w in self.workers.values() if w.is_connected)
             self._deal_splits(dict.fromkeys(workers, 0.0), max(limit, PREFETCH_BYTES), now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
@@ -215,9 +216,17 @@ class Scheduler:
             self._changed_workers[worker] = None
 
     def _back_up_worker(self, primary: Worker, cause: MoveCause, slots: Counter[Worker], now: float) -> None:
-        """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads."""
+        """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
+
+        A primary that is only a little late, for example by streaming, gets backups of its unfinished splits, and only
+        from workers that can keep them.
+        """
+        is_urgent = primary.is_far_behind or not primary.is_responsive
+        byte_budget = math.inf if is_urgent else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
         for index in (index for index in reversed(primary.primaries) if index in self.uncovered_splits and slots):
+            if (byte_budget := byte_budget - self._queue.byte_counts[index]) < 0:
+                return
             attempts = self._backups.get(index, {})
             live_times = [time for worker, time in attempts.items() if worker.is_responsive]
             if len(live_times) == MAX_BACKUP_COUNT or now < self._queue.compute_retry_time(index):
@@ -225,7 +234,8 @@ class Scheduler:
             share = self._queue.byte_counts[index] / primary.load
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
-            if worker := self._choose_backup_worker(index, {primary, *attempts}, slots):
+            worker = self._choose_backup_worker(index, {primary, *attempts}, slots)
+            if worker and (is_urgent or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
                     self._end_backup(next(w for w in reversed(attempts) if not w.is_responsive), index)
@@ -239,13 +249,16 @@ class Scheduler:
         """A reader that has failed the split or is late is chosen only if no better one exists, idle or not."""
         readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
         ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
-        best_rank, byte_count = min(ranks.values(), default=None), self._queue.byte_counts[index]
+        best_rank = min(ranks.values(), default=None)
 
         def rank_load(worker: Worker) -> tuple[bool, int, float]:
-            load = worker.load + (len(worker.attempted_backups) + 1) * byte_count
+            load = self._estimate_load(worker, index)
             return load > worker.capacity, len(worker.backups), load / worker.thread_count
 
         return min((w for w, rank in ranks.items() if rank == best_rank and w in slots), key=rank_load, default=None)
+
+    def _estimate_load(self, worker: Worker, index: int) -> float:
+        return worker.load + sum(self._queue.byte_counts[other] for other in {index, *worker.attempted_backups})
 
     def _start_backup(self, worker: Worker, index: int, now: float) -> None:
         worker.start_work(now)
@@ -264,11 +277,11 @@ class Scheduler:
 
 
 def _find_cause(worker: Worker) -> MoveCause | None:
-    """Return why the worker's splits need backups, if they do. One that streams is slow for a known reason."""
+    """Return why the worker's splits need backups, if they do."""
     if worker.error:
         return MoveCause.FAILED
     if not worker.is_usable:
         return MoveCause.DISCONNECTED
     if not worker.is_responsive:
         return MoveCause.SILENT
-    return MoveCause.SLOW if worker.is_late and worker.load <= worker.capacity else None
+    return MoveCause.SLOW if worker.is_late else None

@@ -10,6 +10,7 @@ from detnewton.scheduler.workers import Worker
 BACKUP_DELAY_SECONDS = 0.4
 _BACKUP_DELAY_SHARE = 0.1
 """A worker is late if it needs `BACKUP_DELAY_SECONDS`, and this share, more than its site's median worker."""
+_FAR_BEHIND_FACTOR = 2
 _SILENT_REPORT_COUNT = 5
 _STALL_FACTOR = 5
 """Of the timeout, for weaker evidence: reports without progress, or the silence of a whole site."""
@@ -48,7 +49,7 @@ class RequestClock:
             if worker.has_open_primaries:
                 # A site of one worker, or of slow ones, is compared with the others.
                 fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
-                worker.is_late = self._is_late(worker, min(median_times.get(worker.site, math.inf), fallback_time), now)
+                self._judge_lateness(worker, min(median_times.get(worker.site, math.inf), fallback_time), now)
 
     def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
         times = defaultdict(list)
@@ -58,12 +59,14 @@ class RequestClock:
         self.median_time = median_low([time for items in times.values() for time in items] or [math.inf])
         return {site: median_low(items) for site, items in times.items()}
 
-    def _is_late(self, worker: Worker, median_time: float, now: float) -> bool:
+    def _judge_lateness(self, worker: Worker, median_time: float, now: float) -> None:
+        duration, remaining_seconds = median_time - self.start_time, worker.estimate_remaining_seconds()
+        delay = BACKUP_DELAY_SECONDS + _BACKUP_DELAY_SHARE * duration
+        progress_time = max(worker.progress_time, self._resume_time)
         if now < median_time:
-            return False
-        delay = BACKUP_DELAY_SECONDS + _BACKUP_DELAY_SHARE * (median_time - self.start_time)
-        if (remaining_seconds := worker.estimate_remaining_seconds()) is None:
-            return now > max(median_time, worker.progress_time, self._resume_time) + delay
-        return remaining_seconds > delay or now > max(worker.progress_time, self._resume_time) + max(
-            self.timeout, delay
-        )
+            remaining_seconds = 0.0
+        elif remaining_seconds is None:
+            remaining_seconds = math.inf if now > max(median_time, progress_time) + delay else 0.0
+        elif now > progress_time + max(self.timeout, delay):
+            remaining_seconds = math.inf
+        worker.is_late, worker.is_far_behind = remaining_seconds > delay, remaining_seconds > _FAR_BEHIND_FACTOR * delay

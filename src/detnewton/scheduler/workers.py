@@ -43,6 +43,8 @@ class Worker:
     is_stalled: bool = False
     """It reports, but without progress."""
     is_late: bool = False
+    is_far_behind: bool = False
+    """Repeating even its finished splits is faster than waiting for it."""
 
     answered_splits: set[int] = field(default_factory=set)
     """Those of its accepted primary parts. This field and those below are of the open request."""
