@@ -58,6 +58,7 @@ retrains ended later than two undisturbed times after their last fault.
 | Cause | Example | Remedy |
 |---|---|---|
 | A worker pulled 1.9 shares while its peers were frozen, and streamed in every later round, because a streaming primary got no backups | 7 s a round instead of 0.5 | The exemption is gone. A worker that is a little late gets backups of its unfinished splits from workers with room; one that is far behind gets all |
+| The same with two workers, where the overloaded one is the median (1 of the next 600 seeds) | 4.8 s a round | Between rounds, what exceeds a worker's memory returns to the queue if another reader has room. It would be read again anyway |
 | The first deal divided half the data among the few workers that had answered | 1.8 shares | It is divided by all connected workers |
 | A restarted worker is a new process: no rows, and pages that fault in 3x more slowly | 13 s for a sole reader | None is possible. Such trials are compared with an undisturbed cold retrain, and counted separately |
 

@@ -77,7 +77,7 @@ class Scheduler:
             self._queue.remove_split(index)
 
     def start_request(self, now: float) -> None:
-        """Primaries change only here: to a worker that has delivered the split, or from one that is gone."""
+        """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
         for index, successor in self._successors.items():
             primary = self._primaries.get(index)
             if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
@@ -85,6 +85,7 @@ class Scheduler:
                 self._remove_primary(index)
                 self._add_primary(successor, index, now)
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
+        orphans += self._list_overflow()
         for index in orphans:
             self._remove_primary(index)
         self._queue.add_splits(orphans)
@@ -181,6 +182,19 @@ class Scheduler:
         key, record = table.keys[index], table.records[index]
         is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
         return Task(index, attempt, role, table.get_age(index), key, None if is_known else record.split)
+
+    def _list_overflow(self) -> list[int]:
+        """Return splits that their primaries would read again in every round, although other readers have room."""
+        free = {w: w.capacity - w.load for w in self.workers.values() if w.is_responsive}
+        overflow, most_free = [], max((count for worker, count in free.items() if not worker.is_late), default=0.0)
+        for worker in (worker for worker, count in free.items() if count < 0):
+            for index in reversed(worker.primaries):
+                if free[worker] < 0 and (byte_count := self._queue.byte_counts[index]) <= most_free:
+                    readers = (w for w in self.readers.list_readers(index) if not w.is_late)
+                    if reader := next((w for w in readers if free.get(w, 0.0) >= byte_count), None):
+                        free[worker], free[reader] = free[worker] + byte_count, free[reader] - byte_count
+                        overflow.append(index)
+        return overflow
 
     def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
         """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
