@@ -113,6 +113,8 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     gate: GateReport | None
     shard_errors: dict[str, str] = {}
     """Why shards are missing from the finished retrain."""
+    skipped_snapshots: dict[str, str] = {}
+    """The older snapshots that the window skips, each with its cause."""
     settings: TrainingSettings | None
     """None if they are very large, or once the record has expired."""
     attempt: int

@@ -63,7 +63,7 @@ class SplitSize(msgspec.Struct, frozen=True, array_like=True):
     weight_sum: float | None = None
 
 
-class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True):
+class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """What the leader knows of one shard of one snapshot before any worker has answered."""
 
     age: int

@@ -13,7 +13,7 @@ from detnewton.cli.options import (
     build_settings,
     check_output_path,
 )
-from detnewton.cli.output import print_result
+from detnewton.cli.output import print_progress, print_result
 from detnewton.cli.progress import ProgressPrinter, describe_model
 from detnewton.cluster.topology import REPLICA_COUNTS
 from detnewton.cluster.training import open_trainer
@@ -59,6 +59,8 @@ def run_training(arguments: argparse.Namespace) -> None:
     model = result.model
     model.save(arguments.output)
     fields, text = msgspec.structs.asdict(model), f"wrote {arguments.output}, {describe_model(model)}"
+    if (snapshot_count := 1 + len(model.older_snapshots)) < model.window:
+        print_progress(f"only {snapshot_count} snapshots were found for --window {model.window}")
     if arguments.holdout_fraction and model.converged:
         fields["held_out"] = held_out = result.held_out
         text += "\n" + (describe_evaluation(held_out, "held-out rows") if held_out else "no row is held out")

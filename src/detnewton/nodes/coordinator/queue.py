@@ -106,6 +106,7 @@ class RetrainQueue:
             publish=spec.publish,
             label=spec.settings.label,
             allows_older=retrain.allows_older,
+            skipped_snapshots=retrain.skipped_snapshots,
             is_resubmitted=previous is not None,
             submitted_revision=self.control.revision + 1,
         )

@@ -30,7 +30,7 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     spec: RetrainSpec
     initial_model: Model | None = None
     marker: str = ""
-    """A file that the snapshot must contain before it is surveyed."""
+    """A file that the snapshot must contain before it is listed."""
     file_count: int = 0
     """Of the snapshot at the submission."""
     allows_older: bool = False
@@ -41,8 +41,7 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     is_scheduled: bool = False
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
-    refusal_digests: list[str] = []
-    """The model's at the time of the survey, so that a later survey finds the same window."""
+    skipped_snapshots: dict[str, str] = {}
 
 
 class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -66,6 +65,7 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_input_error: bool = False
     gate: GateReport | None = None
     shard_errors: dict[str, str] = {}
+    skipped_snapshots: dict[str, str] = {}
     resolved_id: str | None = None
     """Set if this id was issued before the files were known, or they changed: the id of the retrain that it became."""
     superseding_snapshot: str | None = None

@@ -54,6 +54,7 @@ def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | 
         is_input_error=record.is_input_error,
         gate=record.gate,
         shard_errors=record.shard_errors,
+        skipped_snapshots=record.skipped_snapshots,
         settings=record.settings,
         attempt=record.attempt,
         submitted_at=record.submitted_at,
