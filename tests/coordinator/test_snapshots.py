@@ -2,9 +2,12 @@
 
 import calendar
 import os
+import uuid
+from types import SimpleNamespace
 
 import pytest
 
+from detnewton.cluster.source import prepare_source
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import DataLocation, compute_listing_digest, list_snapshot_files
@@ -161,6 +164,93 @@ def test_window_takes_the_complete_snapshots_before_the_named_one(tmp_path):
     assert single.spec.listing_digest == three.spec.listing_digest
     create_files(tmp_path / names[1], "part-1.parquet")
     assert run_listing(config, names[4], window=3).spec.compute_id() != three.spec.compute_id()
+
+
+def create_hours(root, count):
+    for hour in range(count):
+        create_files(root / f"hour-{hour}", "a.parquet", "_SUCCESS")
+        os.utime(root / f"hour-{hour}/a.parquet", (hour, hour))
+    return SnapshotSettings(root=str(root))
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_digests_of_release_0_2_0_are_reproduced(tmp_path, monkeypatch, is_local):
+    config = create_hours(tmp_path, 3)
+    write_manifest(str(tmp_path / "hour-1"), DataSettings(), create_entries("a"))
+
+    def list_files(*arguments):
+        return {
+            entry: SimpleNamespace(is_local=is_local, modification_time_ns=file.modification_time_ns)
+            for entry, file in list_snapshot_files(*arguments).items()
+        }
+
+    monkeypatch.setattr("detnewton.nodes.coordinator.snapshots.list_snapshot_files", list_files)
+    listing = run_listing(config, "hour-2", window=2)
+    assert (listing.legacy_spec.listing_digest, listing.legacy_spec.window_digest) == (
+        "bf857ba2e9b8f06607a2422967dcf10c",
+        "d29359a2c8c184f5dfce61b25a41fac0",
+    )
+    assert (listing.spec == listing.legacy_spec) == is_local
+
+
+def test_every_skipped_snapshot_has_its_cause(tmp_path):
+    config = create_hours(tmp_path, 6)
+    (tmp_path / "hour-4/_SUCCESS").unlink()
+    (tmp_path / "hour-3/a.parquet").unlink()
+    write_manifest(str(tmp_path / "hour-3"), DataSettings(), create_entries("a"))
+    create_files(tmp_path / "hour-2", "_manifest.json")
+    listing = run_listing(config, "hour-5", window=3)
+    assert get_names(listing) == ["hour-5", "hour-1", "hour-0"]
+    expected = {"hour-4": "no _SUCCESS file", "hour-3": "no data file", "hour-2": "invalid JSON"}
+    assert listing.skipped_snapshots.keys() == expected.keys()
+    assert all(cause in listing.skipped_snapshots[name] for name, cause in expected.items())
+
+
+def test_window_of_a_root_with_only_manifests_skips_nothing(tmp_path):
+    config = create_hours(tmp_path, 2)
+    for directory in tmp_path.iterdir():
+        (directory / "a.parquet").unlink()
+        write_manifest(str(directory), DataSettings(), create_entries("a"))
+    assert get_names(run_listing(config, window=2)) == ["hour-1", "hour-0"]
+
+
+@pytest.mark.parametrize(("accepted", "expected"), [("hour-5", ["hour-9", "hour-5"]), ("hour-4", ["hour-9"])])
+def test_window_reaches_back_at_most_twice_its_size(tmp_path, accepted, expected):
+    spec = RetrainSpec(snapshot="hour-9", manifest=[], settings=TrainingSettings(window=2))
+    config = create_hours(tmp_path, 10)
+    listing = list_window(config, spec, "", lambda catalog: None if catalog.snapshot == accepted else "rejected")
+    assert get_names(listing) == expected
+
+
+def test_unmarked_snapshots_with_their_own_file_names_are_compared_by_file_count(tmp_path):
+    for hour, file_count in enumerate([2, 2, 1, 2]):
+        create_files(tmp_path / f"hour-{hour}", *(f"{hour}-{index}.parquet" for index in range(file_count)))
+    listing = run_listing(SnapshotSettings(root=str(tmp_path), require_marker=False), "hour-3", window=4)
+    assert get_names(listing) == ["hour-3", "hour-1", "hour-0"]
+
+
+def test_missing_marker_of_spark_output_names_the_cause(tmp_path):
+    create_files(tmp_path / "hour-1", f"region=eu/part-00000-{uuid.UUID(int=1)}.c000.snappy.parquet")
+    with pytest.raises(DataUnavailableError, match="partitionOverwriteMode=dynamic"):
+        run_listing(SnapshotSettings(root=str(tmp_path)))
+
+
+@pytest.mark.parametrize(
+    ("newest", "other", "is_included"),
+    [
+        ("dt=2027-03-01/hour=00", "dt=2027-02-28/hour=23", True),
+        ("20270301/00", "20270228/23", True),
+        ("2027/01/01/00", "2026/12/31/23", True),
+        ("year=2027/month=1/day=1", "year=2026/month=12/day=31", True),
+        ("customer=2002/hour=00", "customer=2001/hour=23", False),
+        ("run-2/dt=2027-03-01/hour=00", "run-1/dt=2027-02-28/hour=23", False),
+    ],
+)
+def test_window_of_train_continues_only_in_the_directories_of_earlier_dates(tmp_path, newest, other, is_included):
+    create_files(tmp_path, f"{newest}/a.parquet", f"{other}/b.parquet")
+    source = prepare_source(str(tmp_path / newest), None, tmp_path, window_size=2)
+    listing = run_listing(SnapshotSettings(root=source.root, trust_listing=True), source.snapshot, window=2)
+    assert get_names(listing)[1:] == [other] * is_included
 
 
 def test_each_site_has_its_own_files(tmp_path):

@@ -1,5 +1,6 @@
 """The entries of a snapshot's files, by site."""
 
+import msgspec
 import pytest
 
 from detnewton.data.errors import DataUnavailableError
@@ -7,6 +8,7 @@ from detnewton.data.listing import (
     DataLocation,
     compute_listing_digest,
     compute_site_digests,
+    encode_array,
     has_marker,
     list_snapshot_files,
     locate_file,
@@ -80,6 +82,11 @@ def test_packed_split_has_a_size_only_if_each_file_has_one(tmp_path):
     splits = [Split(first, 1, 2), Split(first, packed_files=(second,)), Split(first, packed_files=(truncated,))]
     sizes = [measure_catalog_split(location, "hour", split, DataSettings()) for split in splits]
     assert sizes == [SplitSize(25, 25.0), SplitSize(100, 100.0), SplitSize()]
+
+
+@pytest.mark.parametrize("length", [0, 15, 16, 4097, 70_000])
+def test_array_that_is_encoded_in_batches_equals_the_encoders(length):
+    assert encode_array(range(length)) == msgspec.msgpack.encode(list(range(length)))
 
 
 def test_file_of_no_site_is_refused(tmp_path):

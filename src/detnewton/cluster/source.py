@@ -1,6 +1,7 @@
 """Presents the input of `train` as a snapshot under a data root, which is what workers read."""
 
 import os
+import re
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
@@ -13,6 +14,10 @@ from detnewton.data.snapshots import DataFile, find_files, get_entry, resolve_ur
 from detnewton.errors import InputError
 
 FALLBACK_SNAPSHOT_NAME = "data"
+_DATE_DIRECTORIES = re.compile(
+    r"/((year=)?(19|20)\d\d|(\w+=)?(19|20)\d\d([-_]?[0-3]\d|/(\w+=)?[0-3]?\d){1,2})$", re.IGNORECASE
+)
+"""The end of a path such as `dt=2027-03-01` or `2027/03/01`. The siblings of `customer=7` are not older snapshots."""
 
 
 class Source(NamedTuple):
@@ -21,7 +26,7 @@ class Source(NamedTuple):
     files: list[DataFile]
 
 
-def prepare_source(location: str, worker_count: int | None, scratch_directory: Path) -> Source:
+def prepare_source(location: str, worker_count: int | None, scratch_directory: Path, window_size: int = 1) -> Source:
     """Use a directory or a file in place. Only a single CSV file is rewritten, if several workers are to share it.
 
     Messages name the path and not `location`, which may be a URI with credentials.
@@ -42,10 +47,13 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
 
         split_file(files[0], scratch_path, worker_count or 1)
         return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
+    snapshot = name
+    if window_size > 1 and (date := _DATE_DIRECTORIES.search(os.path.dirname(path))) and _is_valid_name(date[1]):
+        snapshot = f"{date[1]}/{name}"  # The window then continues in the previous date's directory.
     if not isinstance(filesystem, fs.LocalFileSystem):
-        return Source(*_split_uri(location, path), files)
+        return Source(*_split_uri(location, path, snapshot.count("/") + 1), files)
     if scratch_name == name:
-        return Source(os.path.dirname(path), name, files)
+        return Source(os.path.dirname(path.removesuffix(snapshot)), snapshot, files)
     scratch_path.symlink_to(path)
     return Source(str(scratch_directory), scratch_name, files)
 
@@ -58,9 +66,9 @@ def _is_valid_name(name: str) -> bool:
     return True
 
 
-def _split_uri(uri: str, path: str) -> tuple[str, str]:
+def _split_uri(uri: str, path: str, component_count: int) -> tuple[str, str]:
     if "/" not in path:
         raise InputError(f"expected a directory inside the bucket {path}, not the bucket itself")
     address, separator, query = uri.partition("?")
-    parent, _, name = address.rstrip("/").rpartition("/")
-    return parent + separator + query, unquote(name)
+    root, *components = address.rstrip("/").rsplit("/", component_count)
+    return root + separator + query, unquote("/".join(components))

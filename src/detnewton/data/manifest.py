@@ -2,6 +2,8 @@
 
 import math
 import uuid
+from contextlib import suppress
+from dataclasses import dataclass
 
 import msgspec
 
@@ -21,14 +23,20 @@ _FORMAT_VERSION = 1
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
+_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
     format_version: int
 
+    def check_version(self) -> None:
+        if self.format_version != _FORMAT_VERSION:
+            raise InputError(f"format_version is {self.format_version}, and this release reads only {_FORMAT_VERSION}")
+
 
 class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
-    shards: list[ManifestEntry]
+    shards: list[msgspec.Raw]
+    """Decoded one by one, because a single call would hold the GIL for all of them."""
     weight: str | None = None
     """The column that the weight sums were computed from."""
 
@@ -43,15 +51,30 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
     return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
 
 
-def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
-    """Return the entries of the snapshot's `_manifest.json`, or None if there is no such file."""
+@dataclass(frozen=True)
+class ManifestFile:
+    path: str
+    content: bytes
+
+    def decode_entries(self, settings: DataSettings) -> list[ManifestEntry]:
+        with translate_read_errors(f"manifest {self.path}"):
+            return _decode_manifest(self.content, settings)
+
+
+def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
+    """Return the snapshot's `_manifest.json`, or None if there is no such file."""
     filesystem, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     with translate_read_errors(f"manifest {path}"):
         if not filesystem.get_file_info(path).is_file:
             return None
         with filesystem.open_input_stream(path) as source:
-            return _decode_manifest(source.read(), settings)
+            return ManifestFile(path, source.read())
+
+
+def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
+    file = read_manifest_file(snapshot_uri)
+    return None if file is None else file.decode_entries(settings)
 
 
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
@@ -59,10 +82,11 @@ def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[Mani
     filesystem, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     temporary_path = f"{path}.{uuid.uuid4().hex}"
-    content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, entries, settings.weight))
+    lines = [msgspec.Raw(b"\n" + msgspec.json.encode(entry)) for entry in entries]
+    content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, lines, settings.weight))
     try:
         with filesystem.open_output_stream(temporary_path) as sink:
-            sink.write(msgspec.json.format(content) + b"\n")
+            sink.write(content + b"\n")
         filesystem.move(temporary_path, path)
     except OSError as error:
         raise DataUnavailableError(f"cannot write {path}: {error}") from error
@@ -70,20 +94,25 @@ def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[Mani
 
 def _decode_manifest(content: bytes, settings: DataSettings) -> list[ManifestEntry]:
     try:
-        version = msgspec.json.decode(content, type=_VersionHeader).format_version
-        if version != _FORMAT_VERSION:
-            raise InputError(f"format_version is {version}, and this release reads only {_FORMAT_VERSION}")
         manifest = msgspec.json.decode(content, type=_StoredManifest)
     except msgspec.DecodeError as error:
+        with suppress(msgspec.DecodeError):  # Another format version may have other fields.
+            msgspec.json.decode(content, type=_VersionHeader).check_version()
         raise InputError(f"invalid JSON content: {error}") from error
+    manifest.check_version()
     if manifest.weight != settings.weight:
         raise InputError(f"it was written for weight={manifest.weight!r}, but the retrain uses {settings.weight!r}")
-    names = [entry.shard for entry in manifest.shards]
-    if not names or len(set(names)) < len(names):
+    entries = {}
+    for index, encoded in enumerate(manifest.shards):
+        try:
+            entry = _ENTRY_DECODER.decode(encoded)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
+        validate_name("shard", entry.shard)
+        entries[entry.shard] = entry
+    if not entries or len(entries) < len(manifest.shards):
         raise InputError("`shards` must list at least one shard, and each shard only once")
-    for name in names:
-        validate_name("shard", name)
-    return manifest.shards
+    return list(entries.values())
 
 
 def _choose_thread_count(files: list[DataFile]) -> int:

@@ -24,24 +24,26 @@ from detnewton.nodes.coordinator.window import WindowListing, list_window
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits. One that starts reuses a listing younger than this."""
+MAX_CAUSE_LENGTH = 500
 SCHEMA_TIMEOUT_SECONDS = 2.0
 """After this time, the leader leaves reading the feature names to the workers."""
 
 
 async def list_retrain_files(
-    term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput, *, uses_cache: bool
+    term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput, *, trusts_cache: bool
 ) -> tuple[RetrainInput, WindowListing]:
     """Return `retrain` with the digests of its current files, or raise `DataUnavailableError` or `InputError`."""
     spec, marker = retrain.spec, retrain.marker
     find_skip_cause = create_skip_cause_finder(term.queue.control.get_model(spec.model), spec.settings)
-    cached = term.catalogs.get_snapshots(spec, marker) if uses_cache else {}
-    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_skip_cause, cached)
+    cached = term.catalogs.get_snapshots(spec, marker)
+    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_skip_cause, cached, trusts_cache)
     term.catalogs.add_listing(listing, marker)
     listed = replace(
         retrain,
-        spec=listing.spec,
+        spec=listing.legacy_spec if listing.legacy_spec.compute_id() in term.queue.records else listing.spec,
         file_count=len(listing.snapshots[0].files.entries),
         is_manifest_current=not spec.manifest,
+        skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in listing.skipped_snapshots.items()},
     )
     return listed, listing
 
@@ -76,7 +78,7 @@ class FileWatcher:
             listing = None
         while listing is None:
             try:
-                listed, current = await list_retrain_files(self._term, self._config, self._retrain, uses_cache=True)
+                listed, current = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
                 if not self._retrain.spec.listing_digest:  # Release 0.1.0 stored no digest.
                     self._retrain = listed
                 if listed.spec != self._retrain.spec and current.has_cached_snapshots:
@@ -122,7 +124,7 @@ class FileWatcher:
     async def reselect_window(self) -> bool:
         """Apply a new verdict, without listing cached snapshots. Return whether `changed_input` is set."""
         with suppress(DetnewtonError):  # The check below reports the error, and is repeated.
-            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, uses_cache=True)
+            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
             self._compare_input(listed)
         self.request_check()
         self._results.notify_waiters()
@@ -133,7 +135,7 @@ class FileWatcher:
         return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.spec.settings)
 
     async def _list_storage(self) -> tuple[RetrainInput, WindowListing]:
-        return await list_retrain_files(self._term, self._config, self._retrain, uses_cache=False)
+        return await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=False)
 
     async def _check_files(self) -> None:
         assert self.listing is not None

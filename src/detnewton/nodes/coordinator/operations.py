@@ -30,12 +30,12 @@ async def _identify_retrain(term: LeaderTerm, config: SnapshotSettings, retrain:
 
     A new retrain checks its cached catalogs while it runs. A repetition may not run, so they are checked here.
     """
-    listed, listing = await list_retrain_files(term, config, retrain, uses_cache=True)
+    listed, listing = await list_retrain_files(term, config, retrain, trusts_cache=True)
     retrain_id = listed.spec.compute_id()
     if listing.has_cached_snapshots and (
         retrain_id in term.queue.records or await _read_expired_record(term, retrain_id)
     ):
-        listed, _ = await list_retrain_files(term, config, retrain, uses_cache=False)
+        listed, _ = await list_retrain_files(term, config, retrain, trusts_cache=False)
     return listed
 
 

@@ -4,17 +4,23 @@ import hashlib
 import math
 import re
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
-import msgspec
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.listing import DataLocation, compute_site_digests, has_marker, list_snapshot_files
-from detnewton.data.manifest import MANIFEST_FILE_NAME, read_manifest
+from detnewton.data.listing import (
+    DataLocation,
+    compute_site_digests,
+    encode_array,
+    encode_array_header,
+    has_marker,
+    list_snapshot_files,
+)
+from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, read_manifest_file
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
@@ -26,7 +32,7 @@ from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, i
 
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
-_TIME_NS = re.compile(r"[0-9]{1,19}")
+_SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -40,8 +46,10 @@ class FirstSnapshotAbsentError(IncompleteSnapshotError):
 @dataclass(frozen=True)
 class FileListing:
     entries: Sequence[FileEntry] = ()
-    identities: bytes = encode_value([])
+    identities: bytes = encode_array([])
     """The encoded path, size and version of each file."""
+    legacy_identities: bytes = identities
+    """With the modification time as the version, as in format version 2."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
 
@@ -53,12 +61,15 @@ class Snapshot:
     """Unlike the catalog, it includes the files of shards that may be incomplete."""
     identity: bytes
     """The encoded name, shard names, files and stored manifest, from which retrain ids are computed."""
+    legacy_identity: bytes
     is_marked: bool
+    manifest_digest: str
+    """Of the sent manifest, or of the content of the stored ones."""
 
 
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
     """Return the digest of the MessagePack array of `identities`, without copying them."""
-    digest = hashlib.sha256(encode_value([msgspec.Raw(b"")] * len(identities)))
+    digest = hashlib.sha256(encode_array_header(len(identities)))
     for identity in identities:
         digest.update(identity)
     return digest.hexdigest()[:32]
@@ -100,14 +111,23 @@ class SnapshotInspector:
     """Lists each snapshot at most once, so use a new instance for each window."""
 
     def __init__(
-        self, config: SnapshotSettings, settings: DataSettings, marker: str, cached: Mapping[str, Snapshot]
+        self,
+        config: SnapshotSettings,
+        settings: DataSettings,
+        marker: str,
+        known: Mapping[str, Snapshot],
+        cached_names: Iterable[str],
     ) -> None:
-        """A snapshot must have the file `marker`, unless that is empty."""
+        """A snapshot must have the file `marker`, unless that is empty.
+
+        A `known` snapshot is not built again if it is unchanged. Those in `cached_names` are not listed either.
+        """
         self.location = create_location(config)
         self._config = config
         self._settings = settings
         self._marker = marker
-        self._listings = {name: snapshot.files for name, snapshot in cached.items()}
+        self._listings = {name: known[name].files for name in cached_names}
+        self._known = known
 
     def inspect_snapshot(
         self, name: str, sent_manifest: Sequence[ManifestEntry] = (), *, requires_listing: bool = False
@@ -126,22 +146,37 @@ class SnapshotInspector:
         is_marked = self.has_marker(name)
         if self._marker and not is_marked:
             raise IncompleteSnapshotError(f"snapshot {name!r} has no {self._marker} file yet")
-        stored_manifest = [] if sent_manifest else self._read_manifests(name)
-        manifest = sent_manifest or stored_manifest
+        manifest_files = {} if sent_manifest else self._read_manifest_files(name)
         try:
             files = self._list_files(name)
         except DataUnavailableError as error:
             # With a manifest, the coordinators need no access to the files.
-            if not ((manifest and not requires_listing) or isinstance(error.__cause__, FileNotFoundError)):
+            is_optional = (sent_manifest or manifest_files) and not requires_listing
+            if not (is_optional or isinstance(error.__cause__, FileNotFoundError)):
                 raise
             files = FileListing()
-        entries = files.entries
+        manifest_digest = compute_snapshots_digest(
+            [encode_array(sent_manifest), *(file.content for file in manifest_files.values())]
+        )
+        known = self._known.get(name)
+        is_same_content = known and (known.manifest_digest, known.files.identities) == (
+            manifest_digest,
+            files.identities,
+        )
+        if known and is_same_content and known.is_marked == is_marked:
+            return known
+        stored_manifest = [
+            replace(entry, shard=prefix + entry.shard) if prefix else entry
+            for prefix, file in manifest_files.items()
+            for entry in file.decode_entries(self._settings)
+        ]
+        entries, manifest = files.entries, sent_manifest or stored_manifest
         if is_marked and not (entries or manifest or config.shards):
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
         if not is_marked:
             entries = self._select_complete_files(name, files, manifest, bool(sent_manifest))
         shards = self._build_expectations(entries, manifest, not sent_manifest)
-        return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked)
+        return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
 
     def list_snapshot(self, name: str) -> Snapshot:
         """Take the files present for the whole snapshot."""
@@ -154,21 +189,23 @@ class SnapshotInspector:
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
             files = list_snapshot_files(self.location, name)
-            self._listings[name] = FileListing(
-                list(files),
-                encode_value([_get_identity(entry) for entry in files]),
-                min((file.modification_time_ns or 0 for file in files.values()), default=math.inf),
+            identities = legacy_identities = encode_array(
+                (entry.path, entry.byte_count, file.modification_time_ns) for entry, file in files.items()
             )
+            if not all(file.is_local for file in islice(files.values(), 1)):
+                identities = encode_array((entry.path, entry.byte_count, entry.version) for entry in files)
+            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
+            self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns)
         return self._listings[name]
 
-    def _read_manifests(self, name: str) -> list[ManifestEntry]:
-        """Return the entries of every root's manifest, or none unless each root has one."""
-        entries = []
+    def _read_manifest_files(self, name: str) -> dict[str, ManifestFile]:
+        """Return every root's manifest by the prefix of its shards, or none unless each root has one."""
+        files = {}
         for prefix, uri in self.location.get_snapshot_uris(name).items():
-            if (manifest := read_manifest(uri, self._settings)) is None:
-                return []
-            entries += [replace(entry, shard=prefix + entry.shard) for entry in manifest] if prefix else manifest
-        return entries
+            if (file := read_manifest_file(uri)) is None:
+                return {}
+            files[prefix] = file
+        return files
 
     def _select_complete_files(
         self, name: str, files: FileListing, manifest: Sequence[ManifestEntry], is_sent: bool
@@ -183,9 +220,13 @@ class SnapshotInspector:
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
         if not expected_shards or not (files.entries or manifest):
-            raise IncompleteSnapshotError(
-                f"{problem}, so shards may be missing; write it after the last shard, or configure snapshots.shards"
-            )
+            remedy = "write it after the last shard, or configure snapshots.shards"
+            if files.entries and _SPARK_FILE_NAME.search(files.entries[0].path):
+                remedy = (
+                    "Spark omits it under partitionOverwriteMode=dynamic, or if it writes to a parent directory: "
+                    "write it when the job has ended"
+                )
+            raise IncompleteSnapshotError(f"{problem}, so shards may be missing; {remedy}")
         exact_shards = {entry.shard for entry in manifest if not entry.is_upper_bound}
         # The path of a file in a shard's directory has more components than the shard's name.
         directory_shards = {entry.shard for entry in files.entries if entry.path.count("/") > entry.shard.count("/")}
@@ -268,11 +309,6 @@ class SnapshotInspector:
         return [shards[shard] for shard in sorted(shards)]
 
 
-def _get_identity(entry: FileEntry) -> tuple[str, int, int | str]:
-    """A version that is a modification time is encoded as an integer, as in the retrain ids of format version 2."""
-    return entry.path, entry.byte_count, int(entry.version) if _TIME_NS.fullmatch(entry.version) else entry.version
-
-
 def _build_snapshot(
     name: str,
     files: FileListing,
@@ -280,8 +316,13 @@ def _build_snapshot(
     stored_manifest: Sequence[ManifestEntry] = (),
     sent_manifest: Sequence[ManifestEntry] = (),
     is_marked: bool = False,
+    manifest_digest: str = "",
 ) -> Snapshot:
-    identity = encode_value((name, [shard.shard for shard in shards], msgspec.Raw(files.identities), stored_manifest))
-    digest = compute_snapshots_digest([identity, encode_value(sent_manifest)] if sent_manifest else [identity])
+    prefix = encode_array_header(4) + encode_value(name) + encode_array(shard.shard for shard in shards)
+    suffix = encode_array(stored_manifest)
+    identity = legacy_identity = b"".join([prefix, files.identities, suffix])
+    if files.legacy_identities is not files.identities:
+        legacy_identity = b"".join([prefix, files.legacy_identities, suffix])
+    digest = compute_snapshots_digest([identity, encode_array(sent_manifest)] if sent_manifest else [identity])
     catalog = Catalog(snapshot=name, shards=shards, digest=digest, site_digests=compute_site_digests(files.entries))
-    return Snapshot(catalog, files, identity, is_marked)
+    return Snapshot(catalog, files, identity, legacy_identity, is_marked, manifest_digest)

@@ -22,7 +22,8 @@ from detnewton.nodes.coordinator.snapshots import (
 )
 from detnewton.numerics.parallel import map_in_threads
 
-THREAD_COUNT = 8
+REMOTE_THREAD_COUNT = 8
+"""Local directories are listed by one thread: more would only contend for the GIL, also with the event loop."""
 LOOKBACK_FACTOR = 2
 """A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
 
@@ -34,6 +35,8 @@ SkipCauseFinder = Callable[[Catalog], str | None]
 class WindowListing:
     spec: RetrainSpec
     """With the digests of what was found."""
+    legacy_spec: RetrainSpec
+    """With the digests of format version 2. They differ only on an object store."""
     snapshots: list[Snapshot]
     """Newest first."""
     skipped_snapshots: dict[str, str]
@@ -51,16 +54,17 @@ def list_window(
     marker: str = "",
     find_skip_cause: SkipCauseFinder = lambda catalog: None,
     cached_snapshots: Mapping[str, Snapshot] = {},
+    trusts_cache: bool = True,
 ) -> WindowListing:
-    """List the newest snapshot, and the older ones that are not in `cached_snapshots`.
+    """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
     Raise `DataUnavailableError` that says what is missing, or `InputError` for an invalid layout or manifest.
     """
     window_size = spec.settings.window
     if window_size > 1 and not config.has_root:
         raise InputError(f"window={window_size} needs snapshots.root, in which to find the older snapshots")
-    cached = {name: snapshot for name, snapshot in cached_snapshots.items() if name != spec.snapshot}
-    inspector = SnapshotInspector(config, spec.settings.get_data_settings(), marker, cached)
+    cached_names = cached_snapshots.keys() - {spec.snapshot} if trusts_cache else set()
+    inspector = SnapshotInspector(config, spec.settings.get_data_settings(), marker, cached_snapshots, cached_names)
     if config.trust_listing:
         newest = inspector.list_snapshot(spec.snapshot)
     else:
@@ -72,8 +76,8 @@ def list_window(
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
         try:
-            if name in cached:
-                snapshot = cached[name]
+            if name in cached_names:
+                snapshot = cached_snapshots[name]
             elif trusts_older:
                 snapshot = inspector.list_snapshot(name)
             else:
@@ -91,22 +95,32 @@ def list_window(
     names = islice(iterate_older_snapshots(inspector.location, spec.snapshot), LOOKBACK_FACTOR * window_size)
     older: list[Snapshot] = []
     skipped: dict[str, str] = {}
+    is_remote = any("://" in root for root in (config.root or "", *config.site_roots.values()))
+    thread_count = REMOTE_THREAD_COUNT if is_remote else 1
     while batch := list(islice(names, window_size - 1 - len(older))):
-        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, THREAD_COUNT), strict=True):
+        for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, thread_count), strict=True):
             if cause is None:
                 older.append(reusable[name])
             else:
                 skipped[name] = cause
-    return WindowListing(
-        spec=replace(
+
+    def attach_digests(identities: list[bytes]) -> RetrainSpec:
+        return replace(
             spec,
-            listing_digest=compute_snapshots_digest([newest.identity]) if config.has_root or not spec.manifest else "",
-            window_digest=compute_snapshots_digest([snapshot.identity for snapshot in older]) if older else "",
-        ),
+            listing_digest=compute_snapshots_digest(identities[:1]) if config.has_root or not spec.manifest else "",
+            window_digest=compute_snapshots_digest(identities[1:]) if older else "",
+        )
+
+    identities = [snapshot.identity for snapshot in (newest, *older)]
+    legacy_identities = [snapshot.legacy_identity for snapshot in (newest, *older)]
+    listed_spec = attach_digests(identities)
+    return WindowListing(
+        spec=listed_spec,
+        legacy_spec=listed_spec if legacy_identities == identities else attach_digests(legacy_identities),
         snapshots=[newest, *older],
         skipped_snapshots=skipped,
         reusable_snapshots=reusable,
-        has_cached_snapshots=not cached.keys().isdisjoint(reusable),
+        has_cached_snapshots=not cached_names.isdisjoint(reusable),
         finished_at=time.monotonic(),
     )
 
@@ -124,7 +138,9 @@ class CatalogCache:
         self._listings[key] = marker, listing
 
     def find_listing(self, spec: RetrainSpec) -> WindowListing | None:
-        return next((listing for _, listing in self._listings.values() if listing.spec == spec), None)
+        return next(
+            (listing for _, listing in self._listings.values() if spec in (listing.spec, listing.legacy_spec)), None
+        )
 
     def get_snapshots(self, spec: RetrainSpec, marker: str) -> dict[str, Snapshot]:
         """Return the most recent listing of each snapshot that was inspected as `spec` would inspect it."""

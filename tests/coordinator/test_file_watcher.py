@@ -1,0 +1,157 @@
+"""Submissions from cached catalogs, and the check of a retrain's files. The files hold arbitrary bytes."""
+
+import asyncio
+import contextlib
+import threading
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from detnewton.concurrency.tasks import run_in_background
+from detnewton.config.coordinator import SnapshotSettings
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.listing import list_snapshot_files
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator import file_watcher, operations, snapshots
+from detnewton.nodes.coordinator.file_watcher import FileWatcher
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import ControlState, RetrainInput
+from detnewton.nodes.coordinator.term import LeaderTerm
+from tests.support.shards import write_shards
+from tests.support.waiting import wait_until_async
+
+
+class Leader:
+    """A term with a mock store, whose listings are recorded."""
+
+    def __init__(self, root):
+        self.config = SnapshotSettings(root=str(root))
+        log = AsyncMock(get_channel=Mock(return_value=None))
+        log.get_next_version.return_value, log.read_outcome.return_value = 1, None
+        self.term = LeaderTerm(Mock(), AsyncMock(), log, RetrainQueue(ControlState(), {}), Mock())
+        self.listed_snapshots = []
+        self.after_listing = lambda: None
+
+    def list_files(self, location, snapshot):
+        files = list_snapshot_files(location, snapshot)
+        self.listed_snapshots.append(snapshot)
+        self.after_listing()
+        return files
+
+    async def submit_retrain(self, snapshot="hour-2"):
+        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(window=2))
+        return await operations.submit_retrain(self.term, self.config, RetrainInput(spec=spec))
+
+    @contextlib.asynccontextmanager
+    async def watch_files(self, snapshot="hour-2", is_stalled=False):
+        retrain_id = await self.submit_retrain(snapshot)
+        watcher = FileWatcher(self.term, self.config, self.term.queue.submitted_inputs[retrain_id])
+        self.window = await watcher.wait_for_window()
+        async with asyncio.timeout(30), run_in_background(watcher.run(lambda: is_stalled)):
+            yield watcher
+
+
+@pytest.fixture
+def leader(tmp_path, monkeypatch):
+    for hour in range(4):
+        (tmp_path / f"hour-{hour}").mkdir()
+        for name in ("a.parquet", "b.parquet", "_SUCCESS"):
+            (tmp_path / f"hour-{hour}" / name).write_text("rows")
+    leader = Leader(tmp_path)
+    monkeypatch.setattr(snapshots, "list_snapshot_files", leader.list_files)
+    monkeypatch.setattr(file_watcher, "POLL_SECONDS", 0.01)
+    monkeypatch.setattr(file_watcher, "SCHEMA_TIMEOUT_SECONDS", 30)
+    return leader
+
+
+def raise_outage():
+    raise DataUnavailableError("injected outage")
+
+
+async def assert_unconfirmed(watcher, *arguments):
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(watcher.wait_until_confirmed(*arguments), 0.1)
+
+
+async def test_submission_lists_only_the_new_snapshot_and_the_check_finds_a_stale_catalog(leader, tmp_path):
+    await leader.submit_retrain()
+    (tmp_path / "hour-2/a.parquet").write_text("other rows")
+    await leader.submit_retrain("hour-3")
+    assert leader.listed_snapshots == ["hour-2", "hour-1", "hour-3"]
+    [retrain] = leader.term.queue.submitted_inputs.values()
+    watcher = FileWatcher(leader.term, leader.config, retrain)
+    assert await watcher.wait_for_window()
+    async with run_in_background(watcher.run(lambda: False)):
+        assert not await watcher.wait_until_confirmed()
+    assert watcher.changed_input.spec.window_digest != retrain.spec.window_digest
+
+
+async def test_resubmission_makes_a_new_retrain_only_after_an_older_snapshot_was_rewritten(leader, tmp_path):
+    retrain_id = await leader.submit_retrain()
+    assert await leader.submit_retrain() == retrain_id
+    (tmp_path / "hour-1/a.parquet").write_text("other rows")
+    assert await leader.submit_retrain() != retrain_id
+
+
+async def test_active_retrain_is_announced_once_before_it_is_saved(leader):
+    calls = []
+    leader.term.on_listed = lambda record: calls.append((record.id, leader.term.store.transact.call_count))
+    retrain_id = await leader.submit_retrain()
+    await leader.submit_retrain()
+    assert calls == [(retrain_id, 0)]
+
+
+async def test_feature_names_are_none_unless_the_leader_can_read_them(leader, tmp_path):
+    async with leader.watch_files():
+        assert (leader.window.feature_names, leader.window.row_group_byte_count) == (None, 0)
+    write_shards(tmp_path / "hour-3", shard_count=1, row_count=50)
+    async with leader.watch_files("hour-3"):
+        assert leader.window.feature_names
+        assert leader.window.row_group_byte_count > 0
+
+
+async def test_listing_that_started_before_the_rows_were_loaded_confirms_nothing(leader, tmp_path):
+    async with leader.watch_files() as watcher:
+        may_return = threading.Event()
+        leader.listed_snapshots, leader.after_listing = [], may_return.wait
+        watcher.request_check()
+        await wait_until_async(lambda: leader.listed_snapshots)
+        await assert_unconfirmed(watcher)
+        (tmp_path / "hour-2/a.parquet").write_text("other rows")
+        watcher.request_check()
+        may_return.set()
+        assert not await watcher.wait_until_confirmed()
+
+
+async def test_outage_neither_gives_nor_revokes_a_confirmation(leader):
+    async with leader.watch_files(is_stalled=True) as watcher:
+        assert await watcher.wait_until_confirmed()
+        leader.after_listing = raise_outage
+        await wait_until_async(lambda: "injected outage" in watcher.waiting_reason)
+        assert await watcher.wait_until_confirmed()
+        watcher.request_check()
+        await assert_unconfirmed(watcher)
+        leader.after_listing = lambda: None
+        assert await watcher.wait_until_confirmed()
+
+
+async def test_deleted_file_blocks_only_a_model_that_includes_it(leader, tmp_path):
+    async with leader.watch_files(is_stalled=True) as watcher:
+        assert await watcher.wait_until_confirmed()
+        (tmp_path / "hour-2/b.parquet").unlink()
+        await wait_until_async(lambda: "1 of the 2 files" in watcher.waiting_reason)
+        await assert_unconfirmed(watcher)
+        assert await watcher.wait_until_confirmed(lambda entry: entry.shard == "a")
+        (tmp_path / "hour-2/a.parquet").write_text("other rows")
+        watcher.request_check()
+        await assert_unconfirmed(watcher, lambda entry: entry.shard == "a")
+
+
+async def test_new_verdict_replaces_an_older_snapshot(leader, monkeypatch):
+    async with leader.watch_files() as watcher:
+        assert not await watcher.reselect_window()
+        causes = {"hour-1": "rejected"}
+        finder = Mock(return_value=lambda catalog: causes.get(catalog.snapshot))
+        monkeypatch.setattr(file_watcher, "create_skip_cause_finder", finder)
+        assert await watcher.reselect_window()
+        assert watcher.changed_input.skipped_snapshots == causes
