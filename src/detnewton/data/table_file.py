@@ -1,11 +1,15 @@
 """The interface of every table format: a schema, and spans of rows that are read column by column."""
 
+import itertools
 import unicodedata
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 
 import pyarrow as pa
+
+SPAN_ROW_COUNT = 32_768
+"""Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 
 
 @dataclass(frozen=True)
@@ -47,6 +51,19 @@ class TableFile:
         for name in *self.schema.names, *self.vector_types:
             names.setdefault(_fold_name(name), []).append(name)
         return names
+
+
+def merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+    pending: list[pa.RecordBatch] = []
+    row_count = 0
+    for batch in itertools.chain(batches, [None]):
+        if batch is not None:
+            batch.validate()
+            pending.append(batch)
+            row_count += batch.num_rows
+        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and batch is None):
+            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
+            first_row, row_count, pending = first_row + row_count, 0, []
 
 
 def _fold_name(name: str) -> str:

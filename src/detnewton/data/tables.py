@@ -1,6 +1,5 @@
 """Readers of Parquet, Arrow IPC and CSV files."""
 
-import itertools
 import posixpath
 from collections.abc import Iterator
 from contextlib import suppress
@@ -10,11 +9,10 @@ from functools import partial
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.csv_header import open_text, read_header
-from detnewton.data.csv_rows import read_batches
+from detnewton.data.csv_table import open_csv, restore_text_table
 from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import DataFile, list_directory_files
-from detnewton.data.table_file import RowSpan, TableFile
+from detnewton.data.table_file import SPAN_ROW_COUNT, RowSpan, TableFile, merge_batches
 from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT
@@ -26,16 +24,12 @@ SOURCE_PATH_KEY = b"detnewton.source_path"
 SOURCE_ROW_KEY = b"detnewton.source_row"
 """Schema metadata of a file that is a row range of another one. Error messages name that file and its rows."""
 
-_SPAN_ROW_COUNT = 32_768
-"""Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 _LOCAL_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
 _DIRECT_READ_CELL_COUNT = 2**20
 _REMOTE_READ_CELL_COUNT = 2**22
 _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
-_DECIMAL_SEPARATOR_KEY = b"detnewton.decimal_separator"
-"""Schema metadata of a table whose cells are text."""
 
 
 def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
@@ -66,7 +60,7 @@ def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFil
             "convert or rename it, with a leading '.' if it is not data"
         )
     if file.format is FileFormat.CSV:
-        return _open_csv(file, keep_empty_rows)
+        return open_csv(file, keep_empty_rows)
     return _open_parquet(file) if file.format is FileFormat.PARQUET else _open_arrow(file)
 
 
@@ -154,7 +148,7 @@ def _open_parquet(file: DataFile) -> TableFile:
         for index in range(metadata.num_row_groups):
             row_groups.append(index)
             row_count += metadata.row_group(index).num_rows
-            if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
+            if row_count >= SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
                 yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count))
                 first_row, row_count, row_groups = first_row + row_count, 0, []
 
@@ -175,38 +169,11 @@ def _open_arrow(file: DataFile) -> TableFile:
     with file.open_input() as source:
         schema, _ = open_batches(source)
     metadata = schema.metadata or {}
-    separator = metadata.get(_DECIMAL_SEPARATOR_KEY)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with file.open_input() as source:
             batches = (batch.select(names) for batch in open_batches(source)[1])
-            yield from _merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)), separator == b",")
+            yield from merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
-    return TableFile(path, schema, read_spans, is_text=separator is not None)
-
-
-def _open_csv(file: DataFile, keep_empty_rows: bool) -> TableFile:
-    """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
-    header = read_header(file)
-    metadata = {_DECIMAL_SEPARATOR_KEY: "," if header.has_decimal_comma else "."}
-    schema = pa.schema([(name, pa.string()) for name in header.names], metadata)
-
-    def read_spans(names: list[str]) -> Iterator[RowSpan]:
-        with open_text(file) as source:
-            yield from _merge_batches(read_batches(source, header, names, keep_empty_rows), 0, header.has_decimal_comma)
-
-    return TableFile(file.path, schema, read_spans, is_text=True)
-
-
-def _merge_batches(batches: Iterator[pa.RecordBatch], first_row: int, has_decimal_comma: bool) -> Iterator[RowSpan]:
-    pending: list[pa.RecordBatch] = []
-    row_count = 0
-    for batch in itertools.chain(batches, [None]):
-        if batch is not None:
-            batch.validate()
-            pending.append(batch)
-            row_count += batch.num_rows
-        if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and batch is None):
-            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column), has_decimal_comma)
-            first_row, row_count, pending = first_row + row_count, 0, []
+    return restore_text_table(TableFile(path, schema, read_spans))
