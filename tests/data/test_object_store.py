@@ -1,16 +1,16 @@
-"""Snapshots on a real S3 server on loopback.
-
-The client runs in a spawned process, because the AWS SDK's threads would make later forks of this one unsafe.
-"""
+"""Snapshots on a real S3 server on loopback, behind a proxy that records the requests."""
 
 import contextlib
+import gzip
+import io
 import json
-import multiprocessing
+import math
+import os
 import socket
 import sys
-from concurrent.futures import ProcessPoolExecutor
+from datetime import timedelta
 
-import boto3
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.csv
@@ -18,141 +18,318 @@ import pyarrow.parquet as pq
 import pytest
 from moto.core.base_backend import BackendDict
 from moto.server import ThreadedMotoServer
-from pyarrow import fs
+from pyarrow import feather, fs
 
-from detnewton.data import snapshots
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.loading import SplitReader, SplitSource, summarize_split
 from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
-from detnewton.data.snapshots import (
-    find_files,
-    get_snapshot_uri,
-    list_shard_files,
-    list_shards,
-    list_snapshots,
-    resolve_uri,
-)
+from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri, list_shards, list_snapshots
+from detnewton.data.stores import resolve_uri
+from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
+from detnewton.formats.splits import FileEntry, Split
+from detnewton.numerics.tile_memory import TileMemory
 from tests.support.loading import summarize_shard
+from tests.support.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
 
 SNAPSHOT = "2027-01-07T03:00"
+CSV = b"x0,label\n1,0\n"
+FEATURES = [f"x{index}" for index in range(6)]
+REQUEST_BYTES = 2**20
+
+
+class Bucket:
+    def __init__(self, proxy, directory):
+        self.proxy, self.directory, self.client = proxy, directory, create_client(proxy.upstream_port)
+        self.root_uri = format_uri(proxy.server_port, "hourly")
+        self.uri = get_snapshot_uri(self.root_uri, SNAPSHOT)
+        self.client.create_bucket(Bucket=BUCKET)
+
+    def put_objects(self, contents):
+        for name, content in contents.items():
+            self.client.put_object(Bucket=BUCKET, Key=f"hourly/{SNAPSHOT}/{name}", Body=content)
+
+    def write_copies(self, name, content):
+        """Return the local and the remote file."""
+        (self.directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (self.directory / name).write_bytes(content)
+        self.put_objects({name: content})
+        copies = *find_files(str(self.directory / name)), *find_files(get_snapshot_uri(self.uri, name))
+        self.proxy.pop_requests()
+        return copies
+
+
+@pytest.fixture(autouse=True)
+def isolate_client(monkeypatch, tmp_path):
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "credentials"))
+    backoff = {"init_backoff": timedelta(milliseconds=1), "max_backoff": timedelta(milliseconds=5), "base": 2}
+    monkeypatch.setitem(s3_store._RETRY_CONFIG, "backoff", backoff)
+    monkeypatch.setattr(downloads, "_REQUEST_BYTES", REQUEST_BYTES)
+    monkeypatch.setattr(downloads, "READ_AHEAD_BYTES", 2 * REQUEST_BYTES)
+    monkeypatch.setattr(data_file, "_ARROW_TAIL_BYTES", 2**14)
+    remote_parquet._footer_sizes.clear()
 
 
 @pytest.fixture
-def root_uri(monkeypatch):
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    server = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+def bucket(tmp_path):
+    server = ThreadedMotoServer(HOST, port=0, verbose=False)
     server.start()
-    endpoint = f"endpoint_override=127.0.0.1:{server.get_host_and_port()[1]}"
-    yield f"s3://key:secret@clicks/hourly?{endpoint}&scheme=http&region=us-east-1&allow_bucket_creation=true"
+    with StoreProxy(server.get_host_and_port()[1]) as proxy:
+        yield Bucket(proxy, tmp_path / SNAPSHOT)
     server.stop()
     BackendDict.reset()
 
 
-@pytest.fixture
-def executor():
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        yield executor
+def encode_table(name, row_count=160_000, seed=0, row_group_size=40_000):
+    values = np.random.default_rng(seed).standard_normal((len(FEATURES), row_count), np.float32)
+    table, sink = pa.table(dict(zip(FEATURES, values, strict=True)) | {"label": values[0] > 1}), io.BytesIO()
+    if name.endswith(".parquet"):
+        pq.write_table(table, sink, row_group_size, use_dictionary=["x1"], compression="none")
+    elif name.endswith(".arrow"):
+        feather.write_feather(table, sink, "uncompressed")
+    else:
+        pyarrow.csv.write_csv(table, sink)
+    return gzip.compress(sink.getvalue(), 1) if name.endswith(".gz") else sink.getvalue()
 
 
-def put_objects(root_uri, objects):
-    endpoint = "http://" + root_uri.partition("endpoint_override=")[2].partition("&")[0]
-    client = boto3.client(
-        "s3", "us-east-1", endpoint_url=endpoint, aws_access_key_id="key", aws_secret_access_key="secret"
-    )
-    client.create_bucket(Bucket="clicks")
-    for key, content in objects.items():
-        client.put_object(Bucket="clicks", Key=f"hourly/{key}", Body=content)
-
-
-def list_paths(uri):
-    return [file.path for file in find_files(uri)]
-
-
-def test_marker_objects_neither_hide_directories_nor_become_shards(root_uri, executor):
-    markers = dict.fromkeys(["h1", "h1/part-0", "h1/part-1_$folder$", "h1/part-1/"], b"")
-    put_objects(root_uri, markers | dict.fromkeys(["h1/part-0/a.csv", "h1/part-1/b.csv"], b"x,label\n1,0\n"))
-    uri = get_snapshot_uri(root_uri, "h1")
-    assert executor.submit(list_snapshots, root_uri).result() == ["h1"]
-    assert executor.submit(list_shards, uri).result() == ["part-0", "part-1"]
-    assert executor.submit(list_paths, uri).result() == [
-        "clicks/hourly/h1/part-0/a.csv",
-        "clicks/hourly/h1/part-1/b.csv",
+def load_split(*files, features=FEATURES, part=0, part_count=1, max_chunk_bytes=10**9):
+    first, *packed = (FileEntry(0, "a", os.path.basename(file.path), file.size, file.is_splittable) for file in files)
+    source = SplitSource(Split(first, part, part_count, tuple(packed)), files, SNAPSHOT, 0, False)
+    reader = SplitReader(source, DataSettings(features=tuple(features)), features)
+    chunks = [
+        reader.load_chunk(chunk, TileMemory(), 2, lambda _: None) for chunk in reader.read_chunks(max_chunk_bytes)
     ]
+    reader.check_unchanged()
+    return summarize_split([summary for _, summary in chunks])
 
 
-def are_listings_equal(uri):
-    return list_shard_files(uri) == list_shard_files(uri)
+def test_marker_objects_neither_hide_directories_nor_become_shards(bucket):
+    bucket.client.put_object(Bucket=BUCKET, Key=f"hourly/{SNAPSHOT}", Body=b"")
+    markers = dict.fromkeys(["", "part-0", "part-1_$folder$", "part-1/", "part-2/"], b"")
+    bucket.put_objects(markers | dict.fromkeys(["part-0/a.csv", "part-1/b%3A é+#.csv"], CSV))
+    assert list_snapshots(bucket.root_uri) == [SNAPSHOT]
+    assert list_shards(bucket.uri) == ["part-0", "part-1"]
+    assert [file.open_stream().read() for file in find_files(bucket.uri)] == [CSV, CSV]
 
 
-def test_files_are_equal_when_each_client_has_other_credentials(tmp_path, monkeypatch, root_uri, executor):
-    put_objects(root_uri, {"h1/a.csv": b"x,label\n1,0\n"})
-    template = json.dumps({"Version": 1, "AccessKeyId": "dummy%d", "SecretAccessKey": "dummy"})
-    (tmp_path / "credentials.py").write_text(f"import os; print({template!r} % os.getpid())")
-    (tmp_path / "config").write_text(f"[default]\ncredential_process = {sys.executable} {tmp_path}/credentials.py\n")
-    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
-    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "absent"))
-    for name in "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_PROFILE":
-        monkeypatch.delenv(name, raising=False)
-    assert executor.submit(are_listings_equal, get_snapshot_uri(root_uri.replace("key:secret@", ""), "h1")).result()
+def test_object_with_the_name_of_a_directory_is_an_error(bucket):
+    bucket.put_objects({"a.csv": CSV, "a.csv/part-0.csv": CSV})
+    with pytest.raises(InputError, match=r"a\.csv is both an object and a directory"):
+        list_shards(bucket.uri)
 
 
-def count_connections_to_stalled_server():
-    snapshots._S3_TIMEOUT_SECONDS, snapshots._S3_ATTEMPT_COUNT = 1, 2
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        query = f"endpoint_override=127.0.0.1:{server.getsockname()[1]}&scheme=http&region=us-east-1"
-        with pytest.raises(DataUnavailableError, match="Timeout"):
-            list_snapshots(f"s3://key:secret@clicks/hourly?{query}")
+def test_snapshot_takes_one_listing_and_its_files_are_described_without_a_request(bucket):
+    names = [f"site={site}/hour={hour}/a.csv" for site in range(3) for hour in range(3)]
+    bucket.put_objects(dict.fromkeys(names, CSV))
+    files = find_files(bucket.uri)
+    assert [describe_file(bucket.uri, name, len(CSV), files[0].version) for name in names] == [
+        msgspec.structs.replace(file, modification_time_ns=None) for file in files
+    ]
+    assert [request.operation for request in bucket.proxy.requests] == ["LIST"]
+    assert resolve_uri(bucket.root_uri)[0] is files[0].store
+
+
+def test_commit_markers_apply_in_every_partition(bucket):
+    commit = json.dumps({"added": ["a-tid-2-0.csv"], "removed": []}).encode()
+    contents = {"a-tid-1-0.csv": CSV, "a-tid-2-0.csv": CSV, "_started_1": b"", "_committed_2": commit}
+    bucket.put_objects({f"k={index}/{name}": content for name, content in contents.items() for index in range(3)})
+    assert [os.path.basename(file.path) for file in find_files(bucket.uri)] == ["a-tid-2-0.csv"] * 3
+
+
+@pytest.mark.parametrize(
+    ("name", "options"),
+    [
+        ("a.parquet", {}),
+        ("a.parquet", {"row_count": 100}),
+        ("a.parquet", {"row_count": 10_000}),
+        ("a.parquet", {"row_group_size": 3000}),
+        ("a.parquet", {"row_group_size": 160_000}),
+        ("a.arrow", {}),
+        ("a.csv", {}),
+        ("a.csv.gz", {}),
+    ],
+)
+def test_each_byte_is_received_once_in_few_requests(bucket, name, options):
+    local, remote = bucket.write_copies(name, encode_table(name, **options))
+    assert load_split(remote) == load_split(local)
+    assert sum(request.byte_count for request in bucket.proxy.requests) <= remote.size
+    assert len(bucket.proxy.requests) <= 2 + remote.size // REQUEST_BYTES
+
+
+def test_unselected_columns_are_not_received(bucket):
+    local, remote = bucket.write_copies("a.parquet", encode_table("a.parquet"))
+    assert load_split(remote, features=["x0", "x3"]) == load_split(local, features=["x0", "x3"])
+    assert sum(request.byte_count for request in bucket.proxy.requests) <= 1.15 * 160_000 * (2 * 4 + 1 / 8)
+
+
+def test_splits_of_a_file_share_its_footer_and_receive_only_their_row_groups(bucket):
+    local, remote = bucket.write_copies("a.parquet", encode_table("a.parquet"))
+    for part in range(2):
+        assert load_split(remote, part=part, part_count=2) == load_split(local, part=part, part_count=2)
+    assert sum(request.byte_count for request in bucket.proxy.requests) <= remote.size
+    assert len(bucket.proxy.requests) <= 1 + 2 * math.ceil(remote.size / 2 / REQUEST_BYTES)
+
+
+def test_row_group_can_be_read_again_for_each_chunk(bucket):
+    local, remote = bucket.write_copies("a.parquet", encode_table("a.parquet", row_group_size=160_000))
+    options = {"part": 1, "part_count": 3, "max_chunk_bytes": 2**20}
+    assert load_split(remote, **options) == load_split(local, **options)
+
+
+def test_packed_files_keep_their_order(bucket):
+    names = [f"{index}.parquet" for index in range(10)]
+    copies = [
+        bucket.write_copies(name, encode_table(name, 9001 - 1000 * seed, seed)) for seed, name in enumerate(names)
+    ]
+    local_files, remote_files = zip(*copies, strict=True)
+    assert load_split(*remote_files) == load_split(*local_files)
+
+
+def test_large_footer_takes_a_second_request_only_in_the_first_file(bucket):
+    content, request_counts = encode_table("a.parquet", 4000, row_group_size=10), []
+    for name in "a.parquet", "b.parquet":
+        assert count_rows(bucket.write_copies(name, content)[1]) == 4000
+        request_counts.append(len(bucket.proxy.requests))
+    assert request_counts == [2, 1]
+
+
+@pytest.mark.parametrize(("name", "row_count"), [("a.parquet", 100), ("a.parquet", 50_000), ("a.arrow", 100)])
+def test_file_that_is_no_longer_the_listed_one_is_unavailable(bucket, name, row_count):
+    content = encode_table(name, row_count)
+    copies = bucket.write_copies(name, content)
+    assert [load_split(file).row_count for file in copies] == [row_count] * 2
+    first_value = np.random.default_rng(0).standard_normal(1, np.float32).tobytes()
+    bucket.write_copies(name, content.replace(first_value, bytes(4)))
+    for file in copies:
+        with pytest.raises(DataUnavailableError, match=f"{name}: it changed"):
+            load_split(file)
+    bucket.client.delete_object(Bucket=BUCKET, Key=f"hourly/{SNAPSHOT}/{name}")
+    with pytest.raises(DataUnavailableError, match="NoSuchKey"):
+        load_split(copies[1])
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.csv", "a.csv.gz"])
+def test_outage_after_the_schema_was_read_is_not_reported_as_invalid_content(bucket, name):
+    table = open_table(bucket.write_copies(name, encode_table(name))[1])
+    bucket.proxy.failure_share = 1
+    with pytest.raises(DataUnavailableError, match="SlowDown"), translate_read_errors("file"):
+        for span in table.read_spans(FEATURES):
+            list(span.read_columns(FEATURES))
+
+
+def test_retries_do_not_run_out(bucket):
+    bucket.put_objects({"a.csv": CSV})
+    bucket.proxy.failure_share = 1
+    for _ in range(20):
+        with pytest.raises(DataUnavailableError, match=r"503.*SlowDown"):
+            list_shards(bucket.uri)
+    assert len(bucket.proxy.pop_requests()) == 20 * 8
+    bucket.proxy.failure_share = 0.3
+    assert [list_shards(bucket.uri) for _ in range(30)] == [["a"]] * 30
+
+
+def test_interrupted_response_is_resumed(bucket):
+    local, remote = bucket.write_copies("a.parquet", encode_table("a.parquet"))
+    bucket.proxy.truncation_count = 3
+    assert load_split(remote) == load_split(local)
+    assert bucket.proxy.truncation_count == 0
+
+
+def test_stalled_request_times_out_and_is_repeated(monkeypatch):
+    monkeypatch.setattr(s3_store, "_TIMEOUT", timedelta(seconds=0.3))
+    monkeypatch.setitem(s3_store._RETRY_CONFIG, "max_retries", 1)
+    with socket.create_server((HOST, 0)) as server:
+        with pytest.raises(DataUnavailableError, match="TimedOut"):
+            list_snapshots(format_uri(server.getsockname()[1], "hourly"))
         server.setblocking(False)
         connection_count = 0
         with contextlib.suppress(BlockingIOError):
             while True:
                 server.accept()[0].close()
                 connection_count += 1
-        return connection_count
+    assert connection_count == 2
 
 
-def test_stalled_request_times_out_and_is_repeated(monkeypatch, executor):
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    assert executor.submit(count_connections_to_stalled_server).result() == 2
+def test_refused_key_is_named_as_the_cause_and_not_retried(bucket):
+    bucket.proxy.failure_share, bucket.proxy.failure = 1, (403, "InvalidAccessKeyId")
+    with pytest.raises(DataUnavailableError, match=r"access to bucket clicks is denied.*InvalidAccessKeyId") as raised:
+        find_files(bucket.uri)
+    assert SECRET_KEY not in str(raised.value)
+    assert [request.operation for request in bucket.proxy.requests] == ["LIST", "HEAD"]
 
 
-def upload_directory(directory, root_uri):
-    filesystem, path = resolve_uri(root_uri)
-    filesystem.create_dir(path)
-    fs.copy_files(str(directory), path, destination_filesystem=filesystem)
+@pytest.mark.parametrize("source", ["environment", "profile", "process", "none"])
+def test_credential_sources(bucket, tmp_path, monkeypatch, source):
+    if source == "environment":
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", source)
+        monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    elif source == "profile":
+        monkeypatch.setenv("AWS_PROFILE", "other")
+        (tmp_path / "credentials").write_text(f"[other]\naws_access_key_id={source}\naws_secret_access_key=secret\n")
+    elif source == "process":
+        output = json.dumps({"Version": 1, "AccessKeyId": source, "SecretAccessKey": SECRET_KEY})
+        (tmp_path / "credentials.py").write_text(f"print({output!r})")
+        (tmp_path / "config").write_text(f"[default]\ncredential_process={sys.executable} {tmp_path}/credentials.py\n")
+    bucket.put_objects({"a.csv": CSV})
+    assert list_snapshots(format_uri(bucket.proxy.server_port, "hourly", "")) == [SNAPSHOT]
+    [request] = bucket.proxy.requests
+    assert request.authorization == "" if source == "none" else f"Credential={source}/" in request.authorization
 
 
-def test_object_store_gives_the_same_results_as_a_local_copy(tmp_path, root_uri):
-    local, remote, settings = tmp_path / SNAPSHOT, get_snapshot_uri(root_uri, SNAPSHOT), DataSettings(weight="w")
-    (local / "site=eu").mkdir(parents=True)
-    table = pa.table({"x": np.sin(np.arange(80_000)), "w": np.arange(80_000), "label": np.arange(80_000) % 2})
-    pq.write_table(table, local / "a.parquet", row_group_size=40_000)
-    with pa.output_stream(str(local / "site=eu" / "0.csv.gz")) as sink:
-        pyarrow.csv.write_csv(table[:100], sink)
-    with pa.ipc.new_file(str(local / "site=eu" / "1.arrow"), table.schema) as writer:
-        writer.write_table(table[:50])
+def test_rotated_key_is_read_after_a_refusal(bucket, tmp_path):
+    bucket.proxy.failure_share, bucket.proxy.failure = 1, (403, "InvalidAccessKeyId")
+    for key in "old", "new":
+        (tmp_path / "credentials").write_text(f"[default]\naws_access_key_id={key}\naws_secret_access_key=secret\n")
+        with pytest.raises(DataUnavailableError):
+            list_snapshots(format_uri(bucket.proxy.server_port, "hourly", ""))
+        assert f"Credential={key}/" in bucket.proxy.requests[-1].authorization
 
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
 
-        def call_in_client(function, *arguments):
-            return executor.submit(function, *arguments).result()
+def test_uri_accepts_the_options_of_arrow_and_no_others(bucket):
+    bucket.put_objects({"a.csv": CSV})
+    uri = f"{bucket.root_uri}&allow_bucket_creation=true"
+    assert list_snapshots(uri) == [SNAPSHOT]
+    with pytest.raises(InputError, match=r"unknown query parameters \['regoin'\]"):
+        list_snapshots(f"{uri}&regoin=x")
 
-        call_in_client(upload_directory, tmp_path, root_uri)
-        assert call_in_client(list_snapshots, root_uri) == [SNAPSHOT]
-        entries = call_in_client(build_manifest, remote, settings)
-        assert entries == build_manifest(str(local), settings)
-        assert call_in_client(read_manifest, remote, settings) is None
-        call_in_client(write_manifest, remote, settings, entries)
-        assert call_in_client(read_manifest, remote, settings) == entries
-        for shard in "a", "site=eu":
-            summaries = call_in_client(summarize_shard, remote, shard, settings)
-            assert summaries == summarize_shard(local, shard, settings)
-        (local / "truncated.parquet").write_bytes(b"PAR1")
-        call_in_client(upload_directory, tmp_path, root_uri)
+
+def test_object_store_gives_the_same_results_as_a_local_copy(bucket):
+    local, remote, settings = bucket.directory, bucket.uri, DataSettings()
+    for name in "a.parquet", "site=eu/0.csv.gz", "site=eu/1.arrow":
+        bucket.write_copies(name, encode_table(name, 10_000))
+    vectors = np.random.default_rng(0).random((50_000, 4))
+    pq.write_table(pa.table({"v": list(vectors), "label": vectors[:, 0] > 0.5}), sink := io.BytesIO())
+    bucket.write_copies("vectors.parquet", sink.getvalue())
+    entries = build_manifest(remote, settings)
+    assert entries == build_manifest(str(local), settings)
+    assert read_manifest(remote, settings) is None
+    write_manifest(remote, settings, entries)
+    assert read_manifest(remote, settings) == entries
+    for shard in "a", "site=eu", "vectors":
+        assert summarize_shard(remote, shard, settings) == summarize_shard(local, shard, settings)
+    for content in b"", b"PAR1", encode_table("a.parquet")[:-1]:
+        bucket.put_objects({"truncated.parquet": content})
         with pytest.raises(InputError, match=r"truncated\.parquet: the content is truncated"):
-            call_in_client(summarize_shard, remote, "truncated", settings)
-        with pytest.raises(DataUnavailableError, match="shard 'absent' has no data file"):
-            call_in_client(summarize_shard, remote, "absent", settings)
-        with pytest.raises(DataUnavailableError, match="cannot list clicks/hourly/absent"):
-            call_in_client(summarize_shard, get_snapshot_uri(root_uri, "absent"), "a", settings)
+            summarize_shard(remote, "truncated", settings)
+    with pytest.raises(DataUnavailableError, match="shard 'absent' has no data file"):
+        summarize_shard(remote, "absent", settings)
+    with pytest.raises(DataUnavailableError, match="cannot list clicks/hourly/absent"):
+        summarize_shard(get_snapshot_uri(bucket.root_uri, "absent"), "a", settings)
+
+
+def test_other_file_system_of_arrow_gives_the_same_rows(tmp_path, monkeypatch):
+    (tmp_path / "hour/k=1").mkdir(parents=True)
+    for name in "hour/a.parquet", "hour/k=1/b.csv":
+        (tmp_path / name).write_bytes(encode_table(name, 50_000))
+    expected = list(map(load_split, find_files(str(tmp_path / "hour"))))
+    store = stores._ArrowStore(fs.SubTreeFileSystem(str(tmp_path), fs.LocalFileSystem()))
+    monkeypatch.setattr(snapshots, "resolve_uri", lambda path: (store, path))
+    assert list(map(load_split, find_files("hour"))) == expected
+    assert list(map(load_split, find_files("hour/a.parquet"))) == expected[:1]
+    assert list_snapshots("hour") == ["k=1"]

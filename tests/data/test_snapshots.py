@@ -1,6 +1,7 @@
 """Listing of snapshots and shards, and their fingerprints."""
 
 import gzip
+import json
 import os
 import shutil
 
@@ -8,6 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from detnewton.data import snapshots
+from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_fingerprint
 from detnewton.data.snapshots import find_files, find_shard_files, get_snapshot_uri, list_shards, list_snapshots
 from detnewton.data.tables import count_rows
@@ -81,6 +84,39 @@ def test_table_with_a_log_is_refused_by_name(tmp_path, directory, names, expecte
     create_files(tmp_path, "data/dt=1/hour=2/part-0.parquet", *names)
     with pytest.raises(InputError, match=expected):
         list_files(str(tmp_path / directory))
+
+
+def format_part_name(transaction_id, attempt=0):
+    return f"part-00000-tid-{transaction_id}-5f0c2a9e-{attempt}-1-c000.snappy.parquet"
+
+
+@pytest.mark.parametrize("partition", ["", "dt=1/hour=2"])
+def test_only_the_files_that_databricks_committed_are_listed(tmp_path, partition):
+    vacuumed, replaced, aborted, current, expired = map(format_part_name, range(1, 6))
+    speculative, directory = format_part_name(4, attempt=1), tmp_path / partition
+    create_files(directory, vacuumed, replaced, aborted, current, expired, speculative, "a.parquet", "b.parquet")
+    create_files(directory, "_started_2", "_started_3", "_SUCCESS")
+    commits = {"2": ([replaced], []), "4": ([current], [replaced, "b.parquet"]), "vacuum6": ([], [expired])}
+    for suffix, (added, removed) in commits.items():
+        (directory / f"_committed_{suffix}").write_text(json.dumps({"added": added, "removed": removed}))
+    assert [os.path.basename(file.path) for file in find_files(str(tmp_path))] == ["a.parquet", vacuumed, current]
+    for name in aborted, replaced:
+        with pytest.raises(DataUnavailableError, match="has no data file"):
+            find_shard_files(str(directory), name.removesuffix(".parquet"))
+
+
+@pytest.mark.parametrize("content", ["", '{"added": ["part-', "{}"])
+def test_invalid_commit_marker_is_an_error(tmp_path, content):
+    create_files(tmp_path, format_part_name(1))
+    (tmp_path / "_committed_1").write_text(content)
+    with pytest.raises(InputError, match=r"Databricks commit marker .*_committed_1"):
+        list_shards(str(tmp_path))
+
+
+def test_directory_that_is_sorted_in_several_runs_is_in_order(tmp_path, monkeypatch):
+    monkeypatch.setattr(snapshots, "_SORT_RUN_LENGTH", 7)
+    create_files(tmp_path, *(f"{index}.parquet" for index in range(50)))
+    assert list_shards(str(tmp_path)) == sorted(map(str, range(50)))
 
 
 def test_two_entries_cannot_have_one_shard_name(tmp_path):

@@ -5,7 +5,8 @@ from contextlib import contextmanager
 
 from detnewton.errors import DetnewtonError, InputError
 
-_OBJECT_STORE_MARKERS = ("AWS Error", "google::cloud", "Azure Error")
+FILE_CHANGED_MESSAGE = "it changed while it was being read, or since it was listed"
+_OBJECT_STORE_MARKERS = ("google::cloud", "Azure Error")
 
 
 class DataUnavailableError(DetnewtonError):
@@ -33,6 +34,6 @@ def _is_storage_error(error: Exception) -> bool:
         return False
     return (
         error.errno is not None
-        or isinstance(error, FileNotFoundError)
+        or isinstance(error, FileNotFoundError | PermissionError | ConnectionError)
         or any(marker in str(error) for marker in _OBJECT_STORE_MARKERS)
     )

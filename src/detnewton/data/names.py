@@ -23,9 +23,7 @@ _FORMATS = {
     **dict.fromkeys(("csv", "tsv", "txt"), FileFormat.CSV),
 }
 _CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "zstd": "zstd", "lz4": "lz4"}
-_DATA_FILE_NAME = re.compile(
-    rf"(.+?)\.({'|'.join(_FORMATS)})(?:\.(?:{'|'.join(_CODECS)}|snappy|br|xz|zip))?", re.IGNORECASE
-)
+_COMPRESSION_SUFFIXES = {*_CODECS, "snappy", "br", "xz", "zip"}
 # Hive, Trino and Spark write Parquet files with no format suffix, such as 000000_0 and part-00000-UUID.c000.
 _SUFFIXLESS_PARQUET_NAME = re.compile(r"(\d+_\d+|part-)[^.]*(\.c\d+)?")
 _AUXILIARY_FILE_NAME = re.compile(
@@ -34,6 +32,8 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|log|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
+_DATA_SUFFIXES = tuple(f".{suffix}" for suffix in (*_FORMATS, *_CODECS) if suffix != "txt")
+"""No auxiliary name ends in one of these, which is much faster to test."""
 _MAX_NAME_BYTES = 240
 
 
@@ -52,9 +52,16 @@ def validate_name(kind: str, name: str) -> None:
 
 def parse_file_name(name: str) -> tuple[str, FileFormat | None]:
     """Return the name without its format suffix, which is the shard's name, and the format if it is a data file."""
-    if match := _DATA_FILE_NAME.fullmatch(name):
-        return match[1], _FORMATS[match[2].casefold()]
+    stem, _, suffix = name.rpartition(".")
+    if suffix.casefold() in _COMPRESSION_SUFFIXES:
+        stem, _, suffix = stem.rpartition(".")
+    if stem and (file_format := _FORMATS.get(suffix.casefold())) is not None:
+        return stem, file_format
     return name, FileFormat.PARQUET if _SUFFIXLESS_PARQUET_NAME.fullmatch(name) else None
+
+
+def get_format(name: str) -> FileFormat:
+    return parse_file_name(name)[1] or FileFormat.UNKNOWN
 
 
 def get_codec(name: str) -> str | None:
@@ -64,7 +71,7 @@ def get_codec(name: str) -> str | None:
 
 def is_auxiliary(name: str) -> bool:
     """Return whether `name` is that of documentation, code, a checksum or a directory marker, which hold no rows."""
-    return bool(_AUXILIARY_FILE_NAME.fullmatch(name))
+    return not name.endswith(_DATA_SUFFIXES) and bool(_AUXILIARY_FILE_NAME.fullmatch(name))
 
 
 def is_hidden(name: str) -> bool:

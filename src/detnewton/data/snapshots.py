@@ -1,91 +1,35 @@
 """The layout of a data root: `<root>/<snapshot>/<shard>`, where a shard is one file or a directory of files."""
 
+import heapq
 import os
-import re
-from dataclasses import dataclass, field, replace
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
 from urllib.parse import quote
 
 import msgspec
-import pyarrow as pa
-from pyarrow import fs
 
 from detnewton.data import table_formats
+from detnewton.data.data_file import DataFile as DataFile
+from detnewton.data.data_file import Directory, Store
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.names import FileFormat, get_codec, is_auxiliary, is_hidden, parse_file_name, validate_name
+from detnewton.data.names import FileFormat, get_format, is_auxiliary, is_hidden, parse_file_name, validate_name
+from detnewton.data.stores import URI_SCHEME
+from detnewton.data.stores import resolve_uri as resolve_uri
 from detnewton.errors import InputError
+from detnewton.numerics.parallel import map_in_threads
 
-_URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
-_S3_TIMEOUT_SECONDS = 5
-"""For a connection, and for a response that makes no progress."""
-_S3_ATTEMPT_COUNT = 4
 _MAX_EMPTY_STREAM_BYTES = 32
 _MAX_DOCUMENT_BYTES = 2**20
 _MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
-
-
-@dataclass(frozen=True)
-class DataFile:
-    filesystem: fs.FileSystem = field(compare=False)
-    """Not compared, because two clients of one object store differ if their temporary credentials do."""
-    path: str
-    size: int
-    modification_time_ns: int | None
-    format: FileFormat
-
-    @property
-    def version(self) -> str:
-        """Changes whenever the file is written."""
-        return str(self.modification_time_ns or 0)
-
-    @property
-    def is_local(self) -> bool:
-        return isinstance(self.filesystem, fs.LocalFileSystem)
-
-    @property
-    def is_splittable(self) -> bool:
-        """A range of its rows can be read without reading the rows before it."""
-        return self.format is FileFormat.PARQUET
-
-    @property
-    def has_read_ahead(self) -> bool:
-        """Whether many small reads cost no more than one large read."""
-        return self.is_local
-
-    def open_input(self) -> pa.NativeFile:
-        return self.filesystem.open_input_file(self.path)
-
-    def open_stream(self) -> pa.NativeFile:
-        """Return the content, decompressed if the name ends in a codec's suffix."""
-        return self.filesystem.open_input_stream(self.path, compression=get_codec(self.path))
-
-
-def resolve_uri(uri: str) -> tuple[fs.FileSystem, str]:
-    """Return the file system and the path that a local path or an object store URI names."""
-    if not _URI_SCHEME.match(uri):
-        return fs.LocalFileSystem(), os.path.abspath(uri)
-    # Messages omit the URI, which may contain credentials.
-    scheme = uri.partition(":")[0]
-    try:
-        filesystem, path = fs.FileSystem.from_uri(uri)
-    except (ValueError, NotImplementedError) as error:
-        cause = str(error).replace(uri, f"{scheme}://...")
-        raise InputError(f"invalid or unsupported {scheme} URI: {cause}") from None
-    except OSError as error:
-        raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
-    if isinstance(filesystem, fs.S3FileSystem):
-        # A URI cannot state timeouts or retries, and only the pickle protocol exposes the options that it did state.
-        options = filesystem.__reduce__()[1][0] | {
-            "connect_timeout": _S3_TIMEOUT_SECONDS,
-            "request_timeout": _S3_TIMEOUT_SECONDS,
-            "retry_strategy": fs.AwsStandardS3RetryStrategy(max_attempts=_S3_ATTEMPT_COUNT),
-        }
-        filesystem = fs.S3FileSystem(**options)
-    return filesystem, path.rstrip("/")
+_SORT_RUN_LENGTH = 2**15
+"""A sort holds the GIL, for about 10 ms at this length."""
+_REMOTE_THREAD_COUNT = 32
 
 
 def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
     validate_name("snapshot", snapshot)
-    if not _URI_SCHEME.match(root_uri):
+    if not URI_SCHEME.match(root_uri):
         return os.path.join(root_uri, snapshot)
     location, separator, query = root_uri.partition("?")
     return f"{location.rstrip('/')}/{quote(snapshot)}{separator}{query}"
@@ -93,8 +37,10 @@ def get_snapshot_uri(root_uri: str, snapshot: str) -> str:
 
 def list_snapshots(root_uri: str) -> list[str]:
     """Return the sorted names of the visible directories in the data root."""
-    entries = _list_entries(*resolve_uri(root_uri))
-    return [entry.base_name for entry in entries if _is_directory(entry) and not is_hidden(entry.base_name)]
+    store, path = resolve_uri(root_uri)
+    with _translate_listing_errors(path):
+        directory = store.list_directory(path)
+    return sorted(name for name, file in directory.items() if file is None and not is_hidden(name))
 
 
 def list_shards(snapshot_uri: str) -> list[str]:
@@ -107,162 +53,168 @@ def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
 
     A snapshot that is one file, as the input of `train` may be, is also its only shard.
     """
-    filesystem, path = resolve_uri(snapshot_uri)
-    if (entry := get_entry(filesystem, path)).is_file:
-        return {_get_shard_name(entry): find_files(snapshot_uri)}
-    _check_parents(filesystem, path)
+    store, path = resolve_uri(snapshot_uri)
+    tree = _list_path(store, path)
+    if isinstance(tree, DataFile):
+        return {parse_file_name(os.path.basename(path))[0]: [tree]}
     shards: dict[str, list[DataFile]] = {}
-    for entry in _list_directory(filesystem, path):
-        if files := _collect_files(filesystem, entry):
-            shard = _get_shard_name(entry)
-            if is_hidden(shard):
-                raise _describe_hidden_data(entry)
+    for name, file in tree[path].items():
+        if files := [file] if file else _collect_files(tree, f"{path}/{name}"):
+            shard = parse_file_name(name)[0]
+            if file is None and is_hidden(shard):
+                raise _describe_hidden_data(f"{path}/{name}")
             if shard in shards:
-                raise InputError(f"{shards[shard][0].path} and {entry.path} both belong to a shard named {shard!r}")
+                raise InputError(f"{shards[shard][0].path} and {path}/{name} both belong to a shard named {shard!r}")
             shards[shard] = files
-    return dict(sorted(shards.items()))
+    return {shard: shards[shard] for shard in _sort_names(list(shards))}
 
 
 def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
     """Return one shard's files in row order."""
     validate_name("shard", shard)
-    filesystem, path = resolve_uri(snapshot_uri)
+    store, path = resolve_uri(snapshot_uri)
     # The usual name is tried first, because N workers that each list N files would do quadratic work.
-    entry = get_entry(filesystem, f"{path}/{shard}.parquet")
-    entries = [entry] if entry.is_file else _list_directory(filesystem, path)
-    for entry in entries:
-        if _get_shard_name(entry) == shard and (files := _collect_files(filesystem, entry)):
-            return files
+    if not table_formats.TRANSACTION_ID.search(shard):
+        with _translate_listing_errors(path):
+            if (file := store.find_file(f"{path}/{shard}.parquet")) and file.size:
+                return [file]
+    for name, file in _list_data_entries(store.list_directory, path, shard).items():
+        child = f"{path}/{name}"
+        with _translate_listing_errors(child):
+            if files := [file] if file else _collect_files(_list_tree(store, child, store.list_tree(child)), child):
+                return files
     raise DataUnavailableError(f"shard {shard!r} has no data file in {path}")
 
 
 def find_files(uri: str) -> list[DataFile]:
     """Return the file at `uri`, whatever its name, or the data files below it if it is a directory."""
-    filesystem, path = resolve_uri(uri)
-    entry = get_entry(filesystem, path)
-    if entry.type == fs.FileType.NotFound:
-        raise DataUnavailableError(f"{path} does not exist")
-    if not _is_directory(entry):
-        file = _create_file(filesystem, entry)
-        if file.format is FileFormat.UNKNOWN:
-            with translate_read_errors(f"file {path}"), file.open_stream() as source:
-                file = replace(file, format=_MAGIC_BYTES.get(source.read(4), FileFormat.CSV))
-        return [file]
-    _check_parents(filesystem, path)
-    if not (files := _collect_files(filesystem, entry)):
+    store, path = resolve_uri(uri)
+    tree = _list_path(store, path)
+    if not (files := [tree] if isinstance(tree, DataFile) else _collect_files(tree, path)):
         raise InputError(f"{path} has no .parquet, .arrow, .feather, .csv or .tsv file")
     return files
 
 
 def describe_file(directory_uri: str, path: str, size: int, version: str) -> DataFile:
-    """Return a file that was listed elsewhere, without any request. An empty `path` is `directory_uri` itself."""
-    if not path:
-        return find_files(directory_uri)[0]
-    filesystem, directory = resolve_uri(directory_uri)
-    file_format = parse_file_name(path.rpartition("/")[2])[1] or FileFormat.UNKNOWN
-    return DataFile(filesystem, f"{directory}/{path}", size, int(version), file_format)
+    """Return a file that was listed elsewhere. An empty `path` is `directory_uri` itself.
+
+    No request is sent, unless `path` is empty and only the content states the format.
+    """
+    store, directory = resolve_uri(directory_uri)
+    full_path = f"{directory}/{path}" if path else directory
+    time_ns = None if version.endswith('"') else int(version or 0)
+    file = DataFile(store, full_path, size, time_ns, get_format(full_path.rpartition("/")[2]), version)
+    return file if path else _detect_format(file)
 
 
-def list_directory_files(filesystem: fs.FileSystem, path: str) -> list[DataFile]:
-    """Return the visible files directly in the directory `path`."""
-    entries = _list_entries(filesystem, path)
-    return [_create_file(filesystem, entry) for entry in entries if entry.is_file and not is_hidden(entry.base_name)]
+def list_directory_files(store: Store, path: str) -> list[DataFile]:
+    """Return the data files directly in the directory `path`."""
+    return list(filter(None, _list_data_entries(store.list_directory, path).values()))
 
 
-def get_entry(filesystem: fs.FileSystem, path: str) -> fs.FileInfo:
-    """Return what is at `path`. In an object store, an empty object may be the marker of a directory of its name."""
-    with translate_read_errors(path):
-        entry = filesystem.get_file_info(path)
-        may_be_marker = entry.size == 0 and not isinstance(filesystem, fs.LocalFileSystem)
-        if may_be_marker and filesystem.get_file_info(fs.FileSelector(path, allow_not_found=True)):
-            return fs.FileInfo(path, fs.FileType.Directory)
-        return entry
+@contextmanager
+def _translate_listing_errors(path: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise DataUnavailableError(f"cannot list {path}: {error}") from error
+    except (UnicodeDecodeError, UnicodeEncodeError) as error:
+        name = os.fsencode(error.object)
+        raise InputError(f"cannot list {path!r}: the name {name!r} is not UTF-8") from error
 
 
-def _check_parents(filesystem: fs.FileSystem, path: str) -> None:
-    with translate_read_errors(f"directory {path}"):
-        table_formats.check_parents(filesystem, path)
+def _list_path(store: Store, path: str) -> dict[str, Directory] | DataFile:
+    """Return the result of `_list_tree` if `path` is a directory, or else the file at `path`."""
+    with _translate_listing_errors(path):
+        try:
+            list_directory = store.list_tree(path)
+        except (FileNotFoundError, NotADirectoryError):
+            if file := store.find_file(path):
+                return _detect_format(file)
+            raise FileNotFoundError("it does not exist") from None
+        except PermissionError:
+            with suppress(PermissionError):  # The credentials may be limited to one object.
+                if file := store.find_file(path):
+                    return _detect_format(file)
+            raise
+        table_formats.check_parents(store, path)
+    return _list_tree(store, path, list_directory)
 
 
-def _collect_files(filesystem: fs.FileSystem, entry: fs.FileInfo) -> list[DataFile]:
-    """Return every file at or below `entry` that may hold rows."""
-    if _is_directory(entry):
-        children = _list_directory(filesystem, entry.path)
-        return [file for child in children for file in _collect_files(filesystem, child)]
-    file = _create_file(filesystem, entry)
-    with translate_read_errors(f"file {file.path}"):
-        return [file] if _may_hold_rows(file, entry) else []
+def _list_tree(store: Store, path: str, list_directory: Callable[[str], Directory]) -> dict[str, Directory]:
+    """Return the data entries of `path` and of each directory below it. Threads overlap the reads of commit markers."""
+    tree: dict[str, Directory] = {}
+    paths = [path]
+    while paths:
+        thread_count = 1 if store.is_local else min(len(paths), _REMOTE_THREAD_COUNT)
+        directories = map_in_threads(partial(_list_data_entries, list_directory), paths, thread_count)
+        tree.update(zip(paths, directories, strict=True))
+        paths = [f"{parent}/{name}" for parent in paths for name, file in tree[parent].items() if file is None]
+    return tree
 
 
-def _create_file(filesystem: fs.FileSystem, entry: fs.FileInfo) -> DataFile:
-    file_format = parse_file_name(entry.base_name)[1] or FileFormat.UNKNOWN
-    return DataFile(filesystem, entry.path, entry.size or 0, entry.mtime_ns, file_format)
+def _collect_files(tree: dict[str, Directory], path: str) -> list[DataFile]:
+    files: list[DataFile] = []
+    for name, file in tree[path].items():
+        files += [file] if file else _collect_files(tree, f"{path}/{name}")
+    return files
 
 
-def _may_hold_rows(file: DataFile, entry: fs.FileInfo) -> bool:
-    name = entry.base_name
+def _list_data_entries(list_directory: Callable[[str], Directory], path: str, shard: str | None = None) -> Directory:
+    """Return the entries of `path` that may hold current rows, or those of them that belong to `shard`, by name."""
+    with _translate_listing_errors(path):
+        directory = list_directory(path)
+    table_formats.check_entry_names(path, directory)
+    uncommitted_names = table_formats.find_uncommitted_names(directory)
+    entries: Directory = {}
+    for name in _sort_names([name for name in directory if shard is None or parse_file_name(name)[0] == shard]):
+        file = directory[name]
+        if not is_hidden(name) or (file is None and name.startswith("_") and "=" in name):
+            if file is None or (name not in uncommitted_names and _may_hold_rows(file, name)):
+                entries[name] = file
+        elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
+            raise _describe_hidden_data(f"{path}/{name}")
+    return entries
+
+
+def _sort_names(names: list[str]) -> Iterator[str]:
+    starts = range(0, len(names), _SORT_RUN_LENGTH)
+    return iter(heapq.merge(*(sorted(names[start : start + _SORT_RUN_LENGTH]) for start in starts)))
+
+
+def _may_hold_rows(file: DataFile, name: str) -> bool:
     if is_auxiliary(name):
         return False
-    if not entry.is_file:
-        return True  # A dangling symbolic link.
-    if file.format is FileFormat.CSV and name.startswith("part-") and file.size <= _MAX_EMPTY_STREAM_BYTES:
-        # Spark and Hadoop write an empty partition without a header. Any other empty data file is incomplete.
-        with file.open_stream() as source:
-            return bool(file.size and source.read(1))
-    if file.format is not FileFormat.UNKNOWN:
+    is_dangling_link = file.modification_time_ns is None
+    if is_dangling_link or (file.size > _MAX_EMPTY_STREAM_BYTES and file.format is not FileFormat.UNKNOWN):
         return True
-    return file.size > 0 and not (name.endswith(".json") and not name.startswith("part-") and _is_document(file))
+    with translate_read_errors(f"file {file.path}"):
+        if file.format is FileFormat.UNKNOWN:
+            is_json = name.endswith(".json") and not name.startswith("part-")
+            return file.size > 0 and not (is_json and _is_document(file))
+        if file.format is FileFormat.CSV and name.startswith("part-"):
+            # Spark and Hadoop write an empty partition without a header. Any other empty data file is incomplete.
+            with file.open_stream() as source:
+                return bool(file.size and source.read(1))
+        # The marker `NAME/` of an empty directory on S3 is listed as an empty object `NAME`, which does not exist.
+        return file.size > 0 or not file.has_etag or file.store.find_file(file.path) is not None
 
 
 def _is_document(file: DataFile) -> bool:
     """Return whether `file` is one small JSON object, such as a model or a schema, and not a sequence of records."""
-    with file.open_stream() as source:
-        try:
-            return isinstance(msgspec.json.decode(source.read(_MAX_DOCUMENT_BYTES)), dict)
-        except ValueError:
-            return False
+    with file.open_stream() as source, suppress(ValueError):
+        return file.size <= _MAX_DOCUMENT_BYTES and isinstance(msgspec.json.decode(source.read()), dict)
+    return False
 
 
-def _get_shard_name(entry: fs.FileInfo) -> str:
-    return parse_file_name(entry.base_name)[0]
+def _detect_format(file: DataFile) -> DataFile:
+    if file.format is not FileFormat.UNKNOWN:
+        return file
+    with translate_read_errors(f"file {file.path}"), file.buffer_ends().open_stream() as source:
+        return msgspec.structs.replace(file, format=_MAGIC_BYTES.get(source.read(4), FileFormat.CSV))
 
 
-def _is_directory(entry: fs.FileInfo) -> bool:
-    return bool(entry.type == fs.FileType.Directory)
-
-
-def _describe_hidden_data(entry: fs.FileInfo) -> InputError:
+def _describe_hidden_data(path: str) -> InputError:
     return InputError(
-        f"{entry.path} may hold rows, but a leading '_' marks metadata: rename it, with a leading '.' if it is not data"
+        f"{path} may hold rows, but a leading '_' marks metadata: rename it, with a leading '.' if it is not data"
     )
-
-
-def _list_directory(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
-    """Return the entries of a directory of data, without markers and temporary entries."""
-    entries = _list_entries(filesystem, path)
-    table_formats.check_entry_names(path, [entry.base_name for entry in entries])
-    visible = []
-    for entry in entries:
-        name = entry.base_name
-        is_partition = name.startswith("_") and "=" in name and _is_directory(entry)
-        if is_partition or not is_hidden(name):
-            visible.append(entry)
-        elif name.startswith("_") and entry.size != 0 and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
-            raise _describe_hidden_data(entry)
-    return visible
-
-
-def _list_entries(filesystem: fs.FileSystem, path: str) -> list[fs.FileInfo]:
-    try:
-        entries = filesystem.get_file_info(fs.FileSelector(path))
-        if isinstance(filesystem, fs.LocalFileSystem):
-            # Arrow omits dangling symbolic links, whose rows would then be left out of the snapshot unnoticed.
-            omitted_names = set(os.listdir(path)) - {entry.base_name for entry in entries}
-            entries += [filesystem.get_file_info(f"{path}/{name}") for name in omitted_names]
-    except OSError as error:
-        raise DataUnavailableError(f"cannot list {path}: {error}") from error
-    except (UnicodeDecodeError, UnicodeEncodeError) as error:
-        raise InputError(f"cannot list {path!r}: the name {error.object!r} is not UTF-8") from error
-    directories = {entry.path for entry in entries if _is_directory(entry)}
-    without_markers = (entry for entry in entries if entry.size != 0 or entry.path not in directories)
-    return sorted(without_markers, key=lambda entry: entry.base_name)

@@ -1,10 +1,17 @@
-"""Refusal of tables whose log decides which files hold the current rows. Their directories keep removed files too."""
+"""Tables whose log decides which files hold the current rows. Their directories keep removed files too.
+
+The markers of Databricks' commit protocol are applied, and every other log is refused. See journal/commit-markers.md.
+"""
 
 import os
 import posixpath
+import re
+from collections.abc import Iterable
 
-from pyarrow import fs
+import msgspec
 
+from detnewton.data.data_file import Directory, Store
+from detnewton.data.errors import translate_read_errors
 from detnewton.errors import InputError
 
 _MARKERS = {
@@ -15,9 +22,17 @@ _MARKERS = {
     "_spark_metadata": "the output of a Spark streaming query",
 }
 _ICEBERG_SUFFIXES = (".metadata.json", ".metadata.json.gz")
+_STARTED_PREFIX, _COMMITTED_PREFIX = "_started_", "_committed_"
+TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
+"""In the name of a file that Databricks wrote."""
 
 
-def check_entry_names(directory: str, names: list[str]) -> None:
+class _Commit(msgspec.Struct):
+    added: set[str]
+    removed: set[str]
+
+
+def check_entry_names(directory: str, names: Iterable[str]) -> None:
     """Raise `InputError` if one of the `names` in `directory` belongs to a table's log."""
     for name in names:
         if kind := "an Apache Iceberg table" if name.endswith(_ICEBERG_SUFFIXES) else _MARKERS.get(name):
@@ -27,24 +42,43 @@ def check_entry_names(directory: str, names: list[str]) -> None:
             )
 
 
-def check_parents(filesystem: fs.FileSystem, directory: str) -> None:
+def check_parents(store: Store, directory: str) -> None:
     """Raise `InputError` if `directory` is a partition of such a table, or an Iceberg table's `data` directory."""
-    root = os.path.realpath(directory) if isinstance(filesystem, fs.LocalFileSystem) else directory
+    root = os.path.realpath(directory) if store.is_local else directory
     while "=" in posixpath.basename(root):
         root = posixpath.dirname(root)
         for name in "_delta_log", "_spark_metadata":
-            if _list_names(filesystem, f"{root}/{name}"):
+            if _list_names(store, f"{root}/{name}"):
                 check_entry_names(root, [name])
     if posixpath.basename(root) == "data" and (parent := posixpath.dirname(root)):
         metadata_directory = posixpath.join(parent, "metadata")
-        check_entry_names(metadata_directory, _list_names(filesystem, metadata_directory))
+        check_entry_names(metadata_directory, _list_names(store, metadata_directory))
 
 
-def _list_names(filesystem: fs.FileSystem, directory: str) -> list[str]:
+def find_uncommitted_names(directory: Directory) -> set[str]:
+    """Return the files that a Databricks transaction removed, or wrote without committing them.
+
+    A transaction with neither marker counts as committed, because VACUUM deletes the markers of old ones.
+    """
+    added_names: dict[str, set[str]] = {}
+    excluded_names: set[str] = set()
+    for name, file in directory.items():
+        if file is None or not name.startswith((_STARTED_PREFIX, _COMMITTED_PREFIX)):
+            continue
+        added = added_names.setdefault(name.rpartition("_")[2], set())
+        if name.startswith(_COMMITTED_PREFIX):
+            with translate_read_errors(f"Databricks commit marker {file.path}"), file.open_input() as source:
+                commit = msgspec.json.decode(source.read(), type=_Commit)
+            added |= commit.added
+            excluded_names |= commit.removed
+    for name in directory if added_names else ():
+        if (match := TRANSACTION_ID.search(name)) and match[1] in added_names and name not in added_names[match[1]]:
+            excluded_names.add(name)
+    return excluded_names
+
+
+def _list_names(store: Store, directory: str) -> list[str]:
     try:
-        return [entry.base_name for entry in filesystem.get_file_info(fs.FileSelector(directory, allow_not_found=True))]
-    except OSError as error:
-        # Credentials may be limited to the snapshot's own prefix.
-        if isinstance(error, PermissionError | NotADirectoryError) or "ACCESS_DENIED" in str(error):
-            return []
-        raise
+        return list(store.list_directory(directory))
+    except (FileNotFoundError, NotADirectoryError, PermissionError):  # Credentials may be limited to the snapshot.
+        return []

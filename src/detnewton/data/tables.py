@@ -1,6 +1,7 @@
 """Readers of Parquet, Arrow IPC and CSV files."""
 
 import posixpath
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import replace
@@ -10,7 +11,9 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.data.csv_table import open_csv, restore_text_table
+from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.data.names import FileFormat
+from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import SPAN_ROW_COUNT, RowSpan, TableFile, merge_batches
 from detnewton.data.vector_columns import expand_vectors
@@ -24,10 +27,9 @@ SOURCE_PATH_KEY = b"detnewton.source_path"
 SOURCE_ROW_KEY = b"detnewton.source_row"
 """Schema metadata of a file that is a row range of another one. Error messages name that file and its rows."""
 
-_LOCAL_READ_CELL_COUNT = 2**18
+_READ_CELL_COUNT = 2**18
 """Cells decoded by one call: few enough to stay in the cache until they are stored."""
 _DIRECT_READ_CELL_COUNT = 2**20
-_REMOTE_READ_CELL_COUNT = 2**22
 _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
 
@@ -41,8 +43,11 @@ def open_table(
     accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
     table = open_stored_table(file, keep_empty_rows, count_bytes)
-    if lengths := _find_vector_lengths(file, table.schema):
-        table = expand_vectors(table, lengths)
+    return _adapt_table(table, _find_vector_lengths(file, table.schema))
+
+
+def _adapt_table(stored: TableFile, vector_lengths: dict[str, int]) -> TableFile:
+    table = expand_vectors(stored, vector_lengths) if vector_lengths else stored
 
     def read_columns(span: RowSpan, names: list[str]) -> Iterator[pa.ChunkedArray]:
         return span.read_columns(list(map(table.resolve_name, names)))
@@ -51,7 +56,10 @@ def open_table(
         for span in table.read_spans(list(dict.fromkeys(map(table.resolve_name, names)))):
             yield replace(span, read_columns=partial(read_columns, span))
 
-    return replace(table, read_spans=read_spans)
+    def select_rows(rows: range) -> TableFile:
+        return _adapt_table(stored.select_rows(rows) if stored.select_rows else stored, vector_lengths)
+
+    return replace(table, read_spans=read_spans, select_rows=select_rows)
 
 
 def open_stored_table(
@@ -63,16 +71,21 @@ def open_stored_table(
             "it may hold rows, but its suffix is not .parquet, .arrow, .feather, .csv, .tsv or .txt: "
             "convert or rename it, with a leading '.' if it is not data"
         )
-    if file.format is FileFormat.CSV:
-        return open_csv(file, keep_empty_rows)
-    return _open_parquet(file, count_bytes) if file.format is FileFormat.PARQUET else _open_arrow(file)
+    if file.format is FileFormat.PARQUET:
+        return _open_parquet(file, count_bytes)
+    file = file.buffer_ends()
+    table = open_csv(file, keep_empty_rows) if file.format is FileFormat.CSV else _open_arrow(file)
+
+    def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        return (replace(span, buffer_byte_count=min(file.size, READ_AHEAD_BYTES)) for span in table.read_spans(names))
+
+    return table if file.is_local else replace(table, read_spans=read_spans)
 
 
 def count_rows(file: DataFile) -> int:
     """Return the file's row count, from the footer if the format has one."""
     if file.format is FileFormat.PARQUET:
-        with file.open_input() as source:
-            row_count: int = _open_parquet_reader(source).metadata.num_rows
+        row_count: int = _read_footer(file)[0].metadata.num_rows
         return row_count
     return sum(span.row_count for span in open_stored_table(file).read_spans([]))
 
@@ -87,7 +100,7 @@ def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
         if is_vector(field.type) and len(schema.get_all_field_indices(field.name)) == 1:
             length = getattr(field.type, "list_size", None) or _read_vector_length(file, field)
             if length is None:
-                siblings = list_directory_files(file.filesystem, posixpath.dirname(file.path))
+                siblings = list_directory_files(file.store, posixpath.dirname(file.path))
                 found = (_read_vector_length(sibling, field) for sibling in siblings if sibling.format is file.format)
                 length = next(filter(None, found), None)
             if length and 0 < length <= MAX_FEATURE_COUNT:
@@ -110,8 +123,9 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         for span in open_stored_table(file).read_spans([name]):
             yield from span.read_columns([name])
         return
-    with file.open_input() as source:
-        reader = _open_parquet_reader(source, buffer_size=_PROBE_BUFFER_BYTES)
+    footer, tail = _read_footer(file)
+    with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
+        reader = _open_parquet_reader(source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES)
         indexes = [index for index, path in enumerate(reader.column_paths) if path[0] == name]
         for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
             yield batch.column(name)
@@ -124,20 +138,27 @@ def _open_parquet_reader(source: pa.NativeFile, **options: object) -> pq.Parquet
     return reader
 
 
+def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
+    """Return a reader of the metadata, and the last bytes of a remote file, which need not be requested again."""
+    tail = b"" if file.is_local else read_tail(file)
+    with file.open_input() if file.is_local else pa.BufferReader(tail) as source:
+        return _open_parquet_reader(source), tail
+
+
 def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> TableFile:
-    with file.open_input() as source:
-        footer = _open_parquet_reader(source)
-    metadata = footer.metadata
+    footer, tail = _read_footer(file)
+    metadata, schema = footer.metadata, footer.schema_arrow
     count_bytes(metadata.serialized_size)
-    local_cell_count = _LOCAL_READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
-    read_cell_count = local_cell_count if file.is_local else _REMOTE_READ_CELL_COUNT
+    read_cell_count = _READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
         leaf_indexes.setdefault(column_path[0], []).append(index)
 
-    def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
+    def read_columns(
+        open_input: Callable[[], pa.NativeFile], row_groups: list[int], row_count: int, names: list[str]
+    ) -> Iterator[pa.ChunkedArray]:
         step = max(1, read_cell_count // row_count)
-        with file.open_input() as source:
+        with open_input() as source:
             reader = _open_parquet_reader(source, metadata=metadata, pre_buffer=not file.has_read_ahead)
             for start in range(0, len(names), step):
                 selected = names[start : start + step]
@@ -149,17 +170,32 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
                 count_bytes(sum(group.column(index).total_compressed_size for group in groups for index in indexes))
                 yield from map(table.column, selected)
 
-    def read_spans(_names: list[str]) -> Iterator[RowSpan]:
-        first_row = row_count = 0
-        row_groups = []
-        for index in range(metadata.num_row_groups):
-            row_groups.append(index)
-            row_count += metadata.row_group(index).num_rows
-            if row_count >= SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
-                yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count))
-                first_row, row_count, row_groups = first_row + row_count, 0, []
+    def read_spans(rows: range, names: list[str]) -> Iterator[RowSpan]:
+        spans = {
+            span: groups for span, groups in _merge_row_groups(metadata) if span.start in rows or rows.start in span
+        }
+        columns = (index for name in names for index in leaf_indexes.get(name, []))
+        inputs = plan_inputs(file, tail, metadata, spans.values(), columns)
+        for (span, row_groups), (open_input, buffer_byte_count) in zip(spans.items(), inputs, strict=True):
+            read = partial(read_columns, open_input, row_groups, len(span))
+            yield RowSpan(span.start, len(span), read, buffer_byte_count=buffer_byte_count)
 
-    return TableFile(file.path, footer.schema_arrow, read_spans)
+    def select_rows(rows: range) -> TableFile:
+        return TableFile(file.path, schema, partial(read_spans, rows))
+
+    return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
+
+
+def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:
+    """Yield the rows and the row groups of each span."""
+    first_row = row_count = 0
+    row_groups = []
+    for index in range(metadata.num_row_groups):
+        row_groups.append(index)
+        row_count += metadata.row_group(index).num_rows
+        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
+            yield range(first_row, first_row + row_count), row_groups
+            first_row, row_count, row_groups = first_row + row_count, 0, []
 
 
 def _open_arrow(file: DataFile) -> TableFile:

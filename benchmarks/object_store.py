@@ -1,0 +1,192 @@
+"""Retrains on MinIO behind S3's latency and bandwidth, and on a local copy: requests, bytes and the time to round 1.
+
+Run from the repository root, with `minio` on PATH: python -m benchmarks.object_store
+"""
+
+import argparse
+import json
+import math
+import os
+import socket
+import subprocess
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from datetime import datetime
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton import Client
+from detnewton.cluster.local import open_local_cluster
+from detnewton.cluster.topology import Topology
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import TrainingSettings
+from tests.support.object_store import ACCESS_KEY, BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
+from tests.support.reference import compute_model_gap
+from tests.support.waiting import wait_until
+
+LATENCY_SECONDS = 0.03
+BYTES_PER_SECOND = 90e6
+
+
+class Layout(NamedTuple):
+    file_count: int
+    row_count: int
+    column_count: int
+    row_group_size: int
+    selected_columns: range | None = None
+
+    def list_features(self):
+        return [f"x{index}" for index in self.selected_columns or range(self.column_count)]
+
+
+LAYOUTS = {
+    "large": Layout(8, 114_000, 350, 38_000),
+    "small-row-groups": Layout(8, 800_000, 50, 20_000),
+    "one-row-group": Layout(4, 800_000, 100, 800_000),
+    "one-file": Layout(1, 2_000_000, 100, 100_000),
+    "medium": Layout(200, 10_000, 100, 10_000),
+    "small": Layout(2000, 500, 20, 500),
+    "adjacent-columns": Layout(8, 114_000, 350, 38_000, range(10)),
+    "scattered-columns": Layout(8, 114_000, 350, 38_000, range(0, 350, 35)),
+}
+
+
+@contextmanager
+def run_minio(directory):
+    """Yield its port on loopback."""
+
+    def is_ready():
+        with suppress(OSError), socket.create_connection((HOST, port)):
+            return True
+
+    with socket.create_server((HOST, 0)) as server:
+        port = server.getsockname()[1]
+    environment = {"MINIO_ROOT_USER": ACCESS_KEY, "MINIO_ROOT_PASSWORD": SECRET_KEY}
+    environment |= dict.fromkeys(("MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"), "off")
+    command = ["minio", "server", "--quiet", f"--address={HOST}:{port}", f"--certs-dir={directory}/certificates"]
+    with subprocess.Popen([*command, directory / "objects"], env=os.environ | environment) as process:
+        try:
+            wait_until(is_ready)
+            create_client(port).create_bucket(Bucket=BUCKET)
+            yield port
+        finally:
+            process.terminate()
+
+
+def write_snapshots(directory, port, layout, snapshots):
+    """Return the file of which every file is a copy. It thus has the same optimum as a snapshot."""
+    generator = np.random.default_rng(0)
+    features = generator.standard_normal((layout.column_count, layout.row_count), np.float32)
+    labels = generator.random(layout.row_count) < 1 / (1 + np.exp(1 - features[0]))
+    table = pa.table({f"x{index}": column for index, column in enumerate(features)} | {"label": labels})
+    original, client = directory / "original.parquet", create_client(port)
+    pq.write_table(table, original, row_group_size=layout.row_group_size, use_dictionary=False)
+
+    def write_copy(key):
+        (directory / key).parent.mkdir(parents=True, exist_ok=True)
+        (directory / key).hardlink_to(original) if key.endswith(".parquet") else (directory / key).touch()
+        with (directory / key).open("rb") as source:
+            client.put_object(Bucket=BUCKET, Key=key, Body=source)
+
+    names = [f"shard={index % 100}/part-{index}.parquet" for index in range(layout.file_count)] + ["_SUCCESS"]
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(write_copy, (f"data/{snapshot}/{name}" for snapshot in snapshots for name in names)))
+    return original
+
+
+def count_needed_bytes(path, names):
+    metadata = pq.read_metadata(path)
+    groups = map(metadata.row_group, range(metadata.num_row_groups))
+    chunks = (group.column(index) for group in groups for index in range(metadata.num_columns))
+    return metadata.serialized_size + sum(c.total_compressed_size for c in chunks if c.path_in_schema in names)
+
+
+@contextmanager
+def run_cluster(root, layout, worker_count):
+    """Yield a function that retrains on a snapshot, and returns the model and the seconds until round 1 was saved."""
+
+    def run_retrain(snapshot):
+        start_time = time.time()
+        status = client.wait_for_retrain(client.submit_retrain(snapshot), timeout_seconds=120)
+        assert status.state is RetrainState.PUBLISHED, status.reason
+        lines = (line for line in cluster.state.log_path.read_text().splitlines() if '"round saved"' in line)
+        times = (datetime.fromisoformat(json.loads(line)["time"]).timestamp() - start_time for line in lines)
+        return client.get_model(), next(seconds for seconds in times if seconds > 0)
+
+    settings = TrainingSettings(features=tuple(layout.list_features()))
+    with open_local_cluster(Topology(pool_size=worker_count, training=settings), None) as cluster:
+        cluster.start_servers(root)
+        cluster.start_workers(cluster.topology.plan_pool(worker_count, worker_count))
+        cluster.wait_until_ready()
+        client = Client(cluster.config.get_replica_urls(), cluster.publish_description().operator_token)
+        yield run_retrain
+
+
+def compare_stores(name, directory, proxy, arguments):
+    layout, uri = LAYOUTS[name], format_uri(proxy.server_port, "data")
+    original = write_snapshots(directory, proxy.upstream_port, layout, ["hour"])
+    size, needed = original.stat().st_size, count_needed_bytes(original, {"label", *layout.list_features()})
+    print(f"{name}: {layout.file_count} files of {size / 1e6:.2f} MB, {2 + math.floor(size / 32e6)} requests allowed")
+    for worker_count in arguments.workers * arguments.repeats:
+        seconds = []
+        for root in str(directory / "data"), uri:
+            with run_cluster(root, layout, worker_count) as run_retrain:
+                proxy.pop_requests()
+                model, round_seconds = run_retrain("hour")
+            seconds.append(round_seconds)
+            assert model.row_count == layout.file_count * layout.row_count
+        requests = proxy.pop_requests()
+        reads = [request for request in requests if request.path.endswith(".parquet")]
+        counts = Counter(request.path for request in reads).values()
+        print(
+            f"  {worker_count} workers: round 1 after {seconds[0]:.2f} s locally, {seconds[1]:.2f} s on S3; "
+            f"{sum(request.operation == 'LIST' for request in requests)} listings; "
+            f"requests for a file: median {np.median(list(counts)):.0f}, most {max(counts)}; "
+            f"{sum(request.byte_count for request in reads) / needed / layout.file_count:.3f}x the needed bytes",
+            flush=True,
+        )
+    assert compute_model_gap(model, [original]) <= 1e-8
+
+
+def measure_failures(directory, proxy):
+    layout, snapshots = Layout(300, 500, 5, 500), [f"hour-{index:02}" for index in range(20)]
+    original = write_snapshots(directory, proxy.upstream_port, layout, snapshots)
+    with run_cluster(format_uri(proxy.server_port, "data"), layout, 2) as run_retrain:
+        proxy.failure_share = 0.05
+        models, seconds = zip(*map(run_retrain, snapshots), strict=True)
+    print(
+        f"failures: {sum(request.status == 503 for request in proxy.requests)} of {len(proxy.requests)} requests got "
+        f"503; {sum(layout.file_count * layout.row_count - model.row_count for model in models)} rows missing in "
+        f"{len(models)} retrains; largest gap {max(compute_model_gap(model, [original]) for model in models):.1e}; "
+        f"round 1 after {min(seconds):.2f} to {max(seconds):.2f} s"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=[*LAYOUTS, "failures"], default=[*LAYOUTS, "failures"])
+    parser.add_argument("--workers", type=int, nargs="+", default=[2])
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments = parser.parse_args()
+    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    for case in arguments.cases:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            run_minio(Path(directory)) as port,
+            StoreProxy(port, LATENCY_SECONDS, BYTES_PER_SECOND) as proxy,
+        ):
+            if case == "failures":
+                measure_failures(Path(directory), proxy)
+            else:
+                compare_stores(case, Path(directory), proxy, arguments)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,141 @@
+"""One version of one file, and the interface of the stores that hold files."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterable, Iterator
+
+import msgspec
+import pyarrow as pa
+
+from detnewton.data.downloads import ReadAhead, download_range
+from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.data.names import FileFormat, get_codec
+from detnewton.errors import InputError
+
+Directory = dict[str, "DataFile | None"]
+"""The entries of a directory by name, in any order. None stands for a subdirectory."""
+
+_HEAD_BYTES = 2**21 + 2**16
+"""Covers the sample from which a CSV header is detected, also in UTF-16."""
+_ARROW_TAIL_BYTES = 2**20
+
+
+class Store(ABC):
+    """A file system or a bucket. Any thread may call it, and a failure raises `OSError`."""
+
+    is_local = False
+
+    @abstractmethod
+    def find_file(self, path: str) -> "DataFile | None":
+        """Return None if `path` is absent or a directory."""
+
+    @abstractmethod
+    def list_directory(self, path: str) -> Directory:
+        """Raise `FileNotFoundError` or `NotADirectoryError` unless `path` is a directory."""
+
+    @abstractmethod
+    def list_tree(self, path: str) -> Callable[[str], Directory]:
+        """Return a `list_directory` for `path` and the directories below it, which may share one recursive listing."""
+
+    @abstractmethod
+    def read_blocks(self, file: "DataFile", start: int, stop: int) -> Iterator[memoryview]:
+        """Yield the bytes in `range(start, stop)` as they arrive."""
+
+    @abstractmethod
+    def write_file(self, path: str, content: bytes) -> None:
+        """Create or replace `path` atomically."""
+
+
+class DataFile(msgspec.Struct, frozen=True, gc=False):
+    store: Store
+    path: str
+    size: int
+    modification_time_ns: int | None
+    """None for a dangling symbolic link, and for a file that was described by its ETag."""
+    format: FileFormat
+    version: str
+    """With `size`, the file's identity: its ETag in quotes if the store gives one, or else `modification_time_ns`."""
+    head: bytes = b""
+    tail: bytes = b""
+    """The first and the last bytes, if `buffer_ends` has fetched them."""
+
+    @property
+    def is_local(self) -> bool:
+        return self.store.is_local
+
+    @property
+    def has_etag(self) -> bool:
+        return self.version.endswith('"')
+
+    @property
+    def is_splittable(self) -> bool:
+        """A range of its rows can be read without reading the rows before it."""
+        return self.format is FileFormat.PARQUET
+
+    @property
+    def has_read_ahead(self) -> bool:
+        """Whether many small reads cost no more than one large read."""
+        return True
+
+    def buffer_ends(self) -> "DataFile":
+        """Return an equivalent file whose CSV or Arrow schema can be read repeatedly without a request."""
+        if self.is_local or self.head:
+            return self
+        head = download_range(self, 0, min(self.size, _HEAD_BYTES))
+        tail_byte_count = min(self.size - len(head), _ARROW_TAIL_BYTES) if self.format is FileFormat.ARROW else 0
+        tail = download_range(self, self.size - tail_byte_count, self.size)
+        return msgspec.structs.replace(self, head=head, tail=tail)
+
+    def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]:
+        """Yield the bytes in the non-empty `range(start, stop)`, with one request."""
+        return self.store.read_blocks(self, start, stop)
+
+    def open_input(self) -> pa.NativeFile:
+        """A remote file is prefetched from start to end. Use `read_blocks` for a part of it."""
+        if self.is_local:
+            return pa.OSFile(self.path)
+        return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
+
+    def open_stream(self) -> pa.NativeFile:
+        """Return the content, decompressed if the name ends in a codec's suffix."""
+        return pa.input_stream(self.open_input(), compression=get_codec(self.path))
+
+    def check_unchanged(self) -> None:
+        """Raise `DataUnavailableError` unless every read so far returned the listed version.
+
+        The reads of a file with an ETag are conditional, and raise that error themselves.
+        """
+        if self.has_etag:
+            return
+        current = self.store.find_file(self.path)
+        # An object store may list milliseconds, but it states whole seconds for one object.
+        resolution_ns = 1 if self.is_local else 10**9
+        if (
+            current is None
+            or current.size != self.size
+            or abs((current.modification_time_ns or 0) - (self.modification_time_ns or 0)) >= resolution_ns
+        ):
+            raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+
+
+def build_tree(root: str, entries: Iterable[tuple[str, DataFile | None]]) -> dict[str, Directory]:
+    """Return the directories by path, given an object store's listing below `root`, with None for a directory.
+
+    An empty object is only a marker if a directory has the same path.
+    """
+    tree: dict[str, Directory] = {root: {}}
+
+    def add_entry(path: str, file: DataFile | None) -> None:
+        parent, _, name = path.rpartition("/")
+        if parent not in tree:
+            add_entry(parent, None)
+        if (previous := tree[parent].setdefault(name, file)) is not file:
+            if any(other and other.size for other in (previous, file)):
+                raise InputError(f"{path} is both an object and a directory: rename or delete one of them")
+            tree[parent][name] = file = None
+        if file is None:
+            tree.setdefault(path, {})
+
+    for path, file in entries:
+        if path != root:
+            add_entry(path, file)
+    return tree

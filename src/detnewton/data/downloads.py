@@ -1,0 +1,221 @@
+"""Reads of remote files with few, large and concurrent range requests. See journal/object-store-reads.md."""
+
+import bisect
+import io
+import itertools
+import math
+import threading
+from collections.abc import Iterator, Sequence
+from typing import Protocol
+from weakref import WeakValueDictionary
+
+import numpy as np
+import pyarrow as pa
+
+from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+
+ByteRange = tuple[int, int]
+"""The offset of the first byte, and the offset after the last."""
+
+READ_AHEAD_BYTES = 128 * 2**20
+_READ_AHEAD_REQUEST_COUNT = 32
+_REQUEST_BYTES = 32 * 2**20
+_GAP_SHARE = 0.1
+"""Of the needed bytes: how many unneeded ones are received to save requests."""
+_SMALL_GAP_BYTES = 2**16
+"""Such a gap is always received, since that takes 2% of a request's latency."""
+
+
+class RemoteFile(Protocol):
+    @property
+    def size(self) -> int: ...
+
+    def read_blocks(self, start: int, stop: int) -> Iterator[memoryview]: ...
+
+
+class _Download:
+    """One request, received by its own thread. Its first bytes can be read while the rest arrives."""
+
+    def __init__(self, file: RemoteFile, start: int, stop: int) -> None:
+        self._start = self._position = start
+        self._buffer = np.empty(stop - start, np.uint8).data  # NumPy asks for huge pages, which halves the CPU time.
+        self._condition = threading.Condition()
+        self.failure: str | None = None
+        threading.Thread(target=self._receive_blocks, args=(file, start, stop), daemon=True).start()
+
+    def read_range(self, start: int, stop: int) -> memoryview:
+        if self._position < stop:
+            with self._condition:
+                self._condition.wait_for(lambda: self._position >= stop or self.failure is not None)
+            if self._position < stop:
+                raise DataUnavailableError(self.failure)
+        return self._buffer[start - self._start : stop - self._start]
+
+    def _receive_blocks(self, file: RemoteFile, start: int, stop: int) -> None:
+        try:
+            for block in file.read_blocks(start, stop):
+                self._buffer[self._position - start :][: len(block)] = block.cast("B")
+                with self._condition:
+                    self._position += len(block)
+                    self._condition.notify_all()
+            if self._position < stop:
+                raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+        except Exception as error:
+            with self._condition:
+                self.failure = str(error)
+                self._condition.notify_all()
+
+
+_downloads: WeakValueDictionary[tuple[RemoteFile, int, int], _Download] = WeakValueDictionary()
+_downloads_lock = threading.Lock()
+
+
+def _start_download(file: RemoteFile, start: int, stop: int) -> _Download:
+    """Concurrent readers of one range, such as the splits of one file that read its footer, share a request."""
+    with _downloads_lock:
+        download = _downloads.get((file, start, stop))
+        if download is None or download.failure is not None:
+            download = _downloads[file, start, stop] = _Download(file, start, stop)
+        return download
+
+
+def download_range(file: RemoteFile, start: int, stop: int) -> bytes:
+    return bytes(_start_download(file, start, stop).read_range(start, stop)) if start < stop else b""
+
+
+def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
+    """Return sorted requests that cover the sorted, disjoint `ranges` and the smallest gaps between them."""
+    if not ranges:
+        return []
+    gaps = sorted((right[0] - left[1], left[1], right[0]) for left, right in itertools.pairwise(ranges))
+    spare_byte_count = _GAP_SHARE * sum(stop - start for start, stop in ranges)
+    bounds = [ranges[0][0], ranges[-1][1]]
+    for byte_count, start, stop in gaps:
+        spare_byte_count -= byte_count
+        if spare_byte_count < 0 and byte_count > _SMALL_GAP_BYTES:
+            bounds += start, stop
+    bounds.sort()
+    requests: list[ByteRange] = []
+    for start, stop in zip(bounds[::2], bounds[1::2], strict=True):
+        count = math.ceil((stop - start) / _REQUEST_BYTES)
+        requests += itertools.pairwise([start + (stop - start) * index // count for index in range(count + 1)])
+    return requests
+
+
+class ReadAhead:
+    """Serves reads of `ranges`, which are expected about once each and roughly in order, from any thread.
+
+    Requests start at the first read outside `head` and `tail`, the file's known first and last bytes. They run at most
+    `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
+    """
+
+    def __init__(self, file: RemoteFile, ranges: Sequence[ByteRange], head: bytes = b"", tail: bytes = b"") -> None:
+        self.file, self._head, self._tail = file, memoryview(head), memoryview(tail)
+        self._tail_start = file.size - len(tail)
+        clipped = ((max(start, len(head)), min(stop, self._tail_start)) for start, stop in ranges)
+        ranges = sorted((start, stop) for start, stop in clipped if start < stop)
+        self._range_starts, self._range_stops = [start for start, _ in ranges], [stop for _, stop in ranges]
+        self._requests = plan_requests(ranges)
+        self._request_stops = [stop for _, stop in self._requests]
+        self._lock = threading.Lock()
+        self._responses: dict[int, tuple[_Download, set[int]]] = {}
+        """By the request's index, with the stop offsets of its unread ranges."""
+        self._held_byte_count = 0
+        self._next_index = 0
+        self._started_indexes: set[int] = set()
+
+    def count_buffer_bytes(self, start: int, stop: int) -> int:
+        """Return a bound on the bytes of the responses that are held while `range(start, stop)` is read."""
+        first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
+        needed_byte_count = sum(stop - start for start, stop in self._requests[first : last + 1])
+        return max(needed_byte_count, min(sum(stop - start for start, stop in self._requests), READ_AHEAD_BYTES))
+
+    def open_input(self, start: int = 0) -> pa.NativeFile:
+        """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
+        with self._lock:
+            first_index = bisect.bisect_right(self._request_stops, start)
+            self._next_index = max(self._next_index, first_index)
+            for index, (_, unread_stops) in self._responses.items():
+                if index < first_index:
+                    unread_stops.clear()
+        return pa.PythonFile(_Input(self), "r")
+
+    def read_prefix(self, start: int, stop: int) -> tuple[memoryview, object]:
+        """Return a non-empty prefix of the range, and its response, which is not requested again while referenced."""
+        if start < len(self._head):
+            return self._head[start:stop], None
+        if start >= self._tail_start:
+            return self._tail[start - self._tail_start : stop - self._tail_start], None
+        index = bisect.bisect_right(self._request_stops, start)
+        if index == len(self._requests) or start < self._requests[index][0]:
+            return memoryview(download_range(self.file, start, stop)), None
+        stop = min(stop, self._request_stops[index])
+        with self._lock:
+            if index not in self._responses:
+                self._evict_to_fit(index)
+                self._start_request(index)
+            download, unread_stops = self._responses[index]
+            unread_stops.add(stop)
+            self._prefetch_requests()
+        content = download.read_range(start, stop)
+        unread_stops.discard(stop)
+        return content, download
+
+    def _prefetch_requests(self) -> None:
+        while self._next_index < len(self._requests):
+            if self._next_index not in self._started_indexes:
+                if not self._evict_to_fit(self._next_index):
+                    return
+                self._start_request(self._next_index)
+            self._next_index += 1
+
+    def _start_request(self, index: int) -> None:
+        start, stop = self._requests[index]
+        overlapping = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_left(self._range_starts, stop))
+        unread_stops = {min(range_stop, stop) for range_stop in self._range_stops[overlapping]}
+        self._responses[index] = _start_download(self.file, start, stop), unread_stops
+        self._held_byte_count += stop - start
+        self._started_indexes.add(index)
+
+    def _evict_to_fit(self, index: int) -> bool:
+        """Return whether request `index` is within the limits after the eviction of responses that have been read."""
+        start, stop = self._requests[index]
+        while (
+            self._held_byte_count + stop - start > READ_AHEAD_BYTES or len(self._responses) >= _READ_AHEAD_REQUEST_COUNT
+        ):
+            evicted = next((other for other, (_, unread_stops) in self._responses.items() if not unread_stops), None)
+            if evicted is None:
+                return False
+            del self._responses[evicted]
+            self._held_byte_count -= self._requests[evicted][1] - self._requests[evicted][0]
+        return True
+
+
+class _Input(io.RawIOBase):
+    def __init__(self, read_ahead: ReadAhead) -> None:
+        self._read_ahead, self._size, self._position = read_ahead, read_ahead.file.size, 0
+
+    def readable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._position
+
+    def seek(self, offset: int, whence: int = io.SEEK_SET) -> int:
+        self._position = offset + (0, self._position, self._size)[whence]
+        return self._position
+
+    def read(self, byte_count: int = -1) -> bytes:
+        return bytes(self.read_buffer(self._size if byte_count < 0 else byte_count))
+
+    def read_buffer(self, byte_count: int) -> memoryview | bytearray:
+        """Arrow prefers this method to `read`. It copies only a range that spans several responses."""
+        start, stop = self._position, min(self._position + byte_count, self._size)
+        joined = bytearray()
+        while self._position < stop:
+            content, self._response = self._read_ahead.read_prefix(self._position, stop)
+            self._position += len(content)
+            if len(content) == stop - start:
+                return content
+            joined += content
+        return joined

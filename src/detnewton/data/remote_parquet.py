@@ -1,0 +1,65 @@
+"""The byte ranges of a remote Parquet file that a reader needs: the footer, and the selected column chunks."""
+
+import itertools
+from collections import deque
+from collections.abc import Callable, Collection, Iterable
+from functools import lru_cache, partial
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.data.data_file import DataFile
+from detnewton.data.downloads import ByteRange, ReadAhead, download_range
+
+_TRAILER_BYTES = 8
+"""The footer's length and the magic number."""
+_SMALL_FILE_BYTES = 2**17
+_FIRST_TAIL_SHARE = 0.001
+_TAIL_MARGIN_BYTES = 2**13
+_footer_sizes: deque[int] = deque(maxlen=16)
+"""Of the files that were opened last. They predict the next one, since a snapshot's files are alike."""
+
+
+def read_tail(file: DataFile) -> bytes:
+    """Return the file's last bytes, which include the footer if it has a valid one."""
+    return download_range(file, 0, file.size) if file.size <= _SMALL_FILE_BYTES else _read_footer(file)
+
+
+@lru_cache(maxsize=16)
+def _read_footer(file: DataFile) -> bytes:
+    """The cache serves a file's other splits. A footer that exceeds the prediction takes a second request."""
+    predicted_size = max(_footer_sizes.copy(), default=_SMALL_FILE_BYTES + int(_FIRST_TAIL_SHARE * file.size))
+    start = max(file.size - predicted_size - _TAIL_MARGIN_BYTES, 0)
+    tail = download_range(file, start, file.size)
+    footer_size = int.from_bytes(tail[-_TRAILER_BYTES:-4], "little") + _TRAILER_BYTES
+    if not tail.endswith(b"PAR1") or footer_size > file.size:
+        return tail
+    _footer_sizes.append(footer_size)
+    return download_range(file, file.size - footer_size, start) + tail
+
+
+def plan_inputs(
+    file: DataFile, tail: bytes, metadata: pq.FileMetaData, spans: Collection[list[int]], columns: Iterable[int]
+) -> list[tuple[Callable[[], pa.NativeFile], int]]:
+    """Return, for the row groups of each span, a function that opens an input of `columns`, and its buffer bytes."""
+    if file.is_local:
+        return [(file.open_input, 0)] * len(spans)
+    if len(tail) == file.size:
+        return [(partial(pa.BufferReader, tail), file.size)] * len(spans)
+    columns = list(columns)
+    span_ranges = [_list_chunk_ranges(metadata, row_groups, columns) or [(0, 0)] for row_groups in spans]
+    read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
+    return [
+        (partial(read_ahead.open_input, ranges[0][0]), read_ahead.count_buffer_bytes(ranges[0][0], ranges[-1][1]))
+        for ranges in span_ranges
+    ]
+
+
+def _list_chunk_ranges(metadata: pq.FileMetaData, row_groups: list[int], columns: list[int]) -> list[ByteRange]:
+    """Return the ranges that Arrow reads for the leaf `columns` of `row_groups`, in sorted order."""
+    ranges = []
+    for row_group in map(metadata.row_group, row_groups):
+        for chunk in map(row_group.column, columns):
+            start = min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset)
+            ranges.append((start, start + chunk.total_compressed_size))
+    return sorted(ranges)

@@ -1,0 +1,112 @@
+"""The store that a path or a URI names, and the stores other than S3."""
+
+import os
+import re
+import stat
+import uuid
+from collections.abc import Callable, Iterator
+from functools import lru_cache
+from urllib.parse import SplitResult, urlsplit
+
+from pyarrow import fs
+
+from detnewton.data.data_file import DataFile, Directory, Store, build_tree
+from detnewton.data.errors import DataUnavailableError
+from detnewton.data.names import get_format
+from detnewton.errors import InputError
+
+URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
+_BLOCK_BYTES = 8 * 2**20
+
+
+class _ArrowStore(Store):
+    def __init__(self, filesystem: fs.FileSystem) -> None:
+        self._filesystem = filesystem
+
+    def find_file(self, path: str) -> DataFile | None:
+        return self._create_file(self._filesystem.get_file_info(path))
+
+    def list_directory(self, path: str) -> Directory:
+        entries = self._filesystem.get_file_info(fs.FileSelector(path))
+        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries))[path]
+
+    def list_tree(self, path: str) -> Callable[[str], Directory]:
+        if (file := self.find_file(path)) and file.size:
+            raise NotADirectoryError(path)
+        entries = self._filesystem.get_file_info(fs.FileSelector(path, recursive=True))
+        return build_tree(path, ((entry.path, self._create_file(entry)) for entry in entries)).__getitem__
+
+    def read_blocks(self, file: DataFile, start: int, stop: int) -> Iterator[memoryview]:
+        with self._filesystem.open_input_file(file.path) as source:
+            for offset in range(start, stop, _BLOCK_BYTES):
+                yield memoryview(source.read_at(min(_BLOCK_BYTES, stop - offset), offset))
+
+    def write_file(self, path: str, content: bytes) -> None:
+        temporary_path = f"{path}.{uuid.uuid4().hex}"
+        with self._filesystem.open_output_stream(temporary_path) as sink:
+            sink.write(content)
+        self._filesystem.move(temporary_path, path)
+
+    def _create_file(self, entry: fs.FileInfo) -> DataFile | None:
+        if not entry.is_file:
+            return None
+        time_ns = entry.mtime_ns or 0
+        return DataFile(self, entry.path, entry.size, time_ns, get_format(entry.base_name), str(time_ns))
+
+
+class _LocalStore(_ArrowStore):
+    is_local = True
+
+    def list_directory(self, path: str) -> Directory:
+        """Arrow would omit dangling symbolic links, whose rows would then be left out of the snapshot unnoticed."""
+        descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            return {name: self._describe_entry(descriptor, path, name) for name in os.listdir(descriptor)}
+        finally:
+            os.close(descriptor)
+
+    def list_tree(self, path: str) -> Callable[[str], Directory]:
+        if not stat.S_ISDIR(os.stat(path.encode()).st_mode):
+            raise NotADirectoryError(path)
+        return self.list_directory
+
+    def _describe_entry(self, descriptor: int, directory: str, name: str) -> DataFile | None:
+        try:
+            status = os.stat(name.encode(), dir_fd=descriptor)  # `encode` rejects a name that is not UTF-8.
+        except FileNotFoundError:
+            return DataFile(self, f"{directory}/{name}", 0, None, get_format(name), "0")
+        if stat.S_ISDIR(status.st_mode):
+            return None
+        time_ns = status.st_mtime_ns
+        return DataFile(self, f"{directory}/{name}", status.st_size, time_ns, get_format(name), str(time_ns))
+
+
+LOCAL_STORE = _LocalStore(fs.LocalFileSystem())
+_arrow_stores: dict[SplitResult, Store] = {}
+
+
+def resolve_uri(uri: str) -> tuple[Store, str]:
+    """Return the store and the path that a local path or an object store URI names."""
+    return _resolve_uri(uri if uri.startswith("/") or URI_SCHEME.match(uri) else os.path.abspath(uri))
+
+
+@lru_cache(maxsize=1024)
+def _resolve_uri(uri: str) -> tuple[Store, str]:
+    if uri.startswith("/"):
+        return LOCAL_STORE, os.path.normpath(uri)
+    # Messages omit the URI, which may contain credentials.
+    scheme = uri.partition(":")[0]
+    try:
+        if scheme == "s3":
+            from detnewton.data.s3_store import resolve_s3_uri  # Its libraries take 0.2 s to import.
+
+            return resolve_s3_uri(uri)
+        filesystem, path = fs.FileSystem.from_uri(uri)
+    except (ValueError, NotImplementedError) as error:
+        cause = str(error).replace(uri, f"{scheme}://...")
+        raise InputError(f"invalid or unsupported {scheme} URI: {cause}") from None
+    except OSError as error:
+        raise DataUnavailableError(f"cannot open the {scheme} file system: {error}") from error
+    if isinstance(filesystem, fs.LocalFileSystem):
+        return LOCAL_STORE, path.rstrip("/")
+    return _arrow_stores.setdefault(urlsplit(uri)._replace(path=""), _ArrowStore(filesystem)), path.rstrip("/")

@@ -1,0 +1,57 @@
+"""The planning of range requests, and the bound on the responses in memory."""
+
+import itertools
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from detnewton.data import downloads
+from detnewton.data.downloads import ReadAhead
+
+
+class RecordingFile:
+    def __init__(self, content):
+        self.content, self.size, self.requests = content, len(content), []
+
+    def read_blocks(self, start, stop):
+        self.requests.append((start, stop))
+        return (memoryview(self.content)[offset : min(offset + 300, stop)] for offset in range(start, stop, 300))
+
+
+@pytest.fixture(autouse=True)
+def reduce_sizes(monkeypatch):
+    for name, value in {"_REQUEST_BYTES": 1000, "READ_AHEAD_BYTES": 4000, "_SMALL_GAP_BYTES": 0}.items():
+        monkeypatch.setattr(downloads, name, value)
+
+
+def draw_ranges(generator):
+    file = RecordingFile(generator.randbytes(30_000))
+    bounds = sorted(generator.sample(range(file.size + 1), generator.choice([4, 30, 300])))
+    share = generator.choice([0.2, 0.9, 1])
+    ranges = [pair for pair in itertools.pairwise(bounds) if generator.random() < share]
+    head, tail = file.content[: generator.randrange(500)], file.content[file.size - generator.randrange(500) :]
+    return file, ranges, ReadAhead(file, ranges, head, tail)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_ordered_reads_receive_few_unneeded_bytes_and_stay_within_the_stated_buffer(seed):
+    file, ranges, read_ahead = draw_ranges(random.Random(seed))
+    for start, stop in ranges:
+        with read_ahead.open_input(start) as source:
+            assert source.read_at(stop - start, start) == file.content[start:stop]
+        assert read_ahead._held_byte_count <= min(read_ahead.count_buffer_bytes(start, stop), 4000)
+    assert sum(stop - start for start, stop in file.requests) <= 1.1 * sum(stop - start for start, stop in ranges)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_concurrent_repeated_and_unplanned_reads_return_the_content(seed):
+    def read_range(bounds):
+        with read_ahead.open_input(bounds[0]) as source:
+            return source.read_at(bounds[1] - bounds[0], bounds[0])
+
+    file, ranges, read_ahead = draw_ranges(generator := random.Random(seed))
+    reads = 2 * ranges + [sorted(generator.sample(range(file.size + 100), 2)) for _ in range(5)]
+    generator.shuffle(reads)
+    with ThreadPoolExecutor(4) as executor:
+        assert list(executor.map(read_range, reads)) == [file.content[start:stop] for start, stop in reads]
