@@ -5,11 +5,9 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from pyarrow import fs
-
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import FileFormat, validate_name
-from detnewton.data.snapshots import DataFile, find_files, get_entry, resolve_uri
+from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import InputError
 
 FALLBACK_SNAPSHOT_NAME = "data"
@@ -26,10 +24,8 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
 
     Messages name the path and not `location`, which may be a URI with credentials.
     """
-    filesystem, path = resolve_uri(location)
+    store, path = resolve_uri(location)
     try:
-        if (entry := get_entry(filesystem, path)).type == fs.FileType.NotFound:
-            raise InputError(f"{path} does not exist")
         files = find_files(location)
     except DataUnavailableError as error:
         raise InputError(str(error)) from error
@@ -37,12 +33,12 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
     # The suffix of a file states its format and compression.
     scratch_name = name if _is_valid_name(name) else FALLBACK_SNAPSHOT_NAME + "".join(Path(name).suffixes[-2:])
     scratch_path = scratch_directory / scratch_name
-    if entry.is_file and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
+    if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
         from detnewton.data.splitting import split_file
 
         split_file(files[0], scratch_path, worker_count or 1)
         return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
-    if not isinstance(filesystem, fs.LocalFileSystem):
+    if not store.is_local:
         return Source(*_split_uri(location, path), files)
     if scratch_name == name:
         return Source(os.path.dirname(path), name, files)

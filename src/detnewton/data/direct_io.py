@@ -7,8 +7,8 @@ them. See journal/split-loading.md.
 import io
 import os
 import random
-from dataclasses import dataclass
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 
@@ -23,8 +23,7 @@ _BUFFERS = TileMemory()
 """Buffers of one size pass from read to read. An allocator would keep separate ones for each of Arrow's threads."""
 
 
-@dataclass(frozen=True)
-class _DirectFile(DataFile):
+class _DirectFile(DataFile, frozen=True):
     @property
     def has_read_ahead(self) -> bool:
         return False
@@ -58,7 +57,7 @@ def bypass_page_cache(file: DataFile) -> DataFile:
             source.read_buffer(1)
     except OSError:
         return file
-    return _DirectFile(**vars(file))
+    return _DirectFile(*msgspec.structs.astuple(file))
 
 
 def _is_cached(file: DataFile) -> bool:

@@ -12,7 +12,6 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.snapshots import DataFile
 
 FULL_HASH_BYTES = 64 * 2**20
-_READ_BYTES = 2**20
 _TAIL_BYTES = 4 * 2**20
 _SAMPLE_COUNT = 32
 _SAMPLE_BYTES = 64 * 2**10
@@ -21,12 +20,11 @@ _SAMPLE_BYTES = 64 * 2**10
 def compute_fingerprint(files: list[DataFile]) -> str:
     digest = xxhash.xxh3_128()
     for file in files:
-        with translate_read_errors(f"file {file.path}"), file.open_input() as source:
-            size = source.size()
-            digest.update(size.to_bytes(8, "little"))
-            for start, byte_count in _select_ranges(size):
-                source.seek(start)
-                digest.update(source.read_buffer(byte_count))
+        with translate_read_errors(f"file {file.path}"):
+            digest.update(file.size.to_bytes(8, "little"))
+            for start, byte_count in _select_ranges(file.size):
+                for block in file.read_blocks(start, start + byte_count):
+                    digest.update(block)
     return digest.hexdigest()
 
 
@@ -40,4 +38,4 @@ def _select_ranges(size: int) -> list[tuple[int, int]]:
     is_sampled = size > FULL_HASH_BYTES
     tail_start = size - _TAIL_BYTES if is_sampled else 0
     samples = [(tail_start * index // _SAMPLE_COUNT, _SAMPLE_BYTES) for index in range(_SAMPLE_COUNT) if is_sampled]
-    return samples + [(start, min(_READ_BYTES, size - start)) for start in range(tail_start, size, _READ_BYTES)]
+    return [*samples, (tail_start, size - tail_start)] if size else []

@@ -128,9 +128,9 @@ def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
 def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:
     """Return whether the snapshot has the file `marker` in the root of `site`, or in every root."""
     for uri in location.get_snapshot_uris(snapshot, site).values():
-        filesystem, directory = resolve_uri(uri)
+        store, directory = resolve_uri(uri)
         with translate_read_errors(f"marker {directory}/{marker}"):
-            if not filesystem.get_file_info(f"{directory}/{marker}").is_file:
+            if store.find_file(f"{directory}/{marker}") is None:
                 return False
     return True
 

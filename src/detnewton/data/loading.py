@@ -21,7 +21,7 @@ from detnewton.data.columns import check_columns, format_names, get_role_columns
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
-from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import measure_split
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
@@ -42,7 +42,8 @@ _TASK_CELL_COUNT = 2**23
 _BATCH_CELL_COUNT = 2**19
 _PACKED_ROW_COUNT = 32_768
 _MAX_SEGMENT_COUNT = 256
-_REMOTE_BUFFER_BYTES = 32 * 2**20
+_REMOTE_FILE_COUNT = 8
+"""The files of a packed split whose requests overlap."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -127,6 +128,7 @@ class SplitReader:
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
+        self._request_thread_count = 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
         self.estimated_row_count = 1
         self.has_exact_features = True
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
@@ -150,12 +152,15 @@ class SplitReader:
                 yield _build_chunk(first_row, segments, max_byte_count)
                 first_row, row_count, segments = first_row + row_count, 0, []
 
+    def _open_table(self, file: DataFile) -> TableFile:
+        file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
+        with translate_read_errors(f"file {file.path}"):
+            return open_table(file, count_bytes=self._count_bytes)
+
     def _read_segments(self, max_byte_count: int) -> Iterator[tuple["_FileReader", RowSpan]]:
         split, row_count, byte_count = self.source.split, 0, 0
-        for entry, file in zip(split.files, self.source.files, strict=True):
-            file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
-            with translate_read_errors(f"file {file.path}"):
-                table = open_table(file, count_bytes=self._count_bytes)
+        tables = map_in_threads(self._open_table, self.source.files, self._request_thread_count)
+        for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
                 plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
                 # A file that was cut from another one holds out the rows that its source would.
@@ -206,7 +211,10 @@ class SplitReader:
                     raise
             report_progress(len(task) / feature_count)
 
-        roles = [reader.read_roles(span, self._settings.holdout_fraction) for reader, span in chunk.segments]
+        def read_roles(segment: tuple[_FileReader, RowSpan]) -> tuple[np.ndarray, ...]:
+            return segment[0].read_roles(segment[1], self._settings.holdout_fraction)
+
+        roles = map_in_threads(read_roles, chunk.segments, self._request_thread_count)
         labels, weights, offsets, is_held_out = map(np.concatenate, zip(*roles, strict=True))
         builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
         list(map_in_threads(store_columns, tasks, min(thread_count, task_count)))
@@ -227,13 +235,7 @@ class SplitReader:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
         for file in self.source.files:
             with translate_read_errors(f"file {file.path}"):
-                entry = file.filesystem.get_file_info(file.path)
-                # An object store may list milliseconds, but it states whole seconds for one object.
-                is_modified = abs((entry.mtime_ns or 0) - (file.modification_time_ns or 0)) >= (
-                    1 if file.is_local else 10**9
-                )
-                if entry.size != file.size or is_modified:
-                    raise DataUnavailableError("it changed while it was being read")
+                file.check_unchanged()
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""
@@ -257,9 +259,8 @@ class SplitReader:
 def _build_chunk(first_row: int, segments: list[tuple["_FileReader", RowSpan]], max_byte_count: int) -> Chunk:
     row_count = sum(span.row_count for _, span in segments)
     byte_count = row_count * max(reader.row_byte_count for reader, _ in segments)
-    # Many remote loads run at once, each with a response and its decoded columns.
-    buffer_byte_count = max(min(2 * byte_count, _REMOTE_BUFFER_BYTES, max_byte_count - byte_count), 0)
-    return Chunk(first_row, row_count, segments, byte_count, 0 if segments[0][0].file.is_local else buffer_byte_count)
+    buffer_byte_count = max(min(sum(span.buffer_byte_count for _, span in segments), max_byte_count - byte_count), 0)
+    return Chunk(first_row, row_count, segments, byte_count, buffer_byte_count)
 
 
 @dataclass(frozen=True)

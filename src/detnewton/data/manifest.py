@@ -1,7 +1,6 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
 import math
-import uuid
 
 import msgspec
 
@@ -45,25 +44,22 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
 
 def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
     """Return the entries of the snapshot's `_manifest.json`, or None if there is no such file."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     with translate_read_errors(f"manifest {path}"):
-        if not filesystem.get_file_info(path).is_file:
+        if (file := store.find_file(path)) is None:
             return None
-        with filesystem.open_input_stream(path) as source:
+        with file.open_input() as source:
             return _decode_manifest(source.read(), settings)
 
 
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
     """Atomically write `_manifest.json` into the existing snapshot directory."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
-    temporary_path = f"{path}.{uuid.uuid4().hex}"
     content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, entries, settings.weight))
     try:
-        with filesystem.open_output_stream(temporary_path) as sink:
-            sink.write(msgspec.json.format(content) + b"\n")
-        filesystem.move(temporary_path, path)
+        store.write_file(path, msgspec.json.format(content) + b"\n")
     except OSError as error:
         raise DataUnavailableError(f"cannot write {path}: {error}") from error
 

@@ -16,6 +16,7 @@ from functools import partial
 import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
+from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import Chunk, ChunkSummary, SplitReader, SplitSource, summarize_split
 from detnewton.data.scans import AllocatedSplit, LoadFailure, Scan, ScanAbortedError, SplitState
@@ -240,12 +241,20 @@ class SplitPipeline:
         for split in sorted(self._splits.values(), key=lambda split: split.priority):
             if split.cached in self._loads or not split.needs_load():
                 continue
-            min_count = 0 if split.source.files[0].is_local else _REMOTE_LOAD_COUNT
             load_count = sum(load.owner.priority <= split.priority for load in self._loads.values() if load.owner)
-            if load_count >= max(self.thread_count + _SPARE_LOAD_COUNT, min_count):
+            if load_count >= self._choose_load_count(split.source):
                 return
             self._loads[split.cached] = load = _Load(split.cached, split)
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
+
+    def _choose_load_count(self, source: SplitSource) -> int:
+        """A remote load keeps its responses while it waits for memory, so only as many start as need not wait."""
+        local_count = self.thread_count + _SPARE_LOAD_COUNT
+        if source.files[0].is_local:
+            return local_count
+        byte_count = self._memory_ratio * source.split.byte_count + min(source.split.byte_count, READ_AHEAD_BYTES)
+        fitting_count = int((self.memory_limit - self._count_allocated_bytes()) / (byte_count or 1))
+        return min(max(fitting_count, 1 + _SPARE_LOAD_COUNT), max(local_count, _REMOTE_LOAD_COUNT))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
         cached, failure = load.cached, None

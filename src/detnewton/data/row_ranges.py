@@ -18,11 +18,12 @@ def read_split_spans(table: TableFile, names: list[str], split: Split) -> Iterat
     if split.part_count == 1:
         yield from table.read_spans(names)
         return
-    spans = list(table.read_spans(names))
+    spans = list(table.read_spans([]))
     bounds = [span.first_row for span in spans[:1]] + [span.first_row + span.row_count for span in spans]
     if spans:
         start, stop = (_find_bound(bounds, part, split.part_count) for part in (split.part, split.part + 1))
-        yield from filter(None, (slice_span(span, start, stop) for span in spans))
+        selected = table.select_rows(range(start, stop)) if table.select_rows else table
+        yield from filter(None, (slice_span(span, start, stop) for span in selected.read_spans(names)))
 
 
 def slice_span(span: RowSpan, start: int, stop: int) -> RowSpan | None:

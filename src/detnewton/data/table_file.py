@@ -20,6 +20,8 @@ class RowSpan:
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
     has_decimal_comma: bool = False
+    buffer_byte_count: int = 0
+    """A bound on the responses of an object store that are in memory while the span is read."""
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,8 @@ class TableFile:
     """String columns hold numbers that are still to be parsed."""
     vector_types: dict[str, pa.DataType] = field(default_factory=dict)
     """The columns that `schema` lists as their elements."""
+    select_rows: Callable[[range], "TableFile"] | None = None
+    """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
