@@ -1,5 +1,7 @@
 """A snapshot's files, and the splits into which the leader divides them."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 MAX_ERROR_LENGTH = 2000
@@ -68,7 +70,7 @@ class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
     age: int
     shard: str
-    files: list[FileEntry] | None = None
+    files: Sequence[FileEntry] | None = None
     """None if the leader cannot list them. The workers' inventories then supply them."""
     size: SplitSize = SplitSize()
     """Of the whole shard, from a manifest or from the configuration."""
