@@ -11,6 +11,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.manifest import write_manifest
 from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.nodes.coordinator.window import list_window
+from detnewton.nodes.transport.runtime import run_until_signal
 
 
 def write_snapshot(directory, file_count, has_manifest_only):
@@ -21,7 +22,7 @@ def write_snapshot(directory, file_count, has_manifest_only):
         write_manifest(str(directory), DataSettings(), entries)
     else:
         for shard in shards:
-            (directory / f"{shard}.parquet").touch()
+            (directory / f"{shard}.parquet").write_bytes(bytes(64))
     (directory / "_SUCCESS").touch()
 
 
@@ -56,7 +57,7 @@ def main():
     with tempfile.TemporaryDirectory() as root:
         for hour in range(arguments.window):
             write_snapshot(Path(root, f"hour-{hour}"), arguments.files, arguments.manifest_only)
-        asyncio.run(measure_window(root, arguments.window))
+        run_until_signal(measure_window(root, arguments.window))
 
 
 if __name__ == "__main__":

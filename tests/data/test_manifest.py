@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
+from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from tests.support.loading import load_shard
@@ -50,11 +50,11 @@ def test_snapshot_without_shards_is_refused(tmp_path):
 
 def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
     write_shard(tmp_path / "a.parquet", [1])
-    assert read_manifest(str(tmp_path), WEIGHTED) is None
+    assert read_manifest_file(str(tmp_path)) is None
     entries = [*build_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
     write_manifest(str(tmp_path), WEIGHTED, entries)
 
-    assert read_manifest(str(tmp_path), WEIGHTED) == entries
+    assert read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED) == entries
     assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
 
 
@@ -75,4 +75,4 @@ ENTRY = {"shard": "a", "row_count": 1, "weight_sum": 1}
 def test_invalid_stored_manifest_is_refused(tmp_path, fields, expected):
     (tmp_path / "_manifest.json").write_text(json.dumps({"format_version": 1, "shards": [ENTRY]} | fields))
     with pytest.raises(InputError, match=expected):
-        read_manifest(str(tmp_path), DataSettings())
+        read_manifest_file(str(tmp_path)).decode_entries(DataSettings())

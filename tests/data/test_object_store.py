@@ -23,7 +23,7 @@ from pyarrow import feather, fs
 from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.loading import SplitReader, SplitSource, summarize_split
-from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
+from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri, list_shards, list_snapshots
 from detnewton.data.stores import resolve_uri
 from detnewton.data.tables import count_rows, open_table
@@ -308,9 +308,9 @@ def test_object_store_gives_the_same_results_as_a_local_copy(bucket):
     bucket.write_copies("vectors.parquet", sink.getvalue())
     entries = build_manifest(remote, settings)
     assert entries == build_manifest(str(local), settings)
-    assert read_manifest(remote, settings) is None
+    assert read_manifest_file(remote) is None
     write_manifest(remote, settings, entries)
-    assert read_manifest(remote, settings) == entries
+    assert read_manifest_file(remote).decode_entries(settings) == entries
     for shard in "a", "site=eu", "vectors":
         assert summarize_shard(remote, shard, settings) == summarize_shard(local, shard, settings)
     for content in b"", b"PAR1", encode_table("a.parquet")[:-1]:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
 from itertools import islice
+from operator import attrgetter
 from urllib.parse import unquote
 
 import msgspec
@@ -83,18 +84,18 @@ def list_snapshot_files(
     Raise `DataUnavailableError` if the snapshot cannot be listed or lacks `shard`, and `InputError` for a bad layout.
     """
     files: dict[FileEntry, DataFile] = {}
-    for prefix, uri in location.get_snapshot_uris(snapshot, site).items():
+    for prefix, uri in sorted(location.get_snapshot_uris(snapshot, site).items()):
         name = shard and shard.removeprefix(prefix)
         shards = {name: find_shard_files(uri, name)} if name else list_shard_files(uri)
         directory_length = len(resolve_uri(uri)[1]) + 1
         for name, shard_files in shards.items():
-            for file in shard_files:
+            for file in sorted(shard_files, key=attrgetter("path")):
                 path = prefix + file.path[directory_length:]
                 file_site = location.find_site(path)
                 if site is None or file_site in (site, EVERY_SITE):
                     entry = FileEntry(0, prefix + name, path, file.size, file.is_splittable, file.version, file_site)
                     files[entry] = file
-    return {entry: files[entry] for entry in sorted(files)}
+    return files
 
 
 def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:

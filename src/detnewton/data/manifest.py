@@ -71,11 +71,6 @@ def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
             return ManifestFile(path, source.read())
 
 
-def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
-    file = read_manifest_file(snapshot_uri)
-    return None if file is None else file.decode_entries(settings)
-
-
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
     """Atomically write `_manifest.json` into the existing snapshot directory."""
     store, directory = resolve_uri(snapshot_uri)

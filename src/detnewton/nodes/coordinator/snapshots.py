@@ -6,7 +6,8 @@ import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import islice
+from itertools import groupby, islice
+from operator import attrgetter
 
 from msgspec.structs import replace
 
@@ -196,6 +197,8 @@ class SnapshotInspector:
                 identities = encode_array((entry.path, entry.byte_count, entry.version) for entry in files)
             start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
             self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns)
+            if (known := self._known.get(name)) and known.files.identities == identities:
+                self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]
 
     def _read_manifest_files(self, name: str) -> dict[str, ManifestFile]:
@@ -282,9 +285,8 @@ class SnapshotInspector:
         """Return every shard that the files, the manifest or the configuration name, so that none hides another's."""
         config, weight = self._config, self._settings.weight
         bound = SplitSize(config.max_shard_rows, config.max_shard_rows if weight is None else config.max_shard_weight)
-        shard_files: dict[str, list[FileEntry]] = {}
-        for file in files:
-            shard_files.setdefault(file.shard, []).append(file)
+        # The garbage collector stops tracking such tuples, and would traverse a list for each shard.
+        shard_files = {shard: tuple(entries) for shard, entries in groupby(files, attrgetter("shard"))}
         shards = {
             entry.shard: ShardExpectation(
                 age=0,
