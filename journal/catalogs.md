@@ -56,7 +56,7 @@ Running in a thread does not protect the event loop from one long C call. The lo
 | Eight threads, one encoder and one decoder call for each snapshot | 294 ms | not run |
 | One thread, batches, and reuse of unchanged catalogs (the check of manifests: 2.5 s to 0.25 s) | 14 ms | 247 ms |
 | Tuples instead of a list for each shard, and no sort of all entries | | 232 ms |
-| An unchanged listing is freed at once, not with the whole window | | 114 ms, beside other tests |
+| An unchanged listing is freed at once, not with the whole window | | 38 ms (114 beside other tests) |
 
 So blaming the garbage collector was a wrong guess: the stall was deallocation. Batches cost time: 20,000 shards took
 0.09 s with single calls. 500,000 in *one* snapshot still stall the loop for up to 180 ms with a manifest, and 430 ms
