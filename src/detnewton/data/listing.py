@@ -5,6 +5,8 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
+from itertools import islice
+from operator import attrgetter
 from urllib.parse import unquote
 
 import msgspec
@@ -31,6 +33,7 @@ from detnewton.formats.splits import FileEntry, Split, SplitSize
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
+_ENCODED_BATCH_SIZE = 4096
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 
@@ -85,18 +88,18 @@ def list_snapshot_files(
     Raise `DataUnavailableError` if the snapshot cannot be listed or lacks `shard`, and `InputError` for a bad layout.
     """
     files: dict[FileEntry, DataFile] = {}
-    for prefix, uri in location.get_snapshot_uris(snapshot, site).items():
+    for prefix, uri in sorted(location.get_snapshot_uris(snapshot, site).items()):
         name = shard and shard.removeprefix(prefix)
         shards = {name: find_shard_files(uri, name)} if name else list_shard_files(uri)
         directory_length = len(resolve_uri(uri)[1]) + 1
         for name, shard_files in shards.items():
-            for file in shard_files:
+            for file in sorted(shard_files, key=attrgetter("path")):
                 path = prefix + file.path[directory_length:]
                 file_site = location.find_site(path)
                 if site is None or file_site in (site, EVERY_SITE):
                     entry = FileEntry(0, prefix + name, path, file.size, file.is_splittable, file.version, file_site)
                     files[entry] = file
-    return {entry: files[entry] for entry in sorted(files)}
+    return files
 
 
 def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> DataFile:
@@ -115,15 +118,28 @@ def compute_site_digests(entries: Iterable[FileEntry]) -> dict[str, str]:
 
 def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
     """Return a digest that does not depend on the order of `entries`."""
-    return xxhash.xxh3_128_hexdigest(msgspec.msgpack.encode(sorted(entries)))
+    return xxhash.xxh3_128_hexdigest(encode_array(sorted(entries)))
+
+
+def encode_array_header(length: int) -> bytes:
+    return msgspec.msgpack.encode([msgspec.Raw(b"")] * length)
+
+
+def encode_array(items: Iterable[object]) -> bytes:
+    """Return the MessagePack array of `items`. Unlike one call of the encoder, it lets other threads take the GIL."""
+    iterator, chunks, length = iter(items), [], 0
+    while batch := list(islice(iterator, _ENCODED_BATCH_SIZE)):
+        chunks.append(msgspec.msgpack.encode(batch)[len(encode_array_header(len(batch))) :])
+        length += len(batch)
+    return b"".join([encode_array_header(length), *chunks])
 
 
 def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:
     """Return whether the snapshot has the file `marker` in the root of `site`, or in every root."""
     for uri in location.get_snapshot_uris(snapshot, site).values():
-        filesystem, directory = resolve_uri(uri)
+        store, directory = resolve_uri(uri)
         with translate_read_errors(f"marker {directory}/{marker}"):
-            if not filesystem.get_file_info(f"{directory}/{marker}").is_file:
+            if store.find_file(f"{directory}/{marker}") is None:
                 return False
     return True
 

@@ -1,7 +1,8 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
 import math
-import uuid
+from contextlib import suppress
+from dataclasses import dataclass
 
 import msgspec
 
@@ -21,14 +22,20 @@ _FORMAT_VERSION = 1
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
+_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
     format_version: int
 
+    def check_version(self) -> None:
+        if self.format_version != _FORMAT_VERSION:
+            raise InputError(f"format_version is {self.format_version}, and this release reads only {_FORMAT_VERSION}")
+
 
 class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):
-    shards: list[ManifestEntry]
+    shards: list[msgspec.Raw]
+    """Decoded one by one, because a single call would hold the GIL for all of them."""
     weight: str | None = None
     """The column that the weight sums were computed from."""
 
@@ -43,47 +50,60 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
     return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
 
 
-def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
-    """Return the entries of the snapshot's `_manifest.json`, or None if there is no such file."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+@dataclass(frozen=True)
+class ManifestFile:
+    path: str
+    content: bytes
+
+    def decode_entries(self, settings: DataSettings) -> list[ManifestEntry]:
+        with translate_read_errors(f"manifest {self.path}"):
+            return _decode_manifest(self.content, settings)
+
+
+def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
+    """Return the snapshot's `_manifest.json`, or None if there is no such file."""
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     with translate_read_errors(f"manifest {path}"):
-        if not filesystem.get_file_info(path).is_file:
+        if (file := store.find_file(path)) is None:
             return None
-        with filesystem.open_input_stream(path) as source:
-            return _decode_manifest(source.read(), settings)
+        with file.open_input() as source:
+            return ManifestFile(path, source.read())
 
 
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
     """Atomically write `_manifest.json` into the existing snapshot directory."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
-    temporary_path = f"{path}.{uuid.uuid4().hex}"
-    content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, entries, settings.weight))
+    lines = [msgspec.Raw(b"\n" + msgspec.json.encode(entry)) for entry in entries]
+    content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, lines, settings.weight))
     try:
-        with filesystem.open_output_stream(temporary_path) as sink:
-            sink.write(msgspec.json.format(content) + b"\n")
-        filesystem.move(temporary_path, path)
+        store.write_file(path, content + b"\n")
     except OSError as error:
         raise DataUnavailableError(f"cannot write {path}: {error}") from error
 
 
 def _decode_manifest(content: bytes, settings: DataSettings) -> list[ManifestEntry]:
     try:
-        version = msgspec.json.decode(content, type=_VersionHeader).format_version
-        if version != _FORMAT_VERSION:
-            raise InputError(f"format_version is {version}, and this release reads only {_FORMAT_VERSION}")
         manifest = msgspec.json.decode(content, type=_StoredManifest)
     except msgspec.DecodeError as error:
+        with suppress(msgspec.DecodeError):  # Another format version may have other fields.
+            msgspec.json.decode(content, type=_VersionHeader).check_version()
         raise InputError(f"invalid JSON content: {error}") from error
+    manifest.check_version()
     if manifest.weight != settings.weight:
         raise InputError(f"it was written for weight={manifest.weight!r}, but the retrain uses {settings.weight!r}")
-    names = [entry.shard for entry in manifest.shards]
-    if not names or len(set(names)) < len(names):
+    entries = {}
+    for index, encoded in enumerate(manifest.shards):
+        try:
+            entry = _ENTRY_DECODER.decode(encoded)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
+        validate_name("shard", entry.shard)
+        entries[entry.shard] = entry
+    if not entries or len(entries) < len(manifest.shards):
         raise InputError("`shards` must list at least one shard, and each shard only once")
-    for name in names:
-        validate_name("shard", name)
-    return manifest.shards
+    return list(entries.values())
 
 
 def _choose_thread_count(files: list[DataFile]) -> int:

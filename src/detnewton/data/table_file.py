@@ -1,11 +1,15 @@
 """The interface of every table format: a schema, and spans of rows that are read column by column."""
 
+import itertools
 import unicodedata
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 
 import pyarrow as pa
+
+SPAN_ROW_COUNT = 32_768
+"""Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 
 
 @dataclass(frozen=True)
@@ -16,6 +20,8 @@ class RowSpan:
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
     has_decimal_comma: bool = False
+    buffer_byte_count: int = 0
+    """A bound on the responses of an object store that are in memory while the span is read."""
 
 
 @dataclass(frozen=True)
@@ -29,6 +35,8 @@ class TableFile:
     """String columns hold numbers that are still to be parsed."""
     vector_types: dict[str, pa.DataType] = field(default_factory=dict)
     """The columns that `schema` lists as their elements."""
+    select_rows: Callable[[range], "TableFile"] | None = None
+    """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
@@ -47,6 +55,19 @@ class TableFile:
         for name in *self.schema.names, *self.vector_types:
             names.setdefault(_fold_name(name), []).append(name)
         return names
+
+
+def merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+    pending: list[pa.RecordBatch] = []
+    row_count = 0
+    for batch in itertools.chain(batches, [None]):
+        if batch is not None:
+            batch.validate()
+            pending.append(batch)
+            row_count += batch.num_rows
+        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and batch is None):
+            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
+            first_row, row_count, pending = first_row + row_count, 0, []
 
 
 def _fold_name(name: str) -> str:

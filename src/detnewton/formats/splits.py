@@ -1,5 +1,7 @@
 """A snapshot's files, and the splits into which the leader divides them."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 MAX_ERROR_LENGTH = 2000
@@ -63,12 +65,12 @@ class SplitSize(msgspec.Struct, frozen=True, array_like=True):
     weight_sum: float | None = None
 
 
-class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True):
+class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """What the leader knows of one shard of one snapshot before any worker has answered."""
 
     age: int
     shard: str
-    files: list[FileEntry] | None = None
+    files: Sequence[FileEntry] | None = None
     """None if the leader cannot list them. The workers' inventories then supply them."""
     size: SplitSize = SplitSize()
     """Of the whole shard, from a manifest or from the configuration."""
