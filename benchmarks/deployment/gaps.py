@@ -1,11 +1,11 @@
-"""The gap of a published model on all rows of its window, from the sums that `gradients` logged."""
+"""The gap of a published model on the rows that it declares, from the sums that `gradients` logged."""
 
 from collections import defaultdict
 
 import numpy as np
 
 from benchmarks.deployment.plan import parse_snapshot_name
-from benchmarks.deployment.snapshots import count_site_rows
+from benchmarks.deployment.snapshots import count_file_rows
 from benchmarks.verification import estimate_gap, sum_derivatives
 from detnewton.data.synthetic import compute_row_counts, generate_blocks
 
@@ -39,13 +39,13 @@ class GapChecker:
         """By series and generated hours. The models of the same rows are nearly equal."""
 
     def compute_gap(self, model):
-        """Return None unless the collected sums cover every row of the window."""
+        """Return None unless the collected sums have the share of the window's rows that the model declares."""
         if not (parts := list(self._sums[model["version"]].values())):
             return None
         name, _ = parse_snapshot_name(model["snapshot"])
         hours = self._plan.list_window_hours(model["snapshot"])
         row_count, loss, *gradient = np.sum(parts, axis=0)
-        if row_count != len(hours) * count_site_rows(self._plan, name).total():
+        if row_count != round(model["coverage"] * len(hours) * sum(count_file_rows(self._plan, name).values())):
             return None
         point = np.array([*model["coefficients"], model["intercept"]])
         if (key := (name, *hours)) not in self._hessians:

@@ -5,6 +5,7 @@ Each file is summed by exactly one of the machines that hold it. None of the pro
 
 import argparse
 import os
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,7 +14,7 @@ import pyarrow.parquet as pq
 from scipy.special import expit
 from threadpoolctl import threadpool_limits
 
-from benchmarks.deployment.plan import append_event, create_client, load_plan
+from benchmarks.deployment.plan import append_event, create_client, get_shard_name, load_plan, parse_snapshot_name
 
 BATCH_ROW_COUNT = 16_384
 
@@ -34,16 +35,21 @@ def sum_file(path, models):
 
 
 def sum_series(plan, host, name, models):
-    """Return the sums of each model over its window, in which a generated hour may occur several times."""
+    """Return the sums of each model over the files that it declares. A generated file may occur several times."""
     sums = np.zeros((len(models), plan.feature_count + 3))
-    windows = [plan.list_window_hours(model.snapshot) for model in models]
+    counts, missing_names = defaultdict(lambda: np.zeros(len(models))), [set(model.missing_shards) for model in models]
+    shard_indices = [file.shard_index for file in plan.list_files(name, 0) if file.hosts[0] == host]
+    for position, model in enumerate(models):
+        for age, snapshot in enumerate([model.snapshot, *model.older_snapshots]):
+            _, hour = parse_snapshot_name(snapshot)
+            for index in shard_indices:
+                path = plan.get_generated_path(host, name, plan.series[name].get_generated_hour(hour), index)
+                counts[path][position] += (
+                    f"{snapshot}/" * (age > 0) + get_shard_name(index, hour) not in missing_names[position]
+                )
     with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
-        for hour in sorted(set().union(*windows)):
-            counts = np.array([window.count(hour) for window in windows])
-            selected = [model for model, count in zip(models, counts, strict=True) if count]
-            files = [file for file in plan.list_files(name, hour) if file.hosts[0] == host]
-            paths = [plan.get_generated_path(host, name, hour, file.shard_index) for file in files]
-            sums[counts > 0] += counts[counts > 0, None] * sum(executor.map(sum_file, paths, [selected] * len(paths)))
+        for path, file_sums in zip(counts, executor.map(sum_file, counts, [models] * len(counts)), strict=True):
+            sums += counts[path][:, None] * file_sums
     return sums
 
 

@@ -16,7 +16,6 @@ from detnewton.security.tokens import Role
 
 PLAN_NAME = "plan.json"
 CONFIG_NAME = "deployment.toml"
-SITE_PARTITION = "region"
 
 
 class Machine(msgspec.Struct):
@@ -34,16 +33,20 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
     files: int = 25
     """For each worker machine in one hour, without the second copies."""
     window: int = 1
-    hours: int = 100
-    generated_hours: int = 2
-    """The hours alternate between this many distinct ones, through hard links: 0, 1, 2, 1, 0, 1, ..."""
+    cases: list[str] = []
+    """The label of each retrain. Its words, joined by "+", may name faults."""
+    generated_hours: int = 3
+    """The hours cycle through this many distinct ones, by hard links."""
     unusual_share: float = 0.0
     """Of the worker machines: their rows come from a further region, with its own features and click rate."""
     sizes: ShardSizes = ShardSizes.EVEN
 
+    @property
+    def hours(self):
+        return self.window - 1 + len(self.cases)
+
     def get_generated_hour(self, hour):
-        period = max(1, 2 * (self.generated_hours - 1))
-        return min(hour % period, period - hour % period)
+        return hour % self.generated_hours
 
 
 class PlannedFile(NamedTuple):
@@ -70,6 +73,10 @@ class Plan(msgspec.Struct):
             if machine.worker_count:
                 hosts.setdefault(machine.site, []).append(host)
         return hosts
+
+    def get_case(self, snapshot):
+        name, hour = parse_snapshot_name(snapshot)
+        return self.series[name].cases[hour + 1 - self.series[name].window]
 
     def list_unusual_hosts(self, name):
         """Return the last worker machines, of each site in turn."""
@@ -129,6 +136,10 @@ class Plan(msgspec.Struct):
 
 def get_snapshot_name(name, hour):
     return f"{name}/hour={hour:03d}"
+
+
+def get_shard_name(shard_index, hour):
+    return f"part-{shard_index:06d}-{hour}"
 
 
 def parse_snapshot_name(snapshot):

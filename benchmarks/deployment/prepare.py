@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec.structs import replace
 
-from benchmarks.deployment.plan import CONFIG_NAME, PLAN_NAME, SITE_PARTITION, Machine, Plan, Series
+from benchmarks.deployment.plan import CONFIG_NAME, PLAN_NAME, Machine, Plan, Series
 from detnewton.config.deployment import load_config, write_config
 
 RELAY_PORT_OFFSET = 10
@@ -17,7 +17,10 @@ RELAY_PORT_OFFSET = 10
 
 def parse_series(text):
     name, *fields = text.split(",")
-    return name, msgspec.convert(dict(field.split("=") for field in fields), Series, strict=False)
+    values = dict(field.split("=") for field in fields)
+    cases = (item.partition("*") for item in values.pop("cases", "warm*100").split(":"))
+    labels = [label for label, _, count in cases for _ in range(int(count or 1))]
+    return name, msgspec.convert(values | {"cases": labels}, Series, strict=False)
 
 
 def parse_arguments():
@@ -53,7 +56,7 @@ def build_plan(arguments):
 def create_deployment(arguments, plan):
     command = [sys.executable, "-m", "detnewton", "init", arguments.directory]
     command += [f"--state-root={arguments.state_directory}"]
-    command += [f"--data={plan.get_manifest_root()}", f"--site-partition={SITE_PARTITION}"]
+    command += [f"--data={plan.get_manifest_root()}"]
     command += [f"--replica={host}:{arguments.port}" for _, host in arguments.replicas]
     command += [f"--relay={site}={host}:{arguments.port + RELAY_PORT_OFFSET}" for site, host in arguments.relays]
     command += [f"--site={site}" for site in plan.group_worker_hosts()]

@@ -10,8 +10,9 @@ from pathlib import Path
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from benchmarks.deployment.faults import list_victims
 from benchmarks.deployment.gaps import GapChecker
-from benchmarks.deployment.plan import load_plan
+from benchmarks.deployment.plan import get_shard_name, load_plan, parse_snapshot_name
 
 MAX_GAP = 1e-8
 WORKER_EVENTS = ("assignment", "allocation", "request", "answer")
@@ -93,7 +94,7 @@ def print_rounds(result, timelines, events):
             )
             request_times += requests[:1]
             if requests and answers:
-                durations[host] = answers[-1] - requests[0]
+                durations[host] = answers[0] - requests[0]
         timings = overview["timings"] | saved.get(overview["version"], {}).get("seconds", {})
         sent_bytes, received_bytes = count_relay_bytes(events, status["id"], number)
         print(
@@ -101,7 +102,7 @@ def print_rounds(result, timelines, events):
             f"work {format_quantiles(durations.values())} ({max(durations, key=durations.get, default='-')})",
             *(f"{stage} {timings[stage]:.2f}" for stage in ("gather", "combine", "commit") if stage in timings),
             f"gap {overview['gap_estimate'] or 0:.0e} coverage {overview['coverage']:.3f}",
-            f"moved {summary['moved_split_count']} reopened {summary['reopen_count']}",
+            f"backups {summary['moved_split_count']} reopened {summary['reopen_count']}",
             f"MB {sent_bytes / 1e6:.1f} up {received_bytes / 1e6:.1f} down",
             summary["reason"] if overview["kind"] == "pooled" else "",
         )
@@ -123,6 +124,23 @@ def print_retrain(result, gap, events):
     print_rounds(result, timelines, events)
 
 
+def check_follow_up(plan, result, checker, events):
+    """Return whether a partial model lacks exactly the files without a live reader, and a complete one followed it."""
+    name, hour = parse_snapshot_name(snapshot := result["status"]["snapshot"])
+    victims = {host for fault in ("dead", "six-frozen") for host in list_victims(plan, snapshot, fault)}
+    files = plan.list_files(name, plan.series[name].get_generated_hour(hour))
+    expected = {get_shard_name(file.shard_index, hour) for file in files if victims.issuperset(file.hosts)}
+    model, is_justified = result["follow_up"], expected == set(result["model"]["missing_shards"])
+    gap = checker.compute_gap(model) if model else None
+    returns = (event["time"] for event in events["signalled"] + events["started"] if event["host"] in victims)
+    seconds = result["followed_at"] - max((time for time in returns if time < result["followed_at"]), default=0)
+    print(
+        f"{snapshot} lacks {len(result['model']['missing_shards'])} files, and {len(expected)} had no live reader;",
+        f"{seconds:.1f} s after their return: coverage {model and model['coverage']}, gap {gap}",
+    )
+    return is_justified and gap is not None and gap <= MAX_GAP and model["coverage"] == 1
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
@@ -135,7 +153,9 @@ def main():
     for result in sorted(events["retrains"], key=lambda result: result["started_at"])[-arguments.last :]:
         status, model = result["status"], result["model"]
         gap = checker.compute_gap(model) if model else None
-        failure_count += gap is None or not gap <= MAX_GAP or model["coverage"] != 1
+        failure_count += gap is None or not gap <= MAX_GAP
+        if model and model["coverage"] < 1:
+            failure_count += not check_follow_up(plan, result, checker, events)
         print_retrain(result | {"ended_at": result["started_at"] + result["seconds"]}, gap, events)
         rows[result["label"]].append((result["seconds"], "".join(item["kind"][0] for item in status["rounds"]), gap))
     print("\n| Label | Seconds | Rounds | Largest gap |\n|---|---|---|---|")

@@ -4,7 +4,6 @@ Each retrain's status, rounds and model go to retrains.log in the machine's log 
 """
 
 import argparse
-import itertools
 import json
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.deployment.faults import LONG_OUTAGE_SECONDS, OUTAGE_SECONDS
 from benchmarks.deployment.plan import create_client, get_snapshot_name, load_plan, parse_snapshot_name
 from detnewton.formats.reports import RetrainState
 
@@ -64,8 +64,7 @@ def parse_arguments():
     parser.add_argument("directory", type=Path)
     parser.add_argument("host")
     parser.add_argument("name", metavar="SERIES")
-    parser.add_argument("labels", nargs="+", help="one for each retrain; the report groups the times by label")
-    parser.add_argument("--repeat", type=int, default=1, help="passes over the labels")
+    parser.add_argument("--count", type=int, help="of the cases to run; default: all that remain")
     parser.add_argument("--settings", type=json.loads, default={}, help="further keys of the request, as JSON")
     parser.add_argument("--pause-seconds", type=float, default=3, help="between retrains, for renewal and eviction")
     parser.add_argument("--start-timeout-seconds", type=float, default=60, help="of the wait for all nodes")
@@ -81,9 +80,16 @@ def main():
     settings = {"window": plan.series[name].window} | arguments.settings
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
-    for label, hour in zip(arguments.labels * arguments.repeat, itertools.count(find_next_hour(client, plan, name))):
+    for hour in range(find_next_hour(client, plan, name), plan.series[name].hours)[: arguments.count]:
         status = wait_for_workers(client, worker_count, arguments.start_timeout_seconds)
-        result = run_retrain(client, get_snapshot_name(name, hour), settings, arguments.timeout_seconds)
+        label = plan.get_case(snapshot := get_snapshot_name(name, hour))
+        options = settings | {"curvature": "pooled"} if label == "pooled" else settings
+        result = run_retrain(client, snapshot, options, arguments.timeout_seconds)
+        if result["model"] and result["model"].coverage < 1:
+            follow_up = client.wait_for_model(result["model"].version, timeout_seconds=LONG_OUTAGE_SECONDS + 15)
+            result |= {"follow_up": follow_up, "followed_at": time.time()}
+        if "slow" in label:
+            time.sleep(max(0, result["started_at"] + OUTAGE_SECONDS - time.time()))
         result |= {"label": label, "leader": status.leader, "worker_count": len(status.workers)}
         with (log_directory / "retrains.log").open("ab") as file:
             file.write(msgspec.json.encode(result) + b"\n")

@@ -2,10 +2,9 @@
 
 import os
 import shutil
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from benchmarks.deployment.plan import SITE_PARTITION, get_snapshot_name, parse_snapshot_name
+from benchmarks.deployment.plan import get_shard_name, get_snapshot_name, parse_snapshot_name
 from detnewton.data.names import SUCCESS_MARKER
 
 
@@ -25,7 +24,7 @@ def evict_other_hours(plan, host, snapshot):
 
 
 def write_files(plan, host, name):
-    """Generate the files that `host` holds, evict them from the page cache, and link them into every snapshot."""
+    """Generate the files that `host` holds, and evict them from the page cache."""
     from detnewton.data.synthetic_files import write_shard
 
     series = plan.series[name]
@@ -43,15 +42,19 @@ def write_files(plan, host, name):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         for future in [executor.submit(write_file, hour, file) for hour, items in enumerate(files) for file in items]:
             future.result()
+
+
+def link_snapshots(plan, host, name):
+    """Create the snapshots that do not exist yet."""
+    series = plan.series[name]
+    files = [[file for file in plan.list_files(name, h) if host in file.hosts] for h in range(series.generated_hours)]
     for hour in range(series.hours):
-        snapshot_directory = plan.get_directory(host, "snapshots") / get_snapshot_name(name, hour)
-        partition_directory = snapshot_directory / f"{SITE_PARTITION}={plan.machines[host].site}"
-        partition_directory.mkdir(parents=True)
-        generated_hour = series.get_generated_hour(hour)
-        for file in files[generated_hour]:
-            path = partition_directory / f"part-{file.shard_index:06d}-{hour}.parquet"
-            path.hardlink_to(plan.get_generated_path(host, name, generated_hour, file.shard_index))
-        (snapshot_directory / SUCCESS_MARKER).touch()
+        if not (directory := plan.get_directory(host, "snapshots") / get_snapshot_name(name, hour)).exists():
+            directory.mkdir(parents=True)
+            for file in files[generated_hour := series.get_generated_hour(hour)]:
+                path = directory / f"{get_shard_name(file.shard_index, hour)}.parquet"
+                path.hardlink_to(plan.get_generated_path(host, name, generated_hour, file.shard_index))
+            (directory / SUCCESS_MARKER).touch()
 
 
 def remove_series(plan, host, name):
@@ -59,25 +62,24 @@ def remove_series(plan, host, name):
         shutil.rmtree(plan.get_directory(host, kind) / name, ignore_errors=True)
 
 
-def count_site_rows(plan, name):
-    """Return each site's rows in one hour. They are the same in every hour."""
+def count_file_rows(plan, name):
+    """Return the rows of each file of one hour by its shard index. They are the same in every hour."""
     from detnewton.data.synthetic import compute_row_counts
 
-    row_counts, site_row_counts = compute_row_counts(plan.build_spec(name)), Counter()
-    for file in plan.list_files(name, 0):
-        site_row_counts[file.site] += row_counts[file.shard_index]
-    return site_row_counts
+    row_counts = compute_row_counts(plan.build_spec(name))
+    return {file.shard_index: row_counts[file.shard_index] for file in plan.list_files(name, 0)}
 
 
 def write_manifests(plan, name):
     from detnewton.data.manifest import write_manifest
     from detnewton.formats.settings import DataSettings, ManifestEntry
 
-    entries = [
-        ManifestEntry(shard=f"{SITE_PARTITION}={site}", row_count=row_count, weight_sum=float(row_count))
-        for site, row_count in count_site_rows(plan, name).items()
-    ]
+    row_counts = count_file_rows(plan, name)
     for hour in range(plan.series[name].hours):
+        entries = [
+            ManifestEntry(shard=get_shard_name(index, hour), row_count=row_count, weight_sum=float(row_count))
+            for index, row_count in row_counts.items()
+        ]
         snapshot_directory = plan.get_manifest_root() / get_snapshot_name(name, hour)
         snapshot_directory.mkdir(parents=True, exist_ok=True)
         write_manifest(str(snapshot_directory), DataSettings(), entries)
