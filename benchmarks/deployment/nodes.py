@@ -1,4 +1,4 @@
-"""Run one machine's relay or workers: the product's own nodes, with timing events and the faults of their connections."""
+"""Run one machine's relay or workers: the product's own nodes, with timing events and connection faults."""
 
 import argparse
 import asyncio
