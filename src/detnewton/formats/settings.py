@@ -126,6 +126,8 @@ class RetrainSpec(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True)
     """Of the snapshot's files and stored manifest, as the leader listed them."""
     window_digest: str = ""
     """The same for the older snapshots of the window."""
+    follow_up_number: int = 0
+    """Above 0 for a retrain of the same files and settings as one that left data out, so that it has its own id."""
 
     def compute_id(self) -> str:
         """Return the id for a new submission. A queued or finished retrain has its id in its record."""

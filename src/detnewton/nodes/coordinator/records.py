@@ -25,7 +25,7 @@ WORKERS_KEY = f"{KEY_PREFIX}workers"
 
 
 class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
-    """The large part of a retrain, stored until it finishes. Its spec has no digests until the snapshot is found."""
+    """The large part of a retrain, which few finished ones keep. Its spec has no digests until its files are found."""
 
     spec: RetrainSpec
     initial_model: Model | None = None
@@ -38,6 +38,9 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     allows_label_change: bool = False
     revision: int | None = None
     """The request's precondition."""
+    option_names: list[str] | None = None
+    """The settings that the request gave. None stands for all of them."""
+    is_automatic_follow_up: bool = False
     is_scheduled: bool = False
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
@@ -76,6 +79,10 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_resubmitted: bool = False
     submitted_revision: int = 0
     cancelled_revision: int = 0
+    yielded_at: float | None = None
+    """The Unix time at which it last yielded because of a delay, unless it has saved a round since."""
+    follow_up_id: str | None = None
+    is_automatic_follow_up: bool = False
 
     def get_label(self) -> str | None:
         """A record of format version 1 has the label only in its settings."""
@@ -112,6 +119,8 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     label: str | None = None
     content_digest: str = ""
     """`label` and `content_digest` are those of the published model's retrain."""
+    published_retrain_id: str = ""
+    """The retrain that was published last. A revert does not change it."""
     last_outcome: RetrainState | None = None
     last_retrain_id: str = ""
     """`last_outcome` and `last_retrain_id` are of the publishing retrain that finished last."""
@@ -123,7 +132,7 @@ class ControlState(msgspec.Struct, kw_only=True):
     """Every stored record's id is in exactly one of the three lists, oldest first."""
 
     runnable_ids: list[str] = []
-    """The first is the active retrain. Those with priority precede the others."""
+    """The first is the active retrain. Among the others, those with priority come first."""
     waiting_ids: list[str] = []
     """Retrains whose snapshot is not complete yet."""
     finished_ids: list[str] = []

@@ -42,7 +42,7 @@ async def read_queue(store: StoreReader) -> RetrainQueue:
 
 
 async def read_input(store: StoreReader, retrain_id: str) -> RetrainInput | None:
-    """Return None if the retrain has finished."""
+    """Return None if the retrain has finished, unless it is its model's last or last published one."""
     entry = await store.get(INPUT_PREFIX + retrain_id)
     return decode_stored(entry.value, RetrainInput) if entry else None
 
