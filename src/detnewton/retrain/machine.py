@@ -335,7 +335,11 @@ class RetrainMachine:
             shard_errors=supervisor.exclusion.explain_splits(is_excluded),
             worker_count=sum(worker.is_usable for worker in self._readers.workers),
             has_shared_files=self._readers.has_shared_files(),
-            timings={"quorum": quorum_time - current.start_time, "gather": now - current.start_time},
+            timings={
+                "median": float(np.median([*current.response_seconds.values()] or 0.0)),
+                "quorum": quorum_time - current.start_time,
+                "gather": now - current.start_time,
+            },
             rejection_counts=rejection_counts,
             read_byte_counts=read_byte_counts,
         )
