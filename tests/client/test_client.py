@@ -14,7 +14,8 @@ import msgspec
 import pytest
 
 from detnewton import Client, InputError, Model
-from detnewton.client import NotFoundError, UnavailableError
+from detnewton.client import CertificateError, NotFoundError, UnavailableError
+from tests.support.commands import run_command
 from tests.support.waiting import wait_until
 
 TOKEN = "secret"
@@ -131,7 +132,8 @@ def test_unavailable_error_names_each_replica_and_its_cause(start_replica, refus
     assert refusing_url in str(raised.value)
 
 
-def test_follow_models_outlasts_an_outage(start_replica):
+def test_follow_models_outlasts_an_outage(start_replica, caplog, monkeypatch):
+    monkeypatch.setattr("detnewton.client.client.LONG_POLL_SECONDS", 0.0)
     replica = start_replica(1)
     models = Client(replica.url, TOKEN, timeout_seconds=0).follow_models()
     assert next(models).version == 1
@@ -143,6 +145,18 @@ def test_follow_models_outlasts_an_outage(start_replica):
 
     threading.Thread(target=end_outage).start()
     assert next(models).version == 7
+    assert caplog.text.count("no quorum") == 1
+
+
+def test_follow_models_raises_if_no_replica_is_trusted(tmp_path, start_cluster):
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--tls", replica_count=1)
+    assert (
+        run_command("init", tmp_path / "other", "--replica", "127.0.0.1", "--data", tmp_path / "data").returncode == 0
+    )
+    client = Client(cluster.urls, cluster.reader_token, ca_file=tmp_path / "other/credentials/ca.crt")
+    with pytest.raises(CertificateError, match=r"check ca_file .*certificate verify failed"):
+        next(client.follow_models())
 
 
 def test_wait_for_model_returns_none_on_timeout(start_replica):

@@ -1,5 +1,6 @@
 """The operations of the HTTP API."""
 
+import logging
 import math
 import os
 import time
@@ -11,12 +12,14 @@ from urllib.parse import quote
 from detnewton import api
 from detnewton.client.channel import ChannelReader
 from detnewton.client.endpoint import Endpoint
-from detnewton.client.errors import UnavailableError
+from detnewton.client.errors import CertificateError, UnavailableError
 from detnewton.client.failover import ReplicaPool
 from detnewton.errors import InputError
 from detnewton.formats.reports import RoundSummary
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.model import Model
+
+logger = logging.getLogger(__name__)
 
 LONG_POLL_SECONDS = 5.0
 """Short, because a replica that goes silent during a long poll is noticed only when the poll times out."""
@@ -68,13 +71,21 @@ class Client:
     def follow_models(self, after: int = 0, *, channel: ChannelName = "published") -> Iterator[Model]:
         """Yield models above version `after` in increasing order, for ever. A slow consumer skips versions.
 
-        It keeps waiting while the cluster is unavailable; `get_model_age_seconds` shows how old the model has become.
+        While the cluster is unavailable, it logs the cause and keeps waiting; `get_model_age_seconds` shows how old the
+        model has become. It raises `CertificateError` if no replica is trusted.
         """
+        logged_cause = ""
         while True:
             try:
                 model = self._get_channel(channel).poll_model(after, LONG_POLL_SECONDS)
-            except UnavailableError:
+            except CertificateError:
+                raise
+            except UnavailableError as error:
+                if str(error) != logged_cause:
+                    logged_cause = str(error)
+                    logger.warning("cannot read a newer model, and will keep trying: %s", error)
                 continue
+            logged_cause = ""
             if model:
                 after = model.version
                 yield model

@@ -9,3 +9,7 @@ class NotFoundError(DetnewtonError):
 
 class UnavailableError(DetnewtonError):
     """No replica gave a current answer within the timeout. A write may still have taken effect."""
+
+
+class CertificateError(UnavailableError):
+    """No replica's certificate matches the client's `ca_file` and URL, so waiting cannot help."""

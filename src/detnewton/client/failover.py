@@ -1,6 +1,7 @@
 """Retrying a request across replicas."""
 
 import http.client
+import ssl
 import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
@@ -10,7 +11,7 @@ import msgspec
 
 from detnewton.api import Health
 from detnewton.client.endpoint import Endpoint, HttpResponse
-from detnewton.client.errors import NotFoundError, UnavailableError
+from detnewton.client.errors import CertificateError, NotFoundError, UnavailableError
 from detnewton.errors import DetnewtonError, InputError
 
 WRITE_TIMEOUT_SECONDS = 120.0
@@ -18,6 +19,8 @@ WRITE_TIMEOUT_SECONDS = 120.0
 FIRST_BACKOFF_SECONDS = 0.005
 BACKOFF_GROWTH = 1.2
 MAX_BACKOFF_SECONDS = 0.25
+_VALIDITY_PERIOD_CODES = (9, 10)
+"""OpenSSL's "not yet valid" and "has expired", which can end without a change to the client."""
 
 ERROR_TYPES: Mapping[int, type[DetnewtonError]] = {
     HTTPStatus.BAD_REQUEST: InputError,
@@ -90,7 +93,7 @@ class ReplicaPool:
         deadline = time.monotonic() + timeout_seconds
         backoff_seconds = FIRST_BACKOFF_SECONDS
         while True:
-            failures = []
+            failures, untrusted_count = [], 0
             first_index = self._preferred_index
             for offset in range(len(self._endpoints)):
                 index = (first_index + offset) % len(self._endpoints)
@@ -99,6 +102,8 @@ class ReplicaPool:
                     response = send(endpoint)
                 except (OSError, http.client.HTTPException) as error:
                     failures.append(f"{endpoint.url}: {error}")
+                    if isinstance(error, ssl.SSLCertVerificationError):
+                        untrusted_count += error.verify_code not in _VALIDITY_PERIOD_CODES
                     continue
                 if response.status >= HTTPStatus.INTERNAL_SERVER_ERROR:
                     failures.append(f"{endpoint.url}: {response.describe_error()}")
@@ -107,6 +112,8 @@ class ReplicaPool:
                 else:
                     self._preferred_index = index
                     return _check_status(response)
+            if untrusted_count == len(self._endpoints):
+                raise CertificateError(f"no replica's certificate is trusted; check ca_file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:
                 raise UnavailableError(f"no replica answered within {timeout_seconds:g} s ({'; '.join(failures)})")
             time.sleep(backoff_seconds)
