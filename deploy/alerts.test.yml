@@ -47,6 +47,40 @@ tests:
           - exp_labels: {job: detnewton, severity: warning}
             exp_annotations: {summary: The published model covers 92% of its snapshot.}
 
+  - name: named models have their own alerts and intervals, and the default model has no second alert
+    interval: 1m
+    input_series:
+      - {series: 'detnewton_model_published_timestamp_seconds{job="detnewton", model="hourly"}', values: 0x80}
+      - {series: 'detnewton_model_published_timestamp_seconds{job="detnewton", model="daily"}', values: 0x80}
+      - {series: 'detnewton_model_published_timestamp_seconds{job="detnewton", model="unscheduled"}', values: 0x80}
+      - {series: 'detnewton_model_max_age_seconds{job="detnewton", model="hourly"}', values: 4200x80}
+      - {series: 'detnewton_model_max_age_seconds{job="detnewton", model="daily"}', values: 87000x80}
+      - {series: 'detnewton_model_published_coverage_ratio{job="detnewton", model="daily"}', values: 0.92x80}
+      - {series: 'detnewton_model_last_retrain_state{job="detnewton", model="hourly", state="rejected"}', values: 1x80}
+      - {series: 'detnewton_model_last_retrain_state{job="detnewton", model="daily", state="failed"}', values: 1x80}
+      - {series: 'detnewton_model_last_retrain_state{job="detnewton", model="default", state="failed"}', values: 1x80}
+    alert_rule_test:
+      - alertname: DetnewtonModelStale
+        eval_time: 72m
+        exp_alerts:
+          - exp_labels: {job: detnewton, model: hourly, severity: page}
+            exp_annotations: {summary: Model hourly is older than its schedule's interval plus the deadline.}
+      - alertname: DetnewtonCoverageLow
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: detnewton, model: daily, severity: warning}
+            exp_annotations: {summary: Model daily covers 92% of its snapshot.}
+      - alertname: DetnewtonRetrainRejected
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: detnewton, model: hourly, severity: page}
+            exp_annotations: {summary: The release gate rejected the last retrain of model hourly.}
+      - alertname: DetnewtonRetrainFailed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: detnewton, model: daily, severity: page}
+            exp_annotations: {summary: The last retrain of model daily failed.}
+
   - name: the first retrain is delayed past its deadline
     interval: 1m
     input_series:

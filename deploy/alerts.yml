@@ -23,6 +23,33 @@ groups:
         annotations:
           summary: The published model covers {{ $value | humanizePercentage }} of its snapshot.
 
+  - name: detnewton-named-models
+    rules:
+      - alert: DetnewtonModelStale
+        expr: >-
+          time() - max by (job, model) (detnewton_model_published_timestamp_seconds{model!="default"})
+          > max by (job, model) (detnewton_model_max_age_seconds)
+        for: 1m
+        labels: {severity: page, model: "{{ $labels.model }}"}
+        annotations:
+          summary: Model {{ $labels.model }} is older than its schedule's interval plus the deadline.
+      - alert: DetnewtonCoverageLow
+        expr: min by (job, model) (detnewton_model_published_coverage_ratio{model!="default"}) < 0.97
+        for: 2m
+        labels: {severity: warning, model: "{{ $labels.model }}"}
+        annotations:
+          summary: Model {{ $labels.model }} covers {{ $value | humanizePercentage }} of its snapshot.
+      - alert: DetnewtonRetrainRejected
+        expr: max by (job, model) (detnewton_model_last_retrain_state{model!="default", state="rejected"}) == 1
+        labels: {severity: page, model: "{{ $labels.model }}"}
+        annotations:
+          summary: The release gate rejected the last retrain of model {{ $labels.model }}.
+      - alert: DetnewtonRetrainFailed
+        expr: max by (job, model) (detnewton_model_last_retrain_state{model!="default", state="failed"}) == 1
+        labels: {severity: page, model: "{{ $labels.model }}"}
+        annotations:
+          summary: The last retrain of model {{ $labels.model }} failed.
+
   - name: detnewton-retrains
     rules:
       - alert: DetnewtonRetrainDelayed

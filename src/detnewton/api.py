@@ -92,11 +92,23 @@ class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
     rejections: dict[str, int]
     contribution_bytes: int
     timings: dict[str, float]
-    """Seconds: the summary's `quorum` and `gather`, and `combine` for computing the step."""
+    """Seconds: the summary's `median`, `quorum` and `gather`, and `combine` for computing the step."""
     committed_at: float
     """Unix time."""
     worker_count: int = 0
     moved_split_count: int = 0
+    """The splits for which a backup was started."""
+    slowest_worker: str | None = None
+    """The last worker to answer: its shard or, in a pool, its name."""
+    slowest_worker_seconds: float | None = None
+
+
+class SlowestWorker(msgspec.Struct, frozen=True, kw_only=True):
+    """The worker for which a retrain's rounds waited longest."""
+
+    worker: str
+    lag_seconds: float
+    """Behind the median worker, summed over the rounds in which it was the last to answer."""
 
 
 class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -130,6 +142,9 @@ class RetrainStatus(msgspec.Struct, frozen=True, kw_only=True):
     publish: bool = True
     replaced_by: int | None = None
     """Set if `state` is `published` but the model is no longer in service: the version that is."""
+    follow_up_id: str | None = None
+    """If this retrain left data out: the retrain that has repeated it."""
+    slowest_worker: SlowestWorker | None = None
 
 
 class RetrainList(msgspec.Struct, frozen=True):

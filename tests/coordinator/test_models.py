@@ -90,8 +90,10 @@ def test_candidate_moves_no_channel_until_it_is_promoted(start_cluster, tmp_path
     run_client(cluster, "audit")
 
 
-@pytest.mark.parametrize("target", [{"publish": False}, {"model": "other"}])
-def test_default_model_preempts_another_retrain_which_then_resumes(start_cluster, tmp_path, target):
+@pytest.mark.parametrize(
+    ("target", "other_target"), [({"publish": False}, {}), ({"model": "other"}, {}), ({}, {"model": "other"})]
+)
+def test_delayed_retrain_lets_another_run_and_then_resumes(start_cluster, tmp_path, target, other_target):
     paths = write_shards(tmp_path / "data" / "hour-1", shard_count=2, feature_count=20)
     write_shards(tmp_path / "data" / "hour-2", shard_count=1, feature_count=20, seed=1)
     (tmp_path / "data" / "hour-2" / "_SUCCESS").touch()
@@ -108,14 +110,14 @@ def test_default_model_preempts_another_retrain_which_then_resumes(start_cluster
         cluster.resume_node("shard-1")
     assert interrupted.finished_at is None and interrupted.round_count > 0
 
-    default = client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60)
-    assert (default.state, client.get_retrain(retrain_id).round_count) == ("published", interrupted.round_count)
+    other = client.wait_for_retrain(client.submit_retrain("hour-2", **other_target), timeout_seconds=60)
+    assert (other.state, client.get_retrain(retrain_id).round_count) == ("published", interrupted.round_count)
     cluster.resume_node("shard-1")
 
     resumed = client.wait_for_retrain(retrain_id, timeout_seconds=60)
     assert (resumed.attempt, resumed.rounds[: interrupted.round_count]) == (1, interrupted.rounds)
     assert compute_model_gap(client.get_model(resumed.version), paths) <= 1e-8
-    assert client.get_model().version == default.version
+    assert client.get_model().version == (other if target else resumed).version
     cluster.stop()
     run_client(cluster, "audit")
 

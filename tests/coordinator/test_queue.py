@@ -1,3 +1,4 @@
+import dataclasses
 import os
 
 import pytest
@@ -8,7 +9,7 @@ from msgspec.structs import replace
 from detnewton.api import ErrorCode
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RetrainState
-from detnewton.formats.settings import ManifestEntry, RetrainSpec, TrainingSettings
+from detnewton.formats.settings import ManifestEntry, RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
@@ -24,6 +25,7 @@ from detnewton.nodes.coordinator.records import (
     encode_stored,
 )
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.storage.consensus.store import MAX_OPERATION_COUNT
 
 PUBLISHED = Outcome(state=RetrainState.PUBLISHED, reason="converged")
@@ -142,7 +144,7 @@ def test_other_retrains_neither_supersede_nor_delay_the_default_model(queue, tar
     others = [record for record in queue.list_unfinished() if not record.has_priority]
     for snapshot in ("hour-1", "hour-3"):
         assert submit_retrain(queue, snapshot) == queue.get_active().id
-        assert queue.list_unfinished()[1:] == others and not queue.has_successor()
+        assert queue.list_unfinished()[1:] == others
 
 
 def test_publication_of_a_newer_candidate_supersedes_an_older_retrain(queue):
@@ -214,7 +216,7 @@ def test_stored_size_is_flat_over_a_month(queue):
         queue.finish(submit_retrain(queue, f"hour-{hour}", shard_count=100), PUBLISHED, 1.0)
         apply_writes(store, queue)
         sizes.append(sum(map(len, store.values())))
-    assert len(store) == limits.RETAINED_RECORD_COUNT + 1
+    assert len(store) == limits.RETAINED_RECORD_COUNT + 2
     assert sizes[-1] == pytest.approx(sizes[150], rel=0.02)
 
 
@@ -239,16 +241,109 @@ def test_store_matches_the_queue_after_any_sequence(operations):
         elif kind == "f":
             queue.fail(active.id, "cancelled", 1.0)
         else:
-            queue.requeue_active("delayed", 3)
+            queue.yield_active("delayed", 1.0 + hour)
         apply_writes(store, queue)
         control = decode_stored(store[CONTROL_KEY], ControlState)
         assert control == queue.control
-        priorities = [queue.records[retrain_id].has_priority for retrain_id in control.runnable_ids]
+        priorities = [queue.records[retrain_id].has_priority for retrain_id in control.runnable_ids[1:]]
         assert priorities == sorted(priorities, reverse=True)
         assert sorted(control.runnable_ids + control.waiting_ids + control.finished_ids) == sorted(queue.records)
         for record in queue.records.values():
             assert decode_stored(store[RECORD_PREFIX + record.id], RetrainRecord) == record
-            assert (INPUT_PREFIX + record.id in store) == (not record.is_finished)
+            model = control.get_model(record.model)
+            is_retained = not record.is_finished or record.id in (model.last_retrain_id, model.published_retrain_id)
+            assert (INPUT_PREFIX + record.id in store) == is_retained
+
+
+@pytest.mark.parametrize("target", [*TARGETS[1:], {"model": "other", "publish": False}])
+def test_many_retrains_of_one_target_do_not_evict_the_records_of_another(queue, target):
+    for hour in range(24):
+        queue.finish(submit_retrain(queue, f"hour-{hour}"), PUBLISHED, 1.0)
+    expected_ids = set(queue.records)
+    for index in range(2 * limits.RETAINED_RECORD_COUNT):
+        queue.fail(last_id := submit_retrain(queue, "hour-1", l2=float(index), **target), "invalid", 2.0)
+    assert expected_ids | {last_id} <= queue.records.keys() and len(queue.records) == limits.RETAINED_RECORD_COUNT
+
+
+def measure_turn(queue, delay="no worker", round_time=None):
+    """Return the seconds after which the active retrain yields, or None if it does not."""
+    record = queue.get_active()
+    timer = YieldTimer(record, TimingSettings(), lambda: delay)
+    for now in range(1000):
+        if now == round_time:
+            queue.records[record.id] = replace(record, version=(record.version or 0) + 1)
+        if timer.check_due(queue, now):
+            queue.yield_active(delay, 1 + max(other.yielded_at or 0 for other in queue.records.values()))
+            return now
+    return None
+
+
+def test_delayed_default_model_runs_after_each_other_retrain_and_starves_none(queue):
+    default, candidate, named = (submit_retrain(queue, "hour-1", **target) for target in TARGETS)
+    turns = [(queue.get_active().id, measure_turn(queue)) for _ in range(8)]
+    assert turns[::2] == [(default, 15), (default, 15), (default, 135), (default, 135)]
+    assert turns[1::2] == [(candidate, 15), (named, 15)] * 2
+
+
+def test_wait_behind_a_delayed_candidate_does_not_grow(queue):
+    for l2 in (1.0, 2.0):
+        submit_retrain(queue, "hour-1", l2=l2, publish=False)
+    assert (measure_turn(queue), measure_turn(queue)) == (15, 15)
+    for hour in range(5):
+        named_id = submit_retrain(queue, f"hour-{hour}", model="other")
+        assert (measure_turn(queue), queue.get_active().id) == (15, named_id)
+        queue.finish(named_id, PUBLISHED, 1.0)
+
+
+def test_delay_counts_from_before_another_retrain_is_queued(queue):
+    submit_retrain(queue, "hour-1")
+    timer = YieldTimer(queue.get_active(), TimingSettings(), lambda: "no worker")
+    assert not timer.check_due(queue, 0) and not timer.check_due(queue, 20)
+    submit_retrain(queue, "hour-1", model="other")
+    assert timer.check_due(queue, 20)
+
+
+def test_long_retrain_yields_to_the_default_model_only_after_it_has_saved_a_round(queue):
+    default_id, named_id = submit_retrain(queue, "hour-1"), submit_retrain(queue, "hour-1", model="other")
+    assert measure_turn(queue, delay=None, round_time=1) is None
+    assert (measure_turn(queue), measure_turn(queue, delay=None, round_time=100)) == (15, 115)
+    assert (queue.get_active().id, queue.records[named_id].yielded_at) == (default_id, None)
+
+
+def publish_partial_model(queue, snapshot="monday"):
+    queue.finish(retrain_id := submit_retrain(queue, snapshot), PUBLISHED, 1.0)
+    return PublishedModel(retrain_id=retrain_id, snapshot=snapshot, is_partial=True)
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_repeated"),
+    [({}, True), ({"revision": 2}, True), ({"revision": 0}, False), ({"is_scheduled": True}, False)],
+)
+def test_partial_retrain_is_repeated_for_an_operator_but_not_for_a_delayed_copy(queue, fields, is_repeated):
+    published, retrain = publish_partial_model(queue), replace(build_input("monday"), **fields)
+    [retrain_id] = {queue.submit(retrain, 2.0, 5, published=published) for _ in range(2)}
+    partial = queue.records[published.retrain_id]
+    assert (partial.state, partial.follow_up_id) == (RetrainState.PUBLISHED, retrain_id if is_repeated else None)
+    assert queue.control.runnable_ids == [retrain_id] * is_repeated
+
+
+@pytest.mark.parametrize("replacement", ["revert", "other settings", "newer snapshot"])
+def test_automatic_follow_up_ends_when_the_partial_model_is_replaced(queue, replacement):
+    earlier, published = publish_partial_model(queue, "sunday"), publish_partial_model(queue)
+    waiting_id = submit_retrain(queue, "tuesday", shard_count=0)
+    retrain = replace(build_input("monday"), is_automatic_follow_up=True)
+    follow_up_id = queue.submit_follow_up(queue.records[published.retrain_id], retrain, 2.0, 5)
+    assert queue.control.waiting_ids == [waiting_id]
+    if replacement == "revert":
+        queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
+        scheduled = replace(build_input("monday"), is_scheduled=True)
+        queue.submit(scheduled, 4.0, 6, published=dataclasses.replace(earlier, is_republished=True))
+    else:
+        other_id = submit_retrain(queue, "monday" if replacement == "other settings" else "tuesday", l2=1.0)
+        queue.yield_active("no worker", 3.0)
+        queue.finish(other_id, PUBLISHED, 4.0)
+    assert (queue.records[follow_up_id].state, queue.get_active()) == (RetrainState.FAILED, None)
+    assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED
 
 
 def test_unknown_format_version_is_refused():

@@ -46,7 +46,9 @@ def test_dashboard_follows_retrains_and_shows_names_as_text(tmp_path, start_clus
 
     cluster.client.cancel_retrain(retrain_id)
     cluster.client.cancel_retrain(cluster.client.submit_retrain(SNAPSHOT, l2=0.5))
-    expect(page.locator("#problems code").first).to_have_text(shlex.join(["detnewton", "retrain", SNAPSHOT]))
+    expect(page.locator("#problems code").first).to_have_text(
+        shlex.join(["detnewton", "retrain", "--l2=0.5", SNAPSHOT])
+    )
 
     assert page.locator("main img, main script, main b").count() == 0
     assert cluster.reader_token not in page.url

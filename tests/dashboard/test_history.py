@@ -82,6 +82,15 @@ def test_rejection_revert_override_and_staleness(cluster, page):
         restarted.stop()
 
 
+def test_candidate_that_failed_the_gate_is_red_and_has_no_advice_to_promote_it(cluster, page):
+    run_retrain(cluster.client, SNAPSHOTS[0])
+    assert run_retrain(cluster.client, SNAPSHOTS[1], l2=100, publish=False).state == "candidate"
+    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    for panel in ("#retrain", "#retrains"):
+        expect(page.locator(f"{panel} .badge.bad").first).to_have_text("failed the gate")
+    expect(page.locator("#retrain")).not_to_contain_text("promote")
+
+
 def test_lists_links_models_refreshes_and_narrow_screens(cluster, page):
     client = cluster.client
     retrains = [run_retrain(client, snapshot) for snapshot in SNAPSHOTS[:-2]]

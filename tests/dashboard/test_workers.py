@@ -1,10 +1,12 @@
 """The dashboard while workers are stopped or dead."""
 
 import re
+import time
 
 import pytest
 from playwright.sync_api import expect
 
+from tests.support.commands import run_command
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
@@ -39,7 +41,32 @@ def test_stopped_worker_and_dead_site_show_in_a_new_tab(tmp_path, start_cluster,
     expect(get_row(page, "sites", "site-0")).to_contain_text("ready2 / 2")
 
 
-def test_moved_splits_and_stages_remain_after_the_retrain(tmp_path, start_cluster, page):
+def test_wait_for_a_frozen_worker_is_no_work_and_names_the_worker(tmp_path, start_cluster, page):
+    write_shards(tmp_path / "data" / "hour-1", shard_count=5)
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    cluster.pause_node("shard-3")
+    try:
+        retrain_id = cluster.client.submit_retrain("hour-1")
+        wait_until(lambda: (progress := cluster.client.get_retrain(retrain_id).progress) and progress.coverage > 0.7)
+        start_time = time.monotonic()
+        expect(page.locator("#retrain .badge").first).to_have_text("delayed")
+        frozen_seconds = time.monotonic() - start_time
+    finally:
+        cluster.resume_node("shard-3")
+    retrain = cluster.client.wait_for_retrain(retrain_id)
+    assert retrain.slowest_worker.worker == retrain.rounds[0].slowest_worker == "shard-3"
+    assert retrain.slowest_worker.lag_seconds >= frozen_seconds
+    output = run_command("retrain", "--id", retrain_id, "--state-directory", cluster.state_directory).stdout
+    assert "slowest worker: shard-3" in output
+
+    expect(page.locator("#retrain .badge").first).to_have_text("published")
+    expect(page.locator("#stages")).to_contain_text("Slowest worker: shard-3")
+    percent = page.get_by_title("waiting for the last workers").evaluate("(bar) => parseFloat(bar.style.width)")
+    assert percent / 100 * retrain.age_seconds >= frozen_seconds
+
+
+def test_backups_and_stages_remain_after_the_retrain(tmp_path, start_cluster, page):
     write_shards(tmp_path / "data" / "hour-1" / "region=east", shard_count=8)
     write_shards(tmp_path / "data" / "hour-1" / "region=west", shard_count=2, seed=1)
     options = ["--workers", 3, "--sites", "east,west", "--set", "snapshots.site_partition=region"]

@@ -26,6 +26,9 @@ class ModelMetrics:
     name: str
     published_version: int | None
     published_time: float | None
+    published_coverage: float | None
+    max_age_seconds: float | None
+    """None for a model that is neither configured nor scheduled."""
     last_outcome: RetrainState | None
 
 
@@ -52,6 +55,8 @@ class ReplicaReadings:
     models: list[ModelMetrics] = field(default_factory=list)
     progress: Progress | None = None
     """The active retrain's; None on a follower and on an idle leader."""
+    has_yielded_retrain: bool = False
+    """A delayed retrain is queued behind the active one."""
     retrain_age_seconds: float | None = None
     deadline_seconds: float | None = None
     disk_free_bytes: int | None = None
@@ -75,8 +80,9 @@ def _list_gauge_values(state: ReplicaReadings) -> Iterator[tuple[str, str, float
         yield "published_missing_shards", "Shards that the published model omits.", len(model.missing_shards)
         yield "published_rounds", "Rounds that the published model took.", model.round_count
         yield "published_pooled_rounds", "Pooled rounds that the published model took.", model.pooled_round_count
+    is_delayed = state.progress.state == RetrainState.DELAYED if state.progress else None
+    yield "retrain_delayed", "1 if the active retrain or the next is delayed.", state.has_yielded_retrain or is_delayed
     if progress := state.progress:
-        yield "retrain_delayed", "1 if the active retrain is delayed.", progress.state == RetrainState.DELAYED
         yield "retrain_round", "The open round's number; 0 while the workers list files.", progress.round_number
         yield "retrain_coverage_ratio", "Share of the snapshot that has reported in the open round.", progress.coverage
         yield "retrain_awaited_shards", "Shards that the open round awaits.", len(progress.awaited_shards)
@@ -121,13 +127,24 @@ def _collect_model_gauges(models: list[ModelMetrics]) -> Iterator[GaugeMetricFam
     outcomes = GaugeMetricFamily(
         "detnewton_model_last_retrain_state", "1 for the last publishing retrain's end.", labels=["model", "state"]
     )
+    coverages = GaugeMetricFamily(
+        "detnewton_model_published_coverage_ratio", "Share of its snapshot that the model declares.", labels=["model"]
+    )
+    max_ages = GaugeMetricFamily(
+        "detnewton_model_max_age_seconds", "The schedule's interval plus the deadline.", labels=["model"]
+    )
     for model in models:
-        if model.published_version is not None and model.published_time is not None:
-            versions.add_metric([model.name], model.published_version)
-            times.add_metric([model.name], model.published_time)
+        for family, value in (
+            (versions, model.published_version),
+            (times, model.published_time),
+            (coverages, model.published_coverage),
+            (max_ages, model.max_age_seconds),
+        ):
+            if value is not None:
+                family.add_metric([model.name], value)
         for final_state in _FINAL_STATES:
             outcomes.add_metric([model.name, final_state.value], final_state == model.last_outcome)
-    yield from (versions, times, outcomes)
+    yield from (versions, times, coverages, max_ages, outcomes)
 
 
 class CoordinatorMetrics:

@@ -99,4 +99,6 @@ def _print_retrain(status: RetrainStatus, arguments: argparse.Namespace) -> None
     lines = [f"retrain {status.id}: {result}{reason}"]
     if status.state != RetrainState.FAILED:
         lines += [f"  missing {shard}: {cause}" for shard, cause in status.shard_errors.items()]
+    if (slowest := status.slowest_worker) and round(slowest.lag_seconds, 1) > 0:
+        lines.append(f"  slowest worker: {slowest.worker}, {slowest.lag_seconds:.1f} s behind the median")
     print_result(status, "\n".join(lines), as_json=arguments.json)

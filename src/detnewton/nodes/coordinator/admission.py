@@ -12,6 +12,8 @@ from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.log import VersionLog
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +24,22 @@ class PublishedModel:
     """None in a model of release 0.1.0."""
     is_republished: bool = False
     """An operator chose it: by a revert, an override or a promotion."""
+    is_partial: bool = False
+    """Its retrain left data out."""
+
+
+def describe_published_model(log: VersionLog, model_name: str) -> PublishedModel | None:
+    """Return the model in service as of the last confirmed head."""
+    if (entry := log.get_channel(Channel.PUBLISHED, model_name)) is None:
+        return None
+    model = entry.decode_model()
+    return PublishedModel(
+        retrain_id=entry.retrain_id,
+        snapshot=model.snapshot,
+        label=model.label,
+        is_republished=entry.source_version is not None,
+        is_partial=model.coverage < 1,
+    )
 
 
 def require_revision(revision: int | None, change_revision: int, current_revision: int, change: str) -> None:
@@ -62,6 +80,15 @@ class Admission:
             return self._is_published_model_outdated()
         # Repeating a request must not undo a revert or a later hour.
         return self.retrain.allows_older or (published.snapshot == previous.snapshot and not published.is_republished)
+
+    def is_follow_up_needed(self) -> bool:
+        """Return whether an operator repeats the partial retrain that is in service."""
+        published, revision = self.published, self.retrain.revision
+        if published is None or not published.is_partial or published.retrain_id != self.record.id:
+            return False
+        if self.retrain.is_scheduled or self.queued or not self.record.publish:
+            return False
+        return not published.is_republished if revision is None else revision >= self.model.publication_revision
 
     def check(self, superseding_snapshots: set[str | None]) -> None:
         """Raise `ApiError` unless the retrain may run. `superseding_snapshots` have superseded its snapshot before."""

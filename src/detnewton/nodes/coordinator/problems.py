@@ -5,16 +5,20 @@ from collections.abc import Iterator, Mapping
 
 from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, Problem, RetrainStatus, Severity
 from detnewton.formats.reports import RetrainState, WorkerState
-from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.retrain.progress import list_names
 
 
-def list_problems(status: ClusterStatus, unpublished: Mapping[str, RetrainRecord]) -> list[Problem]:
+def list_problems(
+    status: ClusterStatus, yielded: RetrainStatus | None, unpublished: Mapping[str, tuple[RetrainRecord, Action]]
+) -> list[Problem]:
     """Return the critical problems first. `unpublished` has each model's last retrain, if it was rejected or failed."""
-    problems = [*_check_replicas(status), *_check_retrain(status.retrain)]
+    problems = [*_check_replicas(status), *_check_retrain(status.retrain), *_check_retrain(yielded)]
     for model in status.models:
-        problems += [*_check_last_retrain(model, unpublished.get(model.name)), *_check_published_model(model)]
+        if model.name in unpublished:
+            problems += _check_last_retrain(model, *unpublished[model.name])
+        problems += _check_published_model(model)
     problems += _check_sites(status)
     return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
 
@@ -65,17 +69,47 @@ def _check_retrain(retrain: RetrainStatus | None) -> Iterator[Problem]:
     )
 
 
-def _check_last_retrain(model: ModelStatus, record: RetrainRecord | None) -> Iterator[Problem]:
-    if record is None or record.superseding_snapshot is not None:
+def describe_resubmission(retrain: RetrainInput | None, configured: TrainingSettings) -> Action:
+    """Return how to submit `retrain` again. There is no command unless it reproduces every option of the request."""
+    repetition = Action("repeat the original request, with all its options.")
+    if retrain is None or retrain.spec.manifest or retrain.initial_model:
+        return repetition
+    spec, arguments = retrain.spec, []
+    if spec.model != DEFAULT_MODEL:
+        arguments += ["--model", spec.model]
+    names = TrainingSettings.__struct_fields__ if retrain.option_names is None else retrain.option_names
+    for name in () if retrain.is_scheduled else names:
+        if (value := getattr(spec.settings, name)) != getattr(configured, name):
+            if (option := _format_option(name, value)) is None:
+                return repetition
+            arguments.append(option)
+    arguments += ["--allow-older"] * retrain.allows_older + ["--allow-label-change"] * retrain.allows_label_change
+    arguments += ["--"] * spec.snapshot.startswith("-")
+    return Action("submit it again:", _join_command("retrain", *arguments, spec.snapshot))
+
+
+def _format_option(name: str, value: object) -> str | None:
+    """Return None if only the HTTP API can give the setting `name` this value."""
+    option = name.replace("_", "-")
+    if name == "warm_start":
+        return None if value else "--cold-start"
+    if isinstance(value, bool):
+        return f"--{option}" if value else f"--no-{option}"
+    if isinstance(value, tuple):
+        value = ",".join(value) if value and not any("," in item for item in value) else None
+    return None if value is None else f"--{option}={value}"
+
+
+def _check_last_retrain(model: ModelStatus, record: RetrainRecord, resubmission: Action) -> Iterator[Problem]:
+    if record.superseding_snapshot is not None:
         return
-    options = [] if model.name == DEFAULT_MODEL else ["--model", model.name]
-    command = _join_command("retrain", *options, *["--"] * record.snapshot.startswith("-"), record.snapshot)
-    event, cause, actions = "failed", record.reason, [Action("Remove the cause, and submit it again:", command)]
+    event, cause = "failed", record.reason
+    actions = [Action(f"Remove the cause, and {resubmission.text}", resubmission.command)]
     if record.state is RetrainState.REJECTED and record.gate is not None:
         event, (cause, *others) = "was rejected by the release gate", record.gate.violations
         cause += f" ({1 + len(others)} checks failed)" * bool(others)
         actions = [
-            Action("If the data is wrong, repair it and submit it again:", command),
+            Action(f"If the data is wrong, repair it and {resubmission.text}", resubmission.command),
             Action("If the change is real, publish the model:", _join_command("model", "override", record.id)),
         ]
     effect = "No model is in service."

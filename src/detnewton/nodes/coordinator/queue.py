@@ -1,5 +1,7 @@
 """The retrain queue: submission, priority, superseding and bounded retention. No I/O; time is an argument."""
 
+from collections import defaultdict
+
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode, RoundOverview
@@ -87,28 +89,16 @@ class RetrainQueue:
         """Queue a retrain, unless it is a repetition that needs no new attempt, and return its id.
 
         `published` is its model in service. `expired` is the record of its id, if only the version log has one.
+        The repetition of a retrain that has follow-ups is that of the newest one.
         """
+        while (follow_up := self._find_follow_up(retrain)) and follow_up.state != RetrainState.FAILED:
+            retrain = _derive_follow_up(retrain)
         spec = retrain.spec
         retrain_id = spec.compute_id()
         previous = self.records.get(retrain_id, expired)
         if previous and not previous.is_finished and previous.resolved_id is None:
             return retrain_id
-        record = RetrainRecord(
-            id=retrain_id,
-            snapshot=spec.snapshot,
-            settings=spec.settings if len(encode_value(spec.settings)) <= MAX_RECORDED_SETTINGS_BYTES else None,
-            submitted_at=now,
-            content_digest=compute_content_digest(spec.manifest, spec.listing_digest),
-            attempt=previous.attempt + 1 if previous else 1,
-            after_version=head_version,
-            reason=waiting_reason[:MAX_REASON_LENGTH] or "queued",
-            model=spec.model,
-            publish=spec.publish,
-            label=spec.settings.label,
-            allows_older=retrain.allows_older,
-            is_resubmitted=previous is not None,
-            submitted_revision=self.control.revision + 1,
-        )
+        record = self._create_record(retrain, now, head_version, waiting_reason or "queued", previous)
         admission = Admission(
             retrain=retrain,
             record=record,
@@ -118,12 +108,51 @@ class RetrainQueue:
             queued=self.list_queued(spec.model),
             current_revision=self.control.revision,
         )
+        if previous and admission.is_follow_up_needed():
+            return self.submit_follow_up(previous, retrain, now, head_version)
         if not admission.is_new_attempt_needed():
             return retrain_id
         same_model = self._list_publishing(self.control.finished_ids, spec.model)
         admission.check({other.superseding_snapshot for other in same_model if other.snapshot == spec.snapshot})
         self._enqueue(record, retrain, now, is_runnable=not waiting_reason)
         return retrain_id
+
+    def submit_follow_up(self, partial: RetrainRecord, retrain: RetrainInput, now: float, head_version: int) -> str:
+        """Queue `retrain`, the input of the published retrain `partial`, under a new id, and return that."""
+        failed, retrain = self._find_follow_up(retrain), _derive_follow_up(retrain)
+        if failed and failed.cancelled_revision and not retrain.is_automatic_follow_up:
+            change = f"retrain {failed.id} was cancelled"
+            require_revision(retrain.revision, failed.cancelled_revision, self.control.revision, change)
+        record = self._create_record(retrain, now, head_version, f"queued as a follow-up of {partial.id}", failed)
+        self._enqueue(record, retrain, now, is_runnable=True)
+        if partial.id in self.records:
+            self._put_record(replace(partial, follow_up_id=record.id))
+        return record.id
+
+    def _find_follow_up(self, retrain: RetrainInput) -> RetrainRecord | None:
+        return self.records.get(_derive_follow_up(retrain).spec.compute_id())
+
+    def _create_record(
+        self, retrain: RetrainInput, now: float, head_version: int, reason: str, previous: RetrainRecord | None = None
+    ) -> RetrainRecord:
+        spec = retrain.spec
+        return RetrainRecord(
+            id=spec.compute_id(),
+            snapshot=spec.snapshot,
+            settings=spec.settings if len(encode_value(spec.settings)) <= MAX_RECORDED_SETTINGS_BYTES else None,
+            submitted_at=now,
+            content_digest=compute_content_digest(spec.manifest, spec.listing_digest),
+            attempt=previous.attempt + 1 if previous else 1,
+            after_version=head_version,
+            reason=reason[:MAX_REASON_LENGTH],
+            model=spec.model,
+            publish=spec.publish,
+            label=spec.settings.label,
+            allows_older=retrain.allows_older,
+            is_resubmitted=previous is not None,
+            submitted_revision=self.control.revision + 1,
+            is_automatic_follow_up=retrain.is_automatic_follow_up,
+        )
 
     def _enqueue(self, record: RetrainRecord, retrain: RetrainInput, now: float, *, is_runnable: bool) -> None:
         control = self.control
@@ -150,16 +179,25 @@ class RetrainQueue:
             schedule.preloaded_snapshot = None
 
     def _append_runnable(self, retrain_id: str) -> None:
-        """A retrain with priority precedes the others, which keep their order and their saved rounds."""
+        """A retrain with priority preempts one without, which keeps its saved rounds."""
+        active, record = self.get_active(), self.records[retrain_id]
         self.control.runnable_ids.append(retrain_id)
-        self.control.runnable_ids.sort(key=lambda other_id: not self.records[other_id].has_priority)
+        self._activate_retrain(active.id if active and active.has_priority >= record.has_priority else retrain_id)
+
+    def _activate_retrain(self, retrain_id: str) -> None:
+        """The others follow by priority. Within one priority, those that have yielded after a delay are last."""
+        records = sorted(
+            (self.records[other_id] for other_id in self.control.runnable_ids),
+            key=lambda record: (record.id != retrain_id, not record.has_priority, record.yielded_at or 0.0),
+        )
+        self.control.runnable_ids = [record.id for record in records]
 
     def _list_publishing(self, retrain_ids: list[str], model_name: str) -> list[RetrainRecord]:
         records = (self.records[retrain_id] for retrain_id in retrain_ids)
         return [record for record in records if record.publish and record.model == model_name]
 
     def _supersedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
-        if (record.model, record.publish) != (other.model, other.publish):
+        if record.is_automatic_follow_up or _get_target(record) != _get_target(other):
             return False
         if record.snapshot != other.snapshot:
             return record.publish and not is_older(record.snapshot, other.snapshot)
@@ -198,6 +236,7 @@ class RetrainQueue:
     def resolve(self, retrain_id: str, resolved_id: str) -> None:
         """Make `retrain_id` an alias of `resolved_id`, which names the files that the snapshot has now."""
         self._store_finished_record(replace(self.records[retrain_id], resolved_id=resolved_id))
+        self._writes[INPUT_PREFIX + retrain_id] = None
 
     def set_reason(self, retrain_id: str, reason: str) -> bool:
         """Return whether the reason has changed."""
@@ -206,16 +245,21 @@ class RetrainQueue:
         self._put_record(replace(self.records[retrain_id], reason=reason[:MAX_REASON_LENGTH]))
         return True
 
-    def has_successor(self) -> bool:
-        """Return whether `requeue_active` would let another retrain run."""
-        first_records = [self.records[retrain_id] for retrain_id in self.control.runnable_ids[:2]]
-        return len(first_records) == 2 and first_records[0].has_priority == first_records[1].has_priority
+    def find_successor(self) -> RetrainRecord | None:
+        """Return the retrain that runs if the active one yields. One with priority runs again after each other one."""
+        if len(self.control.runnable_ids) < 2:
+            return None
+        active, *others = (self.records[retrain_id] for retrain_id in self.control.runnable_ids)
+        return min(others, key=lambda record: record.yielded_at or 0.0) if active.has_priority else others[0]
 
-    def requeue_active(self, reason: str, head_version: int) -> None:
-        """Move the active retrain behind the others of its priority. It will start again from its first round."""
-        retrain_id = self.control.runnable_ids.pop(0)
-        self._append_runnable(retrain_id)
-        self._restart(self.records[retrain_id], reason, head_version)
+    def yield_active(self, delay: str | None, now: float) -> None:
+        """Activate the successor. `delay` is the reason if the active retrain is delayed. It keeps its saved rounds."""
+        active, successor = self.get_active(), self.find_successor()
+        if active is None or successor is None:
+            return
+        reason = (delay or f"preempted by retrain {successor.id}")[:MAX_REASON_LENGTH]
+        self._put_record(replace(active, reason=reason, yielded_at=None if delay is None else now))
+        self._activate_retrain(successor.id)
 
     def _restart(self, record: RetrainRecord, reason: str, head_version: int) -> None:
         record = replace(record, attempt=record.attempt + 1, after_version=head_version)
@@ -226,23 +270,47 @@ class RetrainQueue:
         # A retrain that could not read its checkpoint has started again from round 1.
         earlier_rounds = [item for item in record.rounds if item.round_number < summary.round_number]
         rounds = [*earlier_rounds, summarize_round(summary, now)][-MAX_RECORDED_ROUND_COUNT:]
-        self._put_record(replace(record, rounds=rounds, round_count=summary.round_number, version=summary.version))
+        record = replace(record, rounds=rounds, round_count=summary.round_number, version=summary.version)
+        self._put_record(replace(record, reason="queued", yielded_at=None))
+        for other in (self.records[other_id] for other_id in self.control.runnable_ids):
+            if other.id != record.id and other.round_count > 0 and _get_target(other) == _get_target(record):
+                # The version log holds one checkpoint for each target.
+                self._restart(other, other.reason, summary.version)
 
     def finish(self, retrain_id: str, outcome: Outcome, now: float) -> None:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
-        self._store_finished_record(record)
-        self._update_model(record)
+        self._store_outcome(record)
         if record.state == RetrainState.PUBLISHED:
-            self.control.models[record.model].publication_revision = self.control.advance_revision()
+            self._record_publication(record.model, now)
+
+    def _store_outcome(self, record: RetrainRecord) -> None:
+        """A model keeps the inputs of its last retrain and of its last published one, which may be submitted again."""
+        model = self.control.models.setdefault(record.model, ModelRecord())
+        input_ids = {record.id, model.last_retrain_id, model.published_retrain_id}
+        self._store_finished_record(record)
+        if record.publish or record.state != RetrainState.PUBLISHED:
+            self._update_model(record)
+        for retrain_id in input_ids - {"", model.last_retrain_id, model.published_retrain_id}:
+            if retrain_id not in self.control.runnable_ids + self.control.waiting_ids:
+                self._writes[INPUT_PREFIX + retrain_id] = None
+
+    def _record_publication(self, model_name: str, now: float) -> None:
+        self.control.models[model_name].publication_revision = self.control.advance_revision()
+        for record in self.list_queued(model_name):
+            if record.is_automatic_follow_up:
+                self.fail(record.id, "the partial model that it would replace is no longer in service", now)
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.models.setdefault(finished.model, ModelRecord())
         update_refusals(model, finished)
-        if finished.publish and finished.is_finished:
+        # The partial model or its replacement is in service, so a failed automatic follow-up needs no operator.
+        is_ignored = finished.is_automatic_follow_up and finished.state == RetrainState.FAILED
+        if finished.publish and finished.is_finished and not is_ignored:
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
         if finished.state == RetrainState.PUBLISHED:
             model.label, model.content_digest = finished.get_label(), finished.content_digest
+            model.published_retrain_id = finished.id
 
     def fail(self, retrain_id: str, reason: str, now: float) -> None:
         self.finish(retrain_id, Outcome(state=RetrainState.FAILED, reason=reason), now)
@@ -250,12 +318,10 @@ class RetrainQueue:
     def republish(self, source: RetrainRecord, version: int, now: float) -> None:
         """Record that an operator has published the model of the retrain `source` as `version`."""
         if source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE):
-            self._store_finished_record(apply_publication(source, version))
-            if source.publish:
-                self._update_model(self.records[source.id])
+            self._store_outcome(apply_publication(source, version))
         model = self.control.models.setdefault(source.model, ModelRecord())
         model.label = source.get_label() or model.label
-        model.publication_revision = self.control.advance_revision()
+        self._record_publication(source.model, now)
         for record in self.list_queued(source.model):
             if is_older(record.snapshot, source.snapshot) and not record.allows_older:
                 self.fail(record.id, f"superseded by version {version} of snapshot {source.snapshot!r}", now)
@@ -268,18 +334,33 @@ class RetrainQueue:
         self._writes[RECORD_PREFIX + record.id] = encode_stored(record)
 
     def _store_finished_record(self, record: RetrainRecord) -> None:
-        """Store `record` as the newest finished one, and delete the oldest beyond the retained count."""
+        """Store `record` as the newest finished one, and delete the records beyond the retained count."""
         for ids in (self.control.runnable_ids, self.control.waiting_ids, self.control.finished_ids):
             if record.id in ids:
                 ids.remove(record.id)
         self.control.finished_ids.append(record.id)
         self._put_record(record)
-        self._writes[INPUT_PREFIX + record.id] = None
         self.submitted_inputs.pop(record.id, None)
         while len(self.control.finished_ids) > RETAINED_RECORD_COUNT:
-            expired_id = self.control.finished_ids.pop(0)
+            self.control.finished_ids.remove(expired_id := self._choose_expired_id())
             del self.records[expired_id]
             self._writes[RECORD_PREFIX + expired_id] = None
+
+    def _choose_expired_id(self) -> str:
+        """Return the oldest record of the target that has the most, so that no target evicts another's share."""
+        ids_by_target = defaultdict(list)
+        for retrain_id in self.control.finished_ids:
+            ids_by_target[_get_target(self.records[retrain_id])].append(retrain_id)
+        return max(ids_by_target.values(), key=len)[0]
+
+
+def _get_target(record: RetrainRecord) -> tuple[str, bool]:
+    """A model's publishing retrains are one target, and its candidates are another."""
+    return record.model, record.publish
+
+
+def _derive_follow_up(retrain: RetrainInput) -> RetrainInput:
+    return replace(retrain, spec=replace(retrain.spec, follow_up_number=retrain.spec.follow_up_number + 1))
 
 
 def apply_outcome(record: RetrainRecord, outcome: Outcome, now: float) -> RetrainRecord:
@@ -310,6 +391,7 @@ def convert_to_candidate(outcome: Outcome) -> Outcome:
 
 
 def summarize_round(summary: RoundSummary, committed_at: float) -> RoundOverview:
+    slowest = max(summary.slowest_shards.items(), key=lambda item: item[1], default=(None, None))
     return RoundOverview(
         version=summary.version,
         round_number=summary.round_number,
@@ -327,4 +409,6 @@ def summarize_round(summary: RoundSummary, committed_at: float) -> RoundOverview
         committed_at=committed_at,
         worker_count=summary.worker_count,
         moved_split_count=summary.moved_split_count,
+        slowest_worker=slowest[0],
+        slowest_worker_seconds=slowest[1],
     )

@@ -2,19 +2,23 @@
 
 import asyncio
 import time
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from detnewton.api import (
+    Action,
     ClusterStatus,
     ConnectionState,
     Health,
     ModelStatus,
     ReplicaStatus,
     RetrainStatus,
+    RoundOverview,
     SiteStatus,
+    SlowestWorker,
     VersionOverview,
     WorkerStatus,
 )
@@ -24,11 +28,11 @@ from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.expected_workers import merge_workers
 from detnewton.nodes.coordinator.leader import LiveState
-from detnewton.nodes.coordinator.problems import list_problems
+from detnewton.nodes.coordinator.problems import describe_resubmission, list_problems
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.schedule import describe_schedule
-from detnewton.nodes.coordinator.stored_state import read_control, read_record, read_records
+from detnewton.nodes.coordinator.stored_state import read_control, read_input, read_record, read_records
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.entry import Channel, Entry
@@ -65,7 +69,18 @@ def describe_retrain(replica: Replica, record: RetrainRecord, live: LiveState | 
         model=record.model,
         publish=record.publish,
         replaced_by=replaced_by,
+        follow_up_id=record.follow_up_id,
+        slowest_worker=_find_slowest_worker(record.rounds),
     )
+
+
+def _find_slowest_worker(rounds: list[RoundOverview]) -> SlowestWorker | None:
+    lags: dict[str, float] = defaultdict(float)
+    for item in rounds:
+        if item.slowest_worker and item.slowest_worker_seconds and item.worker_count > 1 and "median" in item.timings:
+            lags[item.slowest_worker] += max(0.0, item.slowest_worker_seconds - item.timings["median"])
+    worker = max(lags, key=lags.__getitem__, default=None)
+    return None if worker is None else SlowestWorker(worker=worker, lag_seconds=lags[worker])
 
 
 def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | None) -> tuple[RetrainState, str]:
@@ -75,7 +90,7 @@ def _derive_state(replica: Replica, record: RetrainRecord, live: LiveState | Non
         problem = replica.leader.get_commit_problem() or replica.history.problem
         return RetrainState.DELAYED, "no leader is answering" + (f"; {problem}" if problem else "")
     if live.retrain_id != record.id:
-        return record.state, record.reason
+        return record.state if record.yielded_at is None else RetrainState.DELAYED, record.reason
     if live.commit_problem:
         return RetrainState.DELAYED, f"retrying after a failed write: {live.commit_problem}"
     if live.progress is None:
@@ -112,13 +127,15 @@ class StoredView:
 
     control: ControlState | None = None
     current: RetrainRecord | None = None
+    yielded: RetrainRecord | None = None
+    """The retrain after `current`, if it has yielded because of a delay."""
     head: Entry | None = None
     latest: dict[str, Entry | None] = field(default_factory=dict)
     published: dict[str, Entry | None] = field(default_factory=dict)
     """`latest` and `published` have a key for every model that is configured or has been used."""
     publications: dict[str, VersionOverview] = field(default_factory=dict)
-    unpublished: dict[str, RetrainRecord] = field(default_factory=dict)
-    """By model: its last publishing retrain, if that was rejected or has failed."""
+    unpublished: dict[str, tuple[RetrainRecord, Action]] = field(default_factory=dict)
+    """By model: its last publishing retrain, if that was rejected or has failed, and how to submit it again."""
     latest_record: RetrainRecord | None = None
     """The retrain of the newest round of `default`."""
 
@@ -163,12 +180,17 @@ async def _read_stored_view(replica: Replica) -> StoredView:
                 view.publications[name] = await describe_version(replica.log, entry)
         models = view.control.models.values()
         last_ids = [model.last_retrain_id for model in models if model.last_outcome in _UNPUBLISHED_STATES]
-        records = await read_records(store, last_ids)
-        view.unpublished = {record.model: record for record in records if record.state in _UNPUBLISHED_STATES}
+        records = [record for record in await read_records(store, last_ids) if record.state in _UNPUBLISHED_STATES]
+        inputs = await asyncio.gather(*(read_input(store, record.id) for record in records))
+        for record, retrain in zip(records, inputs, strict=True):
+            configured = replica.config.get_training(record.model)
+            view.unpublished[record.model] = record, describe_resubmission(retrain, configured)
         if latest := view.latest[DEFAULT_MODEL]:
             view.latest_record = next(iter(await read_records(store, [latest.retrain_id])), None)
-        current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:1]
-        view.current = next(iter(await read_records(store, current_ids)), None)
+        current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:2]
+        records = await read_records(store, current_ids)
+        view.current = next(iter(records), None)
+        view.yielded = next((record for record in records[1:] if record.yielded_at and not record.is_finished), None)
         if view.current and view.current.is_finished:
             await replica.log.confirm_head()
     return view
@@ -200,7 +222,8 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         schedule=describe_schedule(replica.config.schedule, control.schedule, time.time()) if control else None,
         models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
     )
-    return replace(status, problems=list_problems(status, stored.unpublished))
+    yielded = describe_retrain(replica, stored.yielded, view.live) if stored.yielded else None
+    return replace(status, problems=list_problems(status, yielded, stored.unpublished))
 
 
 def _get_version(entry: Entry | None) -> int | None:

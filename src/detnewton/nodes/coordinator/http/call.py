@@ -25,6 +25,8 @@ class Call:
     """Of the route's `query_type`."""
     body: Any
     """Of the route's `request_type`."""
+    given_names: frozenset[str] = frozenset()
+    """The fields of `body` that the client sent."""
 
     def get_version(self) -> int:
         text = self.request.match_info["version"]
@@ -49,9 +51,10 @@ async def decode_call(replica: Replica, route: Route, request: web.Request) -> C
     try:
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
             fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
+        given_names = frozenset(fields)
         if route.request_type is RetrainRequest:
             fields = msgspec.to_builtins(replica.config.get_training(str(fields.get("model", DEFAULT_MODEL)))) | fields
-        return Call(replica, request, query, msgspec.convert(fields, route.request_type))
+        return Call(replica, request, query, msgspec.convert(fields, route.request_type), given_names)
     except TimeoutError as error:
         raise InputError(f"the request body did not arrive within {BODY_TIMEOUT_SECONDS:g} s") from error
     except (msgspec.DecodeError, ValueError, RecursionError, web.RequestPayloadError) as error:

@@ -7,11 +7,12 @@ from collections import Counter
 from aiohttp import web
 
 from detnewton.api import ErrorCode, WorkerList
+from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.records import ControlState
-from detnewton.nodes.coordinator.status import read_cluster_status, read_cluster_view
+from detnewton.nodes.coordinator.status import StoredView, read_cluster_status, read_cluster_view
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.observability.metrics import METRICS_CONTENT_TYPE, ModelMetrics, ReplicaReadings
 
@@ -42,6 +43,22 @@ async def get_live_state(call: Call) -> web.Response:
     return create_json_response(live)
 
 
+def _measure_model(config: DeploymentConfig, stored: StoredView, control: ControlState, name: str) -> ModelMetrics:
+    published, schedule = (
+        stored.publications.get(name),
+        control.get_schedule(name).override or config.get_schedule(name),
+    )
+    is_periodic = schedule.enabled or name in (DEFAULT_MODEL, *config.models)
+    return ModelMetrics(
+        name=name,
+        published_version=published.version if published else None,
+        published_time=published.committed_at if published else None,
+        published_coverage=published.coverage if published else None,
+        max_age_seconds=schedule.interval_seconds + config.timing.deadline_seconds if is_periodic else None,
+        last_outcome=control.get_model(name).last_outcome,
+    )
+
+
 async def get_metrics(call: Call) -> web.Response:
     replica = call.replica
     view = await read_cluster_view(replica)
@@ -51,15 +68,7 @@ async def get_metrics(call: Call) -> web.Response:
             replica.metrics.record_rejection(reason)
     latest, published = stored.latest.get(DEFAULT_MODEL), stored.published.get(DEFAULT_MODEL)
     control = stored.control or ControlState()
-    models = [
-        ModelMetrics(
-            name=name,
-            published_version=entry.version if entry else None,
-            published_time=entry.committed_at if entry else None,
-            last_outcome=control.get_model(name).last_outcome,
-        )
-        for name, entry in stored.published.items()
-    ]
+    unfinished = [record for record in (stored.current, stored.yielded) if record]
     rounds = stored.latest_record.rounds if stored.latest_record else []
     state = ReplicaReadings(
         is_leader=view.health.is_leader,
@@ -74,9 +83,10 @@ async def get_metrics(call: Call) -> web.Response:
         published_model=published.decode_model() if published else None,
         published_time=published.committed_at if published else None,
         last_outcome=control.get_model(DEFAULT_MODEL).last_outcome,
-        models=models,
+        models=[_measure_model(replica.config, stored, control, name) for name in stored.published],
         progress=view.live.progress if view.live and view.health.is_leader else None,
-        retrain_age_seconds=time.time() - stored.current.submitted_at if stored.current else None,
+        has_yielded_retrain=stored.yielded is not None and view.health.is_leader,
+        retrain_age_seconds=max((time.time() - record.submitted_at for record in unfinished), default=None),
         deadline_seconds=replica.config.timing.deadline_seconds,
         disk_free_bytes=disk.free,
         disk_size_bytes=disk.total,

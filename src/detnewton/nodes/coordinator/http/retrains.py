@@ -39,6 +39,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
         allows_older=body.allow_older,
         allows_label_change=body.allow_label_change,
         revision=call.query.revision,
+        option_names=[name for name in TrainingSettings.__struct_fields__ if name in call.given_names],
     )
     retrain_id = await operations.submit_retrain(term, call.replica.config.snapshots, retrain)
     return create_json_response(RetrainCreated(retrain_id))

@@ -6,7 +6,7 @@ const STATE_COLORS = {
   good: ["published", "candidate", "ready", "connected", "answered", "passed"],
   primary: ["running", "working", "listing", "leader"],
   warning: ["delayed", "slow", "not ready", "revert", "override", "degraded"],
-  bad: ["rejected", "failed", "unreachable", "silent", "unresponsive", "disconnected", "down", "stale"],
+  bad: ["rejected", "failed the gate", "failed", "unreachable", "silent", "unresponsive", "disconnected", "down", "stale"],
 };
 
 function populateElement(element, attributes, children) {
@@ -34,6 +34,10 @@ export function getStateColor(state) {
 export function createBadge(text, color = getStateColor(text)) {
   return createSpan(`badge ${color}`, text);
 }
+
+// The gate does not reject a candidate, so its state does not show the verdict.
+export const hasFailedGate = ({ state, gate }) => state === "candidate" && gate?.violations.length > 0;
+export const describeRetrainState = (retrain) => (hasFailedGate(retrain) ? "failed the gate" : retrain.state);
 
 // `parameters` are `model` and, to leave the newest retrain, `retrain`.
 export function createLink(parameters, text) {

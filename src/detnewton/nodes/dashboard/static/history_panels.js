@@ -1,10 +1,11 @@
 // The panels that describe the selected model's retrains and versions.
 
 import { createBarChart, createLinearAxis, createLineChart } from "./charts.js";
-import { createBadge, createLink, createRow, createTable, getStateColor } from "./elements.js";
+import { createBadge, createLink, createRow, createTable, describeRetrainState, getStateColor } from "./elements.js";
 import { formatDuration, formatFixed, formatPercent, formatTime } from "./format.js";
 
 const NO_MODEL = "No model has been published.";
+const CHART_COLORS = { published: "primary", candidate: "secondary", rejected: "bad", "failed the gate": "warning" };
 const ORIGIN_TEXTS = { revert: "revert to", override: "gate override of", promotion: "promotion of" };
 
 const listFinished = (retrains) => retrains.filter((retrain) => retrain.finished_at !== null).reverse();
@@ -19,9 +20,9 @@ export function renderQuality({ retrains }) {
   const scored = listFinished(retrains).filter((retrain) => getEntropy(retrain) != null);
   if (scored.length === 0) return null;
   const titles = scored.map((retrain) => `${retrain.snapshot}: ${formatFixed(getEntropy(retrain), 4)}`);
-  const seriesList = Object.entries({ published: "primary", candidate: "secondary", rejected: "bad" })
+  const seriesList = Object.entries(CHART_COLORS)
     .map(([state, color]) => {
-      const values = scored.map((retrain) => (retrain.state === state ? getEntropy(retrain) : null));
+      const values = scored.map((retrain) => (describeRetrainState(retrain) === state ? getEntropy(retrain) : null));
       return { state, color, values, titles, hasLine: state === "published" };
     })
     .filter(({ values }) => values.some((value) => value !== null));
@@ -41,10 +42,10 @@ export function renderDurations({ retrains }) {
     axis: createLinearAxis(0, Math.max(0.1, ...finished.map((retrain) => retrain.age_seconds))),
     limit: { value: finished.at(-1).deadline_seconds, label: "deadline" },
   };
-  const bars = finished.map(({ state, snapshot, age_seconds: seconds }) => ({
-    color: { published: "primary", candidate: "secondary" }[state] ?? "bad",
-    value: seconds,
-    title: `${snapshot}: ${state} after ${formatDuration(seconds)}`,
+  const bars = finished.map((retrain) => ({
+    color: CHART_COLORS[describeRetrainState(retrain)] ?? "bad",
+    value: retrain.age_seconds,
+    title: `${retrain.snapshot}: ${describeRetrainState(retrain)} after ${formatDuration(retrain.age_seconds)}`,
   }));
   return createBarChart(options, bars);
 }
@@ -62,7 +63,7 @@ export function renderCoefficients({ publishedModel: model }) {
 export function renderRetrains({ retrains, retrain: selected }) {
   const columns = [
     ["Snapshot", ({ model, id, snapshot }) => createLink({ model, retrain: id }, snapshot), "text"],
-    ["State", (retrain) => createBadge(retrain.state)],
+    ["State", (retrain) => createBadge(describeRetrainState(retrain))],
     ["AUC", (retrain) => formatFixed(retrain.gate?.overall.candidate.auc, 3), "number"],
     ["Rounds", (retrain) => retrain.round_count, "number"],
     ["Duration", (retrain) => formatDuration(retrain.age_seconds), "number"],

@@ -96,10 +96,10 @@ export function renderMoves({ retrain, rounds, summaries }) {
   const openMoves = retrain.progress?.moves.filter((move) => move.round_number > (rounds.at(-1)?.round_number ?? 0));
   const moves = [...summaries.flatMap((summary) => summary.moves), ...(openMoves ?? [])].reverse();
   const columns = [
-    ["From", (move) => move.worker, "text"],
+    ["Splits of", (move) => move.worker, "text"],
     ["Because", (move) => MOVE_CAUSES[move.cause]],
-    ["Splits", (move) => `${formatCount(move.split_count)} (${formatBytes(move.byte_count)})`, "number"],
-    ["To", (move) => formatQuantity(move.recipient_count, "worker"), "number"],
+    ["Backups", (move) => `${formatCount(move.split_count)} (${formatBytes(move.byte_count)})`, "number"],
+    ["Backed up by", (move) => formatQuantity(move.recipient_count, "worker"), "number"],
     ["Round", (move) => move.round_number, "number"],
     ["After", (move) => formatDuration(move.age_seconds), "number"],
   ];

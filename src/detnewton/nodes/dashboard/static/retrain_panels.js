@@ -11,7 +11,9 @@ import {
   createSpan,
   createTable,
   createText,
+  describeRetrainState,
   getStateColor,
+  hasFailedGate,
 } from "./elements.js";
 import {
   formatBytes,
@@ -56,6 +58,7 @@ function describeEffect(retrain, published) {
     const effect = retrain.replaced_by === null ? "Its model is in service." : `It was replaced: ${inService}.`;
     return `Published as v${retrain.version}. ${effect}`;
   }
+  if (hasFailedGate(retrain)) return `This candidate is not fit to be published; ${inService}.`;
   if (retrain.state === "candidate") {
     const command = createElement("code", {}, `detnewton model promote ${retrain.version}`);
     return [`Its model is not published; ${inService}. To publish it, run `, command, "."];
@@ -71,12 +74,12 @@ export function renderRetrain({ retrain, retrainId, model, modelName }) {
   const age = `${formatDuration(retrain.age_seconds)} of the ${formatDuration(retrain.deadline_seconds)} deadline`;
   const heading = createRow(
     createElement("strong", {}, retrain.snapshot),
-    createBadge(retrain.state),
+    createBadge(describeRetrainState(retrain)),
     createSpan("muted", retrain.id),
     link,
     createSpan(retrain.age_seconds > retrain.deadline_seconds ? "end bad" : "end", age),
   );
-  const isExplainedByGate = retrain.state === "rejected" && retrain.gate?.failed_checks.length > 0;
+  const isExplainedByGate = (retrain.state === "rejected" || hasFailedGate(retrain)) && retrain.gate?.failed_checks.length > 0;
   const effect = describeEffect(retrain, model.published);
   return [
     heading,
@@ -125,9 +128,10 @@ export function renderRounds({ rounds }) {
     ["Objective", (round) => formatFixed(round.loss, 9), "number"],
     ["Workers", (round) => formatCount(round.worker_count || round.shard_count), "number"],
     ["Absent shards", (round) => formatCount(round.absent_shard_count), "number"],
-    ["Moved splits", (round) => formatCount(round.moved_split_count), "number"],
+    ["Backups", (round) => formatCount(round.moved_split_count), "number"],
     ["Received", (round) => formatBytes(round.contribution_bytes), "number"],
     ["Gather", (round) => formatDuration(round.timings.gather), "number"],
+    ["Slowest worker", (round) => round.slowest_worker ?? "–", "text"],
     ["Version", (round) => round.version, "number"],
   ];
   return createTable("rounds", columns, rounds.toReversed(), { getKey: (round) => round.version });

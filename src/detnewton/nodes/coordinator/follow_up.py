@@ -1,0 +1,66 @@
+"""Repeating a published retrain that left data out, once that data has returned.
+
+The queue fails the follow-up if the partial model leaves service first. See journal/delayed-and-partial-retrains.md.
+"""
+
+import time
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.stored_state import read_input
+from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.storage.archive.entry import Channel
+
+
+@dataclass(frozen=True)
+class PartialRetrain:
+    record: RetrainRecord
+    retrain: RetrainInput
+    deadline: float
+    """The Unix time at which it stops being eligible."""
+
+
+async def list_partial_retrains(term: LeaderTerm, deadline_seconds: float) -> list[PartialRetrain]:
+    """Return the retrains younger than `deadline_seconds` that `submit_follow_up` would repeat; one at most per model.
+
+    Apart from deadlines, the result changes only with `term.changes`. Call it without the queue's lock.
+    """
+    async with term.lock_queue() as queue:
+        await term.read_head_version()
+        records = [queue.records.get(model.published_retrain_id) for model in queue.control.models.values()]
+        recent = [record for record in records if record and time.time() < record.submitted_at + deadline_seconds]
+        eligible = [record for record in recent if _is_eligible(term, record)]
+    return [
+        PartialRetrain(record, retrain, record.submitted_at + deadline_seconds)
+        for record in eligible
+        if (retrain := await read_input(term.store, record.id))
+    ]
+
+
+async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
+    """Queue the follow-up of `retrain_id` and return its id, or None if that retrain is not eligible any more."""
+    async with term.lock_queue() as queue:
+        head_version, record = await term.read_head_version(), queue.records.get(retrain_id)
+        if record is None or not _is_eligible(term, record):
+            return None
+        if (retrain := await read_input(term.store, retrain_id)) is None:
+            return None
+        # The partial model is the start even if the original request had another, or `warm_start` false.
+        partial = term.log.get_channel(Channel.PUBLISHED, record.model)
+        start = partial.decode_model() if partial and not retrain.spec.settings.warm_start else None
+        retrain = replace(retrain, initial_model=start, is_automatic_follow_up=True)
+        follow_up_id = queue.submit_follow_up(record, retrain, time.time(), head_version)
+        await term.save_changes()
+    return follow_up_id
+
+
+def _is_eligible(term: LeaderTerm, record: RetrainRecord) -> bool:
+    if record.follow_up_id or record.is_automatic_follow_up or term.queue.list_queued(record.model):
+        return False
+    published = describe_published_model(term.log, record.model)
+    if published is None or published.is_republished:
+        return False
+    return published.retrain_id == record.id and published.is_partial

@@ -1,0 +1,94 @@
+"""Follow-ups of partial retrains, with real workers."""
+
+import asyncio
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton import Client
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.config.deployment import load_config
+from detnewton.nodes.coordinator.follow_up import list_partial_retrains, submit_follow_up
+from detnewton.nodes.coordinator.process import open_replica
+from tests.support.commands import run_command
+from tests.support.deployment import run_node
+from tests.support.reference import compute_model_gap
+from tests.support.shards import build_columns, write_columns
+from tests.support.waiting import wait_until_async
+
+
+@pytest.fixture
+def paths(tmp_path):
+    directory = tmp_path / "data/hour-1"
+    paths = [
+        write_columns(directory / f"{name}.parquet", build_columns(row_count, seed=row_count))
+        for name, row_count in (("large", 10_000), ("small", 500))
+    ]
+    (directory / "_SUCCESS").touch()
+    return paths
+
+
+@contextlib.asynccontextmanager
+async def run_leader(config):
+    """Run the replica in this process, and yield its term."""
+    async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
+        await replica.history.catch_up(force=False)
+        task = tasks.create_task(replica.run())
+        yield await wait_until_async(lambda: replica.leader.term)
+        task.cancel()
+
+
+async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(tmp_path, paths):
+    def run_worker(name):
+        return run_node("worker", "--config", directory / "deployment.toml", "--name", name)
+
+    async def wait_for_retrain(retrain_id):
+        return await asyncio.to_thread(client.wait_for_retrain, retrain_id, timeout_seconds=60)
+
+    with PortReservations() as ports:
+        directory, address = tmp_path / "deployment", f"{HOST}:{ports.reserve_free_port()}"
+        options = ["--replica", address, "--data", tmp_path / "data", "--shards-from", paths[0].parent]
+        assert run_command("init", directory, *options).returncode == 0
+        config, token = (
+            load_config(directory / "deployment.toml"),
+            (directory / "credentials/operator.token").read_text(),
+        )
+        config = replace(config, timing=replace(config.timing, disconnect_grace_seconds=0.2))
+        client = Client(f"https://{address}", token.strip(), ca_file=directory / "credentials/ca.crt")
+        async with run_leader(config):
+            with run_worker("large"):
+                partial = await wait_for_retrain(await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01))
+        async with run_leader(config) as term:
+            assert await list_partial_retrains(term, deadline_seconds=0.001) == []
+            [listed] = await list_partial_retrains(term, deadline_seconds=600)
+            assert (listed.record.id, listed.retrain.spec.settings.l2) == (partial.id, 0.01)
+            follow_up_id = await submit_follow_up(term, partial.id)
+        async with run_leader(config) as term:
+            assert await submit_follow_up(term, partial.id) is None
+            status = await asyncio.to_thread(client.get_retrain, partial.id)
+            assert status == replace(partial, follow_up_id=follow_up_id)
+            with run_worker("small"):
+                while not (await asyncio.to_thread(client.get_status)).workers:
+                    await asyncio.sleep(0.02)
+                with run_worker("large"):
+                    follow_up = await wait_for_retrain(follow_up_id)
+            assert follow_up.gate.overall.current and follow_up.round_count < partial.round_count
+            model = await asyncio.to_thread(client.get_model)
+            assert (model.retrain_id, model.coverage, model.l2) == (follow_up_id, 1, 0.01)
+            assert compute_model_gap(model, paths) <= 1e-8
+            assert await list_partial_retrains(term, deadline_seconds=600) == []
+            assert await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01) == follow_up_id
+            assert term.queue.get_active() is None
+
+
+def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, start_cluster, paths):
+    cluster = start_cluster(tmp_path / "data", "--set", "timing.disconnect_grace_seconds=0.2", replica_count=1)
+    client = cluster.client
+    cluster.kill_node("small")
+    retrains = [client.wait_for_retrain(client.submit_retrain("hour-1")) for _ in range(3)]
+    assert [client.get_retrain(item.id).follow_up_id for item in retrains] == [retrains[1].id, retrains[2].id, None]
+    assert {client.get_retrain(item.id).state for item in retrains} == {"published"}
+    assert (client.get_model().retrain_id, client.get_model().missing_shards) == (retrains[2].id, ["small"])
+    cluster.stop()
+    assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
