@@ -13,7 +13,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import PublishedModel, require_revision
+from detnewton.nodes.coordinator.admission import describe_published_model, require_revision
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
@@ -78,12 +78,7 @@ async def _enqueue_retrain(
     if retrain_id not in term.queue.records:
         expired = await rebuild_expired_record(term.log, retrain_id, is_head_current=True)
     before_submit()
-    published = None
-    if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:
-        model, is_republished = entry.decode_model(), entry.source_version is not None
-        published = PublishedModel(
-            retrain_id=entry.retrain_id, snapshot=model.snapshot, label=model.label, is_republished=is_republished
-        )
+    published = describe_published_model(term.log, retrain.spec.model)
     return term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
 
 

@@ -16,6 +16,7 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.survey import Survey, survey_window
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.nodes.transport.hub import Hub
 from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction
 from detnewton.retrain.machine import RetrainMachine
@@ -26,8 +27,6 @@ T = TypeVar("T")
 
 TIMER_SECONDS = 0.02
 """Resolution of the machine's grace periods. Events wake the runner at once."""
-YIELD_SECONDS = 15.0
-"""A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
 SURVEY_INTERVAL_SECONDS = 1.0
 """A retrain that starts or is delayed lists its files again, unless the last listing is younger than this."""
 RECHECK_TIMEOUT_SECONDS = 5.0
@@ -53,7 +52,7 @@ class RetrainRunner:
         """The published version and its monotonic time, once only the renewal remains."""
         self._wakeup = asyncio.Event()
         self._error: Exception | None = None
-        self._delayed_since: float | None = None
+        self._yield_timer = YieldTimer(record, config.timing, self._find_delay)
         self._is_loading = True
         """No saved round has covered every split yet."""
         self._needs_recheck, self._is_rechecked = asyncio.Event(), asyncio.Event()
@@ -119,7 +118,7 @@ class RetrainRunner:
                     case None:
                         self._wakeup.clear()
                         await wait_for_event(self._wakeup, TIMER_SECONDS)
-                        await self._yield_if_delayed()
+                        await self._yield_timer.yield_if_due(term)
 
     def _request_recheck(self) -> None:
         self._is_rechecked.clear()
@@ -191,19 +190,6 @@ class RetrainRunner:
         """Return the reason if the retrain is delayed."""
         progress = None if self.is_renewing else self.get_progress()
         return progress.reason if progress is not None and progress.state is RetrainState.DELAYED else None
-
-    async def _yield_if_delayed(self) -> None:
-        now = time.monotonic()
-        if not self._term.queue.has_successor() or (delay := self._find_delay()) is None:
-            self._delayed_since = None
-            return
-        self._delayed_since = self._delayed_since or now
-        if now - self._delayed_since < YIELD_SECONDS * 2 ** min(self.record.attempt - 1, 6):
-            return
-        async with self._term.lock_queue() as queue:
-            if self._term.is_active(self.record):
-                queue.requeue_active(f"queued again after a delay: {delay}", await self._term.read_head_version())
-                await self._term.save_changes()
 
     async def _watch_files(self, retrain: RetrainInput) -> None:
         """Start the machine, then read what it needs from the data root. It writes nothing, so it may be cancelled."""
