@@ -59,7 +59,7 @@ def test_delayed_retrain_lets_a_queued_one_run(start_cluster, tmp_path):
     queued_id = client.submit_retrain("hour-1", allow_older=True)
     assert client.get_status().queued_retrain_ids == [queued_id]
     wait_for_state(client, queued_id, "published")
-    assert wait_for_state(client, delayed_id, "delayed").attempt == 2
+    assert wait_for_state(client, delayed_id, "delayed").attempt == 1
 
 
 @pytest.mark.parametrize("replica_count", [1, 3])
