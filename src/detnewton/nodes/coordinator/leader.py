@@ -223,7 +223,7 @@ class Leader:
                             if await wait_for_return(term, self._config, driver, partial):
                                 return partial.record.id
                         await asyncio.sleep(seconds)
-        return await asyncio.Future[None]()
+        return await asyncio.Future[str]()
 
     @contextmanager
     def _use_driver(self, planner: Planner) -> Iterator[MachineDriver]:
