@@ -47,6 +47,11 @@ class ProfileSum:
         for name, counts in profile.category_counts.items():
             self._category_counts[name].update(counts)
 
+    def add_sum(self, other: "ProfileSum") -> None:
+        self._missing_columns |= other._missing_columns
+        for name, counts in other._category_counts.items():
+            self._category_counts[name].update(counts)
+
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
         indicator_count = len(self._missing_columns.intersection(column_names))
@@ -71,3 +76,18 @@ class ProfileSum:
             for name in column_names
         )
         return Encoding(columns=tuple(columns), allows_missing=allows_missing)
+
+
+def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
+    """Return the profile of a split from those of its files."""
+    total = ProfileSum()
+    for profile in profiles:
+        total.add_profile(profile)
+    row_count, weight_sum = (
+        sum(p.size.row_count or 0 for p in profiles),
+        sum(p.size.weight_sum or 0.0 for p in profiles),
+    )
+    counts = {name: truncate_counts(c, MAX_PROFILED_CATEGORY_COUNT) for name, c in total._category_counts.items()}
+    return SplitProfile(
+        size=SplitSize(row_count, weight_sum), category_counts=counts, missing_columns=sorted(total._missing_columns)
+    )
