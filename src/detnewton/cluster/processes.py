@@ -16,6 +16,7 @@ import msgspec
 from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
 from detnewton.cluster.nodes import Node
 from detnewton.cluster.state import StateDirectory
+from detnewton.concurrency.resources import count_cores
 from detnewton.errors import DetnewtonError
 
 REPLICA_GRACE_SECONDS = 3.0
@@ -100,7 +101,7 @@ class NodeGroup:
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
         self._node_count += len(nodes)
-        launcher_count = min(math.ceil(self._node_count / NODES_PER_LAUNCHER), len(os.sched_getaffinity(0)))
+        launcher_count = min(math.ceil(self._node_count / NODES_PER_LAUNCHER), count_cores())
         while len(self.launchers) < launcher_count:
             self.launchers.append(self._start_launcher())
         for index, launcher in enumerate(self.launchers):

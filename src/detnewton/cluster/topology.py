@@ -14,6 +14,7 @@ import msgspec
 from detnewton.cluster.nodes import WorkerNode
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.state import StateDirectory
+from detnewton.concurrency.resources import count_cores
 from detnewton.config.consensus import LOCAL_TIMEOUTS
 from detnewton.config.coordinator import CoordinatorConfig, SnapshotSettings
 from detnewton.config.deployment import DeploymentConfig, load_config
@@ -81,7 +82,7 @@ class Topology:
     def _choose_thread_count(self, core_share: float) -> int | None:
         if "thread_count" in self.overrides.get("worker", {}):
             return None
-        return max(1, round(len(os.sched_getaffinity(0)) * core_share))
+        return max(1, round(count_cores() * core_share))
 
     def plan_shard_workers(self, known_sizes: Mapping[str, int], new_sizes: Mapping[str, int]) -> list[WorkerNode]:
         """Return each new shard's primary worker and its standbys, each in the next site. Sizes are in bytes.

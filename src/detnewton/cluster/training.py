@@ -1,7 +1,6 @@
 """Retrains of one input, on a local cluster that exists only for them."""
 
 import contextlib
-import os
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -15,6 +14,7 @@ from detnewton.client import Client, UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
+from detnewton.concurrency.resources import count_cores
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Evaluation
 from detnewton.formats.settings import TrainingSettings
@@ -106,7 +106,7 @@ def open_trainer(
 
 def _choose_worker_count(byte_count: int) -> int:
     """Threads compute as fast as processes, and start sooner, but contend for the GIL while they load."""
-    return max(1, min(len(os.sched_getaffinity(0)) // THREADS_PER_WORKER, byte_count // MINIMUM_BYTES_PER_WORKER))
+    return max(1, min(count_cores() // THREADS_PER_WORKER, byte_count // MINIMUM_BYTES_PER_WORKER))
 
 
 def _start_nodes(cluster: LocalCluster, location: str) -> str:

@@ -1,7 +1,6 @@
 """After a file was refused: every selected column that needs `missing`, `categorical` or `exclude`, in one message."""
 
 import glob
-import os
 import shlex
 from collections.abc import Collection, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +10,7 @@ from itertools import chain
 
 import numpy as np
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
 from detnewton.data.columns import (
     format_names,
@@ -99,7 +99,7 @@ def extend_advice(error: InputError, location: str, settings: DataSettings) -> I
     """If `error` has the advice for one file, return it with the advice for all files of `location`."""
     if _ADVICE_PREFIX not in str(error):
         return error
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
+    with ThreadPoolExecutor(count_cores()) as executor:
         needed = executor.map(partial(_find_needed_options, settings=settings), find_files(location))
         return InputError(_add_advice(str(error), chain.from_iterable(needed), settings))
 

@@ -1,6 +1,5 @@
 """Synthetic click data as Parquet files."""
 
-import os
 import threading
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.synthetic import SyntheticRows, generate_blocks
 from detnewton.data.synthetic_spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
@@ -86,7 +86,7 @@ def write_snapshot(
     except OSError as error:
         raise InputError(f"cannot create output_directory {output_directory}: {error.strerror}") from error
     (output_directory / SUCCESS_MARKER).unlink(missing_ok=True)
-    with ThreadPoolExecutor(os.cpu_count()) as executor:
+    with ThreadPoolExecutor(count_cores()) as executor:
         paths = list(executor.map(lambda index: write_shard(spec, index, output_directory), indices))
     (output_directory / SUCCESS_MARKER).touch()
     return paths

@@ -1,6 +1,5 @@
 """Streaming scoring of files. Memory is bounded by a few columns of one row group, where a vector is one column."""
 
-import os
 import sys
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -13,6 +12,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.encoded_columns import encode_span
@@ -63,7 +63,7 @@ def open_input(model: Model, file: DataFile, *, keep_empty_rows: bool) -> tuple[
 
 
 def create_executor() -> Executor:
-    return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, os.cpu_count() or 1))
+    return ThreadPoolExecutor(min(_MAX_THREAD_COUNT, count_cores()))
 
 
 def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:

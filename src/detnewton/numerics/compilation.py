@@ -8,6 +8,7 @@ from typing import Any
 
 from llvmlite import binding
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.numerics.layout import KERNEL_SIGNATURES
 from detnewton.numerics.parallel import map_in_threads
 
@@ -28,7 +29,7 @@ def create_target_machine() -> Any:
 
 def compile_kernels() -> tuple[list[bytes], bool]:
     """Return an object file for each entry of `KERNEL_SIGNATURES`, and whether they need no symbol of Numba."""
-    process_count = min(len(os.sched_getaffinity(0)), len(KERNEL_SIGNATURES))
+    process_count = min(count_cores(), len(KERNEL_SIGNATURES))
 
     def run_compiler(first_index: int) -> Any:
         indexes = range(first_index, len(KERNEL_SIGNATURES), process_count)

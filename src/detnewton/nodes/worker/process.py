@@ -7,6 +7,7 @@ import random
 from collections.abc import Sequence
 from typing import NoReturn
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import WorkerConfig, parse_byte_count
 from detnewton.data.listing import DataLocation
@@ -38,7 +39,7 @@ def run_worker(
     """Serve under the credential `name` until SIGINT or SIGTERM ends the process. `relay_urls` are its site's."""
     credentials = load_worker_credentials(security, name, shard, worker_name=worker_name, site=site)
     identity = credentials.identity
-    thread_count = config.thread_count or len(os.sched_getaffinity(0))
+    thread_count = config.thread_count or count_cores()
     memory_limit = parse_byte_count(config.memory_limit) if config.memory_limit else find_default_memory_limit()
     # A stable order for each worker spreads a site's workers evenly over its relays.
     ordered_relay_urls = random.Random(identity.name).sample(list(relay_urls), len(relay_urls))

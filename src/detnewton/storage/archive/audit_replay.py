@@ -1,7 +1,6 @@
 """The audit's replay of the round records, in parallel processes when that saves time."""
 
 import multiprocessing
-import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -11,6 +10,7 @@ from pathlib import Path
 import msgspec
 from threadpoolctl import threadpool_limits
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.errors import AuditError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.v1 import replay as v1_replay
@@ -44,7 +44,7 @@ def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) ->
     for finished_count, version in enumerate(versions, start=1):
         replayed_count += replay(version)
         remaining_count = len(versions) - finished_count
-        process_count = min(remaining_count, os.cpu_count() or 1, _MAX_PROCESS_COUNT)
+        process_count = min(remaining_count, count_cores(), _MAX_PROCESS_COUNT)
         remaining_seconds = (time.monotonic() - started_at) / finished_count * remaining_count
         if process_count > 1 and remaining_seconds > _MAX_SERIAL_SECONDS:
             with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
