@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from detnewton.data.loading import SplitReader, SplitSource, read_feature_names, summarize_split
+from detnewton.data.chunks import summarize_split
+from detnewton.data.loading import SplitReader, SplitSource, read_feature_names
 from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.settings import DataSettings

@@ -6,7 +6,8 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from detnewton.data.loading import ChunkSummary, SplitSource
+from detnewton.data.chunks import ChunkSummary
+from detnewton.data.loading import SplitSource
 from detnewton.data.snapshots import DataFile
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
@@ -143,9 +144,11 @@ class SplitCache:
     def has_capacity(self, byte_count: int) -> bool:
         return self.used_byte_count + byte_count <= self.memory_limit
 
-    def reserve_bytes(self, byte_count: int) -> None:
+    def reserve_bytes(self, row_byte_count: int, buffer_byte_count: int) -> None:
+        """Only rows take spare pages, so buffers displace some."""
+        self.used_byte_count += buffer_byte_count
         self.memory.limit_spare_bytes(max(self.memory_limit - self.used_byte_count, 0))
-        self.used_byte_count += byte_count
+        self.used_byte_count += row_byte_count
 
     def release_bytes(self, byte_count: int) -> None:
         with self.condition:

@@ -9,18 +9,14 @@ import os
 import random
 from dataclasses import dataclass
 
-import numpy as np
 import pyarrow as pa
 
 from detnewton.data.snapshots import DataFile
-from detnewton.numerics.tile_memory import TileMemory
+from detnewton.numerics.buffers import allocate_buffer
 
 _ALIGNMENT_BYTES = 4096
 _MIN_FILE_BYTES = 8 * 2**20
 _PROBE_COUNT = 3
-_BUFFER_BYTES = 8 * 2**20
-_BUFFERS = TileMemory()
-"""Buffers of one size pass from read to read. An allocator would keep separate ones for each of Arrow's threads."""
 
 
 @dataclass(frozen=True)
@@ -34,13 +30,15 @@ class _DirectFile(DataFile):
 
 
 class _DirectInput(io.FileIO):
+    def read(self, byte_count: int | None = -1) -> bytes:
+        return bytes(self.read_buffer(byte_count or 0))
+
     def read_buffer(self, byte_count: int) -> pa.Buffer:
         """Arrow prefers this method to `read`. The offset, the length and the memory must all be aligned."""
         position = self.tell()
         skipped_count = position % _ALIGNMENT_BYTES
         aligned_count = -(-(skipped_count + byte_count) // _ALIGNMENT_BYTES) * _ALIGNMENT_BYTES
-        cell_count = max(aligned_count, _BUFFER_BYTES) // 4
-        buffer = _BUFFERS.allocate_tiles((1, 1, cell_count)).ravel().view(np.uint8)[:aligned_count]
+        buffer = allocate_buffer(aligned_count)
         read_count = os.preadv(self.fileno(), [buffer.data], position - skipped_count)
         byte_count = max(min(byte_count, read_count - skipped_count), 0)
         self.seek(position + byte_count)

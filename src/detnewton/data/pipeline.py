@@ -16,8 +16,9 @@ from functools import partial
 import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
+from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.loading import Chunk, ChunkSummary, SplitReader, SplitSource, summarize_split
+from detnewton.data.loading import SplitReader, SplitSource, estimate_parser_bytes
 from detnewton.data.scans import AllocatedSplit, LoadFailure, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
@@ -40,6 +41,8 @@ _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
 _DEFAULT_MEMORY_RATIO = 1.5
+_PARSER_SHARE = 0.25
+"""Of the limit, for all CSV and Arrow files that are being read."""
 
 
 class _LoadCancelledError(Exception):
@@ -52,6 +55,8 @@ class _Load:
 
     cached: CachedSplit
     owner: AllocatedSplit | None
+    parser_byte_count: int
+    """Reserved from its start to its end."""
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
     progress_time: float = field(default_factory=time.monotonic)
@@ -244,7 +249,17 @@ class SplitPipeline:
             load_count = sum(load.owner.priority <= split.priority for load in self._loads.values() if load.owner)
             if load_count >= max(self.thread_count + _SPARE_LOAD_COUNT, min_count):
                 return
-            self._loads[split.cached] = load = _Load(split.cached, split)
+            max_parser_bytes = int(_PARSER_SHARE * self.memory_limit)
+            parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
+            parser_bytes = min(parser_bytes, int(_PARSER_SHARE * self._count_usable_bytes(split)))
+            if (
+                parser_bytes + sum(load.parser_byte_count for load in self._loads.values() if load.owner)
+                > max_parser_bytes
+            ):
+                return
+            self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes)
+            self._cache.evict_to_fit(parser_bytes)
+            self._cache.reserve_bytes(0, parser_bytes)
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
@@ -262,6 +277,7 @@ class SplitPipeline:
             failure = LoadFailure(reader.explain_error(error.with_traceback(None)), reader.measure_size())
         with self._condition:
             del self._loads[cached]
+            self._cache.release_bytes(load.parser_byte_count)
             if load.owner and failure and load.owner.source.age == source.age:
                 load.owner.failure, load.owner.is_finished = failure, False
                 self._leave_scan(load.owner)
@@ -274,7 +290,11 @@ class SplitPipeline:
     def _load_split(self, load: _Load, reader: SplitReader) -> None:
         cached, chunk_count = load.cached, 0
         with self._condition:
-            cached.max_chunk_bytes = cached.max_chunk_bytes or self._choose_chunk_bytes(load.get_owner())
+            # Half of the memory leaves room to load one chunk while another is evaluated.
+            share = (1 - _PARSER_SHARE * bool(load.parser_byte_count)) / 2
+            cached.max_chunk_bytes = cached.max_chunk_bytes or int(share * self._count_usable_bytes(load.get_owner()))
+            if load.parser_byte_count:
+                self._wait_for_memory(load, 0, 0)
         for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
             chunk_count += 1
             with self._condition:
@@ -294,15 +314,15 @@ class SplitPipeline:
                 self._memory_ratio = byte_count / sum(split.source.split.byte_count for split in loaded)
 
     def _load_chunk(self, load: _Load, reader: SplitReader, index: int, chunk: Chunk) -> None:
-        byte_count = chunk.byte_count + chunk.buffer_byte_count
+        row_bytes = chunk.byte_count
         with self._condition:
-            while not self._condition.wait_for(partial(self._evict_to_fit, load, chunk), _DEADLOCK_TIMEOUT_SECONDS):
-                if self._is_deadlocked():
-                    logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
-                    break
-            self._cache.reserve_bytes(byte_count)
-            load.reserved_byte_count, load.progress_time = chunk.byte_count, time.monotonic()
-            thread_count = self._choose_thread_count(load.get_owner(), byte_count)
+            thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
+            # Only two such chunks fit at once, so what this clips is within the process's constant.
+            byte_count = chunk.peak_byte_count + min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes)
+            byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
+            self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
+            self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
+            load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
         result = None
         try:
             report_progress = partial(self._record_progress, load, chunk.row_count)
@@ -315,6 +335,13 @@ class SplitPipeline:
                     self._publish_chunk(load.get_owner(), index, *result)
                     del result
 
+    def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
+        evict_to_fit = partial(self._evict_to_fit, load, row_bytes, buffer_bytes)
+        while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
+            if self._is_deadlocked():
+                logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
+                return
+
     def _choose_thread_count(self, split: AllocatedSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
         loading = [load.owner.source.split.byte_count for load in self._loads.values() if load.owner]
@@ -322,7 +349,8 @@ class SplitPipeline:
         fitting_count = max(self.memory_limit // chunk_byte_count - 1, 1)
         thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
         # A sole load needs a thread that waits for storage while the others decode.
-        return thread_count + (len(loading) == 1 or fitting_count == 1)
+        thread_count += len(loading) == 1 or fitting_count == 1
+        return min(thread_count, max((split.cached.max_chunk_bytes - chunk_byte_count) // THREAD_BUFFER_BYTES, 0) + 2)
 
     def _count_allocated_bytes(self, *, includes_backups: bool = True) -> int:
         return sum(self._count_bytes(s) for s in self._splits.values() if includes_backups or not s.source.is_backup)
@@ -331,23 +359,24 @@ class SplitPipeline:
         load = self._loads.get(split.cached)
         return split.cached.byte_count + (load.reserved_byte_count if load else 0)
 
-    def _choose_chunk_bytes(self, split: AllocatedSplit) -> int:
-        """Half of the memory that the split can rely on leaves room to load one chunk while another is evaluated."""
+    def _count_usable_bytes(self, split: AllocatedSplit) -> int:
         file_byte_count = sum(other.source.split.byte_count for other in self._splits.values())
         is_streamed_backup = split.source.is_backup and file_byte_count > self.estimate_capacity()
-        return (self._reserve_byte_count if is_streamed_backup else self._row_capacity) // 2
+        return self._reserve_byte_count if is_streamed_backup else self._row_capacity
 
-    def _evict_to_fit(self, load: _Load, chunk: Chunk) -> bool:
-        """Return whether the chunk can be loaded now. Raise `_LoadCancelledError` if waiting will not help."""
+    def _evict_to_fit(self, load: _Load, row_bytes: int, buffer_bytes: int) -> bool:
+        """Return whether a chunk can be loaded now. Raise `_LoadCancelledError` if waiting will not help."""
         split, splits = load.get_owner(), self._splits.values()
         is_backup = split.source.is_backup
-        excess: float = self._count_allocated_bytes(includes_backups=is_backup) + chunk.byte_count - self._row_capacity
+        parser_bytes = sum(other.parser_byte_count for other in self._loads.values())
+        capacity = min(self._row_capacity, self.memory_limit - buffer_bytes - parser_bytes)
+        excess: float = self._count_allocated_bytes(includes_backups=is_backup) + row_bytes - capacity
         if excess > 0 and not split.scan:
             for other in splits:
                 other.is_deferred |= other.priority >= split.priority
             raise _LoadCancelledError
         if is_backup and excess > 0:
-            self._check_streamable(split, chunk)
+            self._check_streamable(split, row_bytes)
             # Two backups that each hold half of the reserve would wait for each other.
             running = [other for other in splits if other.source.is_backup and other.scan and self._count_bytes(other)]
             if split not in running and not all(other.is_finished for other in running):
@@ -360,13 +389,13 @@ class SplitPipeline:
             if excess > 0:
                 return False
             backups = (other for other in reversed(splits) if other.source.is_backup)
-            _evict_chunks(backups, self._count_allocated_bytes() + chunk.byte_count - self._row_capacity)
-        return self._cache.evict_to_fit(chunk.byte_count + chunk.buffer_byte_count)
+            _evict_chunks(backups, self._count_allocated_bytes() + row_bytes - capacity)
+        return self._cache.evict_to_fit(row_bytes + buffer_bytes)
 
-    def _check_streamable(self, split: AllocatedSplit, chunk: Chunk) -> None:
+    def _check_streamable(self, split: AllocatedSplit, row_bytes: int) -> None:
         """Start a backup again with smaller chunks if two of them do not fit in the reserve."""
         _evict_chunks([split], math.inf)
-        if min(chunk.byte_count, split.cached.max_chunk_bytes) <= self._reserve_byte_count // 2:
+        if min(row_bytes, split.cached.max_chunk_bytes) <= self._reserve_byte_count // 2:
             return
         if split.taken_chunks:
             raise DataUnavailableError(f"file {split.cached.path}: memory_limit leaves no room for its backup")

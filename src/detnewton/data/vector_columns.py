@@ -4,11 +4,16 @@ import threading
 from collections.abc import Iterator
 from dataclasses import replace
 
+import numpy as np
 import pyarrow as pa
 
 from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.errors import InputError
 from detnewton.vectors import InvalidVectorError, VectorColumn
+
+_MIN_BATCH_ROW_COUNT = 2048
+_BATCH_CELL_COUNT = 2**20
+"""Arrow takes about 25 bytes for each element while it decodes a batch."""
 
 
 def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
@@ -25,7 +30,8 @@ def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         stored_names = dict.fromkeys(elements[name][0] if name in elements else name for name in names)
         for span in table.read_spans(list(stored_names)):
-            yield replace(span, read_columns=_ElementReader(span, elements, lengths).read_columns)
+            reader = _ElementReader(span, elements, lengths)
+            yield replace(span, read_columns=reader.read_columns, retain_rows=reader.retain_rows)
 
     schema = pa.schema(fields, table.schema.metadata)
     return replace(table, schema=schema, read_spans=read_spans, vector_types=vector_types)
@@ -39,24 +45,48 @@ class _ElementReader:
         self._elements = elements
         self._lengths = lengths
         self._locks = {name: threading.Lock() for name in lengths}
-        self._vectors: dict[str, VectorColumn] = {}
+        self.retain_rows(range(span.first_row, span.first_row + span.row_count))
+
+    def retain_rows(self, rows: range) -> None:
+        self._rows = rows
+        self._vectors: dict[str, tuple[int, list[VectorColumn]]] = {}
+        """The number of skipped rows, and the batches that follow them."""
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored_columns = self._span.read_columns([name for name in names if name not in self._elements])
         for name in names:
             if name in self._elements:
                 vector_name, index = self._elements[name]
-                yield self._get_vectors(vector_name)[index]
+                yield self._get_element(vector_name, index)
             else:
                 yield next(stored_columns)
 
-    def _get_vectors(self, name: str) -> VectorColumn:
+    def _get_element(self, name: str, index: int) -> pa.ChunkedArray:
         with self._locks[name]:
             if name not in self._vectors:
-                (column,) = self._span.read_columns([name])
-                try:
-                    self._vectors[name] = VectorColumn(column, self._lengths[name])
-                except InvalidVectorError as error:
-                    row = self._span.first_row + error.row_index + 1
-                    raise InputError(f"column {name!r}, row {row}: {error}") from None
-            return self._vectors[name]
+                self._vectors[name] = self._decode_vectors(name)
+        skipped_count, batches = self._vectors[name]
+        chunks = [chunk for batch in batches for chunk in batch[index].chunks]
+        if skipped_count:  # The caller slices these rows off, so their pages are never touched.
+            padding = pa.py_buffer(np.empty(skipped_count))
+            chunks.insert(0, pa.Array.from_buffers(chunks[0].type, skipped_count, [None, padding]))
+        return pa.chunked_array(chunks)
+
+    def _decode_vectors(self, name: str) -> tuple[int, list[VectorColumn]]:
+        span, length = self._span, self._lengths[name]
+        if span.pages:
+            arrays = span.pages.read_batches(name, max(_BATCH_CELL_COUNT // length, _MIN_BATCH_ROW_COUNT))
+        else:
+            arrays = next(span.read_columns([name])).iterchunks()
+        first_row, skipped_count, batches = span.first_row, 0, []
+        for array in arrays:
+            try:
+                if first_row + len(array) <= self._rows.start:
+                    skipped_count += len(array)
+                elif len(array):
+                    batches.append(VectorColumn(pa.chunked_array([array]), length))
+            except InvalidVectorError as error:
+                raise InputError(f"column {name!r}, row {first_row + error.row_index + 1}: {error}") from None
+            if (first_row := first_row + len(array)) >= self._rows.stop:
+                return skipped_count, batches
+        raise ValueError(f"column {name!r} ends at row {first_row}, before the row count that the footer states")

@@ -16,11 +16,13 @@ MAX_MARGIN = 600.0
 """Beyond this, `exp(-abs(margin))` counts as 0."""
 
 KERNEL_SIGNATURES = (
-    ("store_columns", "lldllddffdd"),
-    ("store_columns", "lldllddffdf"),
+    ("store_columns", "llllddffdd"),
+    ("store_columns", "llllddffdf"),
+    ("decode_chunks", "lBl"),
     ("accumulate_gradients", "ffBdddddf"),
     ("accumulate_hessian", "fldddffddd"),
     ("gather_rows", "fldddd"),
+    ("read_footer", "Blllll"),
 )
 """Each kernel's name, and the NumPy type code of each of its arguments. The slowest to compile come first."""
 

@@ -33,6 +33,7 @@ _SOURCE_MODULES = (
     "layout",
     "matrix_intrinsics",
     "native",
+    *(f"parquet/{name}" for name in ("checksum", "fields", "memory_access", "pages", "snappy", "thrift")),
     "store_kernel",
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
@@ -86,7 +87,7 @@ def _get_cache_path(target: str) -> Path:
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
     digest = hashlib.sha256(repr((target, version("numba"), version("llvmlite"), options)).encode())
     for name in _SOURCE_MODULES:
-        digest.update(Path(__file__).with_stem(name).read_bytes())
+        digest.update((Path(__file__).parent / f"{name}.py").read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
     return Path(directory, "detnewton", f"kernels-{digest.hexdigest()[:32]}.bin")
 

@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.layout import (
     CACHE_LINE_BYTES,
     COLUMN_GROUP_SIZE,
@@ -21,10 +22,6 @@ from detnewton.numerics.tile_memory import TileMemory
 _TILE_BYTES = 250 * 1024
 _MAX_TILE_ROW_COUNT = 256
 _SHIFT_SAMPLE_SIZE = 31
-_LARGE_BLOCK_CELL_COUNT = 2**22
-_SMALL_DEVIATION = 16.0
-"""A large block drops the rounding errors of columns with no more than this root mean square deviation. Their squares
-are about 1e-13 or less, which any practical `l2` dominates."""
 
 
 class InvalidValueError(ValueError):
@@ -118,8 +115,7 @@ class RowBlockBuilder:
         self._click_rows = np.flatnonzero(labels)
         weights = self._block.weights
         self._column_weights = weights[:1] if weights[: len(labels)].min() == weights.max() > 0 else weights
-        is_large = tiles.size > _LARGE_BLOCK_CELL_COUNT
-        self._error_threshold = _SMALL_DEVIATION**2 * self._weight_sum if is_large else -1.0
+        self._memory = memory
         self._errors: dict[int, np.ndarray] = {}
         self._statistics = np.zeros((feature_count, len(Statistic)))
 
@@ -130,20 +126,29 @@ class RowBlockBuilder:
             if values.shape != (block.row_count,) or values.dtype.char not in "fd" or not values.flags.c_contiguous:
                 raise ValueError(f"column {column} has shape {values.shape}, expected {block.row_count} floats")
             sources.append((values.ctypes.data, values.itemsize, column))
-        errors = np.empty((len(columns), len(block.weights)), np.float32)
+        if self.store_addresses(np.array(sources)):
+            raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
+
+    def store_addresses(self, sources: np.ndarray) -> list[int]:
+        """Each row of `sources` has the address of a column's floats, their item size, and the column.
+
+        Return the columns that have a value out of range. They must be stored again.
+        """
+        block, columns = self._block, sources[:, 2]
+        errors = _allocate_errors(len(sources), len(block.weights))
         bounds, scratch = np.array([block.first_row, block.row_count]), np.empty(_MAX_TILE_ROW_COUNT)
         rows = self._sample_rows, self._click_rows, self._column_weights
-        outputs = block.tiles, errors, self._statistics
-        arguments = np.array(sources), bounds, self._error_threshold, *rows, scratch, *outputs
-        for prototype in {values.itemsize: values for values in arrays}.values():
-            call_kernel("store_columns", *arguments, prototype)
+        for item_size in set(sources[:, 1].tolist()):
+            outputs = block.tiles, errors, self._statistics
+            call_kernel("store_columns", sources, bounds, *rows, scratch, *outputs, np.empty(0, f"f{item_size}"))
         statistics = self._statistics[columns]
-        if not statistics[:, Statistic.MAGNITUDE].max() <= MAX_MAGNITUDE:
-            raise InvalidValueError(f"a value in columns {columns} is not finite or exceeds {MAX_MAGNITUDE}")
-        if len(inexact := np.flatnonzero(statistics[:, Statistic.ERROR_COUNT])):
-            errors = errors[inexact]
+        is_valid = statistics[:, Statistic.MAGNITUDE] <= MAX_MAGNITUDE
+        if len(inexact := np.flatnonzero(statistics[:, Statistic.ERROR_COUNT] * is_valid)):
+            if len(inexact) < len(errors):
+                errors = errors.take(inexact, 0, _allocate_errors(len(inexact), len(block.weights)), "clip")
             errors[:, block.row_count :] = 0
-            self._errors.update(zip((columns[index] for index in inexact.tolist()), errors, strict=True))
+            self._errors.update(zip(columns[inexact].tolist(), errors, strict=True))
+        return list(map(int, columns[~is_valid]))
 
     def finish_block(self) -> RowBlock:
         """Zero the padding and return the complete block. Call it once, after every column is stored."""
@@ -151,7 +156,9 @@ class RowBlockBuilder:
         tile_count, _, tile_row_count = self._block.tiles.shape
         self._block.tiles[:, len(self._block.shifts) :] = 0
         column_count = round_up(len(columns), COLUMN_GROUP_SIZE)
-        error_tiles = allocate_aligned((tile_count, column_count, tile_row_count), np.float32)
+        shape = tile_count, column_count, tile_row_count
+        error_tiles = self._memory.allocate_tiles(shape) if columns else np.empty(shape, np.float32)
+        error_tiles[:, len(columns) :] = 0
         for index, column in enumerate(columns):
             error_tiles[:, index] = self._errors.pop(column).reshape(tile_count, tile_row_count)
         shifts, units = self._statistics.T[[Statistic.SHIFT, Statistic.UNIT]]
@@ -208,6 +215,10 @@ def allocate_aligned(shape: tuple[int, ...], dtype: type) -> np.ndarray:
     memory = np.zeros(byte_count + CACHE_LINE_BYTES, np.uint8)
     start = -memory.ctypes.data % CACHE_LINE_BYTES
     return memory[start : start + byte_count].view(dtype).reshape(shape)
+
+
+def _allocate_errors(column_count: int, row_count: int) -> np.ndarray:
+    return allocate_buffer(4 * column_count * row_count).view(np.float32).reshape(column_count, row_count)
 
 
 def _pad_rows(values: np.ndarray, padded_count: int, dtype: type) -> np.ndarray:

@@ -15,7 +15,6 @@ _FLOAT32_MAX_INTEGER = 2.0**24
 def store_columns(
     sources: np.ndarray,
     bounds: np.ndarray,
-    error_threshold: float,
     sample_rows: np.ndarray,
     click_rows: np.ndarray,
     weights: np.ndarray,
@@ -30,7 +29,7 @@ def store_columns(
     Each row of `sources` has the address of the values, their item size, and the column; only those of `prototype`'s
     type are stored. `bounds` has the index of the first row in its file, and the row count. `weights` has one entry if
     all are equal and positive.
-    `errors[k]` receives the rounding errors of source `k` if its weighted sum of squares exceeds `error_threshold`.
+    `errors[k]` receives the rounding errors of source `k`, unless it cannot have any.
     `scratch` is at least as long as `sample_rows` and as a column of a tile.
     """
     for k in range(len(sources)):
@@ -38,7 +37,7 @@ def store_columns(
         rows, outputs = (sample_rows, click_rows, weights, scratch), (errors[k], statistics[column])
         if sources[k, 1] == prototype.itemsize:
             values = carray(address, bounds[1], prototype.dtype)
-            _store_column(values, bounds[0], error_threshold, rows, tiles, column, outputs)
+            _store_column(values, bounds[0], rows, tiles, column, outputs)
     fence_stores()
 
 
@@ -46,7 +45,6 @@ def store_columns(
 def _store_column(
     values: np.ndarray,
     first_row: int,
-    error_threshold: float,
     rows: tuple[np.ndarray, ...],
     tiles: np.ndarray,
     column: int,
@@ -79,13 +77,13 @@ def _store_column(
     _write_tiles(
         values, shift, 1 / unit, carray(cast_address(scratch.ctypes.data), tiles.shape[2], np.float32), tiles, column
     )
-    if (values.itemsize > 4 or shift != 0) and statistics[Statistic.SQUARE_TOTAL.value] > error_threshold:
-        error_count = 0
+    error_count = 0
+    if values.itemsize > 4 or shift != 0:
         for i in range(len(values)):
             exact = (values[i] - shift) * (1 / unit)
             errors[i] = exact - np.float32(exact)
             error_count += errors[i] != 0
-        statistics[Statistic.ERROR_COUNT.value] = error_count
+    statistics[Statistic.ERROR_COUNT.value] = error_count
 
 
 @compile_kernel()

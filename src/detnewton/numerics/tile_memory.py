@@ -1,4 +1,4 @@
-"""Memory for tiles and read buffers that passes from evicted rows to new ones.
+"""Memory for tiles that passes from evicted rows to new ones.
 
 A page fault on new memory costs more than decoding the page's cells, above all in a virtual machine that returns free
 pages to its host. See journal/loading.md.
@@ -16,9 +16,11 @@ import numpy as np
 
 _HUGE_PAGE_BYTES = 2 * 2**20
 _MIN_ROUNDED_BYTES = 16 * _HUGE_PAGE_BYTES
+_CHOICE_FACTOR = 4
+"""This many times the requested bytes are made spare, so that a mapping of about the right size is among them."""
 
 
-def _create_mapping(byte_count: int) -> mmap.mmap:
+def create_mapping(byte_count: int) -> mmap.mmap:
     mapping = mmap.mmap(-1, byte_count, mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):  # A kernel without huge pages refuses the advice.
         mapping.madvise(mmap.MADV_HUGEPAGE)
@@ -48,15 +50,16 @@ class TileMemory:
         byte_count = math.ceil(4 * cell_count / unit) * unit
         with self.lock:
             self._collect_mappings()
-            while self._spare_byte_count < byte_count and self._free_tiles():
+            while self._spare_byte_count < _CHOICE_FACTOR * byte_count and self._free_tiles():
                 self._collect_mappings()
             if self._spare:
-                mapping = self._spare.popleft()
+                mapping = min(self._spare, key=lambda mapping: abs(len(mapping) - byte_count))
+                self._spare.remove(mapping)
                 self._spare_byte_count -= len(mapping)
                 self._release_bytes(byte_count - len(mapping))
                 mapping.resize(byte_count)
             else:
-                mapping = _create_mapping(byte_count)
+                mapping = create_mapping(byte_count)
         cells = np.frombuffer(mapping, np.float32, cell_count)
         weakref.finalize(cells.base, self._returned.append, mapping)
         return cells.reshape(shape)
@@ -67,7 +70,7 @@ class TileMemory:
             self._collect_mappings()
             if self._spare_byte_count + _MIN_ROUNDED_BYTES > max_byte_count:
                 return False
-        mapping = _create_mapping(_MIN_ROUNDED_BYTES)
+        mapping = create_mapping(_MIN_ROUNDED_BYTES)
         np.frombuffer(mapping, np.uint8)[:: mmap.PAGESIZE] = 0
         self._returned.append(mapping)
         return True

@@ -1,0 +1,224 @@
+"""Loading of one chunk: consecutive rows of a split, from one file or from several small ones.
+
+The labels, weights and offsets are read first. Then threads decode ranges of columns and store each column straight
+into the tiles, so no file is ever in memory as a whole. The page decoder takes the Parquet columns that it can. Arrow
+reads all others, and is the only source of error messages.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import xxhash
+
+from detnewton.data import cells
+from detnewton.data.errors import translate_read_errors
+from detnewton.data.roles import RoleReader
+from detnewton.data.table_file import RowSpan
+from detnewton.formats.splits import SplitSummary
+from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.parquet.fields import SCRATCH_BYTES, STACK_SHAPE, Job
+from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, hash_values
+from detnewton.numerics.sampling import sample_rows
+from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.tile_memory import TileMemory
+
+_TASK_BYTES = 15 * 2**20
+"""Of loaded rows. A thread reads about as much of the file at once."""
+_BATCH_CELL_COUNT = 2**19
+THREAD_BUFFER_BYTES = 32 * 2**20
+"""What a decoding thread holds: a task's column chunks, a page, a dictionary, and a batch with its rounding errors."""
+
+
+@dataclass(frozen=True)
+class ColumnPlan:
+    """How the files of one schema provide the features."""
+
+    feature_names: tuple[str, ...]
+    input_names: list[str]
+    indexes: dict[str, int]
+    """The index of each feature that the file has, in file order."""
+    absent_indexes: list[int]
+    flat_names: list[str | None]
+    """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
+    item_sizes: np.ndarray
+    """For each feature, the bytes of the float that holds it exactly."""
+    row_byte_count: int
+    """About what a loaded row takes, if every column that may have rounding errors does."""
+    buffer_row_byte_count: int
+    """What a row takes in addition until its chunk is loaded."""
+    mismatch: str | None
+    """How the file's own features differ from the requested ones."""
+
+
+@dataclass(frozen=True)
+class Segment:
+    """The rows of a chunk that come from one file."""
+
+    span: RowSpan
+    context: str
+    plan: ColumnPlan
+    roles: RoleReader
+    holdout_fraction: float
+    holdout_seed: int
+
+    @property
+    def rows(self) -> range:
+        return range(self.span.first_row, self.span.first_row + self.span.row_count)
+
+    @property
+    def peak_byte_count(self) -> int:
+        return self.span.row_count * (self.plan.row_byte_count + self.plan.buffer_row_byte_count)
+
+    def read_roles(self) -> tuple[np.ndarray, ...]:
+        """Return the labels, the weights, the offsets, and which rows are held out."""
+        with translate_read_errors(self.context):
+            roles = self.roles.read_columns(self.span)
+            return *roles, sample_rows(self.rows.start, len(self.rows), self.holdout_fraction, self.holdout_seed)
+
+    def read_features(self, columns: Iterable[int], is_checked: bool = False) -> Iterator[np.ndarray]:
+        names = [self.plan.feature_names[column] for column in columns]
+        with translate_read_errors(self.context):
+            arrays = cells.read_values(self.span, [name for name in names if name in self.plan.indexes])
+            for name in names:
+                values = next(arrays) if name in self.plan.indexes else np.zeros(self.span.row_count, np.float32)
+                if is_checked:
+                    cells.check_finite(values, name, self.span)
+                yield values
+
+
+@dataclass(frozen=True)
+class Chunk:
+    first_row: int
+    segments: list[Segment]
+
+    @property
+    def row_count(self) -> int:
+        return sum(segment.span.row_count for segment in self.segments)
+
+    @property
+    def byte_count(self) -> int:
+        return sum(segment.span.row_count * segment.plan.row_byte_count for segment in self.segments)
+
+    @property
+    def peak_byte_count(self) -> int:
+        """While it is loaded, without `THREAD_BUFFER_BYTES` for each thread."""
+        return sum(segment.peak_byte_count for segment in self.segments)
+
+
+@dataclass(frozen=True)
+class ChunkSummary:
+    """What remains of a chunk after its eviction."""
+
+    column_hashes: bytes
+    byte_count: int
+    row_count: int
+    training_row_count: int
+    held_out_weight_sum: float
+    training_weight_sum: float
+    squared_weight_sum: float
+    click_weight_sum: float
+
+
+def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
+    hashes = np.sum([np.frombuffer(chunk.column_hashes, np.uint64) for chunk in chunks], axis=0, dtype=np.uint64)
+    training_weight_sum = math.fsum(chunk.training_weight_sum for chunk in chunks)
+    return SplitSummary(
+        content_hash=xxhash.xxh3_64_hexdigest(hashes.tobytes()),
+        row_count=sum(chunk.row_count for chunk in chunks),
+        weight_sum=training_weight_sum + math.fsum(chunk.held_out_weight_sum for chunk in chunks),
+        training_row_count=sum(chunk.training_row_count for chunk in chunks),
+        training_weight_sum=training_weight_sum,
+        squared_weight_sum=math.fsum(chunk.squared_weight_sum for chunk in chunks),
+        click_weight_sum=math.fsum(chunk.click_weight_sum for chunk in chunks),
+    )
+
+
+class ChunkLoader:
+    def __init__(self, chunk: Chunk, roles: Iterable[tuple[np.ndarray, ...]], memory: TileMemory) -> None:
+        """`roles` has the result of `read_roles` for each segment."""
+        self._segments, self._plan, self._row_count = chunk.segments, chunk.segments[0].plan, chunk.row_count
+        labels, weights, offsets, is_held_out = map(np.concatenate, zip(*roles, strict=True))
+        self._role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
+        feature_count = len(self._plan.feature_names)
+        self._builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
+        self._batch_size = max(_BATCH_CELL_COUNT // self._row_count, 1)
+        self._jobs, self._job_bounds = self._plan_jobs()
+
+    def load_rows(self, thread_count: int, report_progress: Callable[[float], None]) -> tuple[SplitRows, ChunkSummary]:
+        columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes])
+        task_count = math.ceil(self._row_count * self._plan.row_byte_count / _TASK_BYTES)
+        task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns))
+        is_decodable = self._jobs[:, :, Job.IS_DECODED].all(axis=0)
+
+        def store_columns(task: np.ndarray) -> None:
+            stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()
+            if remaining := [column for column in task.tolist() if column not in stored]:
+                self._store_from_arrow(remaining)
+            report_progress(len(task) / len(columns))
+
+        for segment in self._segments:
+            segment.span.retain_rows(segment.rows)
+        list(map_in_threads(store_columns, np.array_split(columns, task_count), min(thread_count, task_count)))
+        for segment in self._segments:
+            segment.span.retain_rows(range(0))
+        rows = SplitRows([self._builder], len(columns))
+        return rows, ChunkSummary(
+            column_hashes=self._builder.get_column_hashes().tobytes() + self._role_hashes.tobytes(),
+            byte_count=rows.byte_count,
+            row_count=rows.row_count,
+            training_row_count=rows.training_row_count,
+            held_out_weight_sum=rows.held_out_weight_sum,
+            training_weight_sum=rows.moments.weight_sum,
+            squared_weight_sum=rows.squared_weight_sum,
+            click_weight_sum=rows.moments.click_weight_sum,
+        )
+
+    def _plan_jobs(self) -> tuple[np.ndarray, list[int]]:
+        """Return the jobs by row group and by feature, with targets relative to a column, and each segment's first."""
+        parts = []
+        for segment in self._segments:
+            if segment.span.pages is None:
+                return np.zeros((1, len(self._plan.feature_names), len(Job)), np.int64), []
+            with translate_read_errors(segment.context):
+                parts.append(segment.span.pages.plan_jobs(segment.plan.flat_names, segment.rows))
+        jobs = np.concatenate(parts)
+        row_counts = jobs[:, :1, Job.STOP_ROW] - jobs[:, :1, Job.START_ROW]
+        jobs[:, :, Job.ITEM_SIZE] = item_sizes = np.max([segment.plan.item_sizes for segment in self._segments], axis=0)
+        jobs[:, :, Job.TARGET_ADDRESS] = (row_counts.cumsum(axis=0) - row_counts) * item_sizes
+        return jobs, [0, *itertools.accumulate(map(len, parts))]
+
+    def _store_from_pages(self, columns: np.ndarray) -> set[int]:
+        """Return the columns that were decoded and are valid."""
+        jobs, buffers, stored = self._jobs[:, columns], [], set()
+        for segment, (start, stop) in zip(self._segments, itertools.pairwise(self._job_bounds), strict=True):
+            assert segment.span.pages is not None
+            with translate_read_errors(segment.context):
+                buffers += segment.span.pages.read_chunks(jobs[start:stop])
+        scratch, values = allocate_buffer(SCRATCH_BYTES), allocate_buffer(8 * self._row_count * self._batch_size)
+        addresses = values.ctypes.data + np.arange(len(columns)) % self._batch_size * 8 * self._row_count
+        jobs[:, :, Job.TARGET_ADDRESS] += addresses
+        sources = np.column_stack([addresses, jobs[0, :, Job.ITEM_SIZE], columns])
+        jobs, stack = jobs.transpose(1, 0, 2).copy(), np.empty(STACK_SHAPE, np.int64)
+        for start in range(0, len(columns), self._batch_size):
+            batch = slice(start, start + self._batch_size)
+            call_kernel("decode_chunks", jobs[batch].reshape(-1, len(Job)), scratch, stack)
+            if len(decoded := sources[batch][jobs[batch, :, Job.IS_DECODED].all(axis=1)]):
+                stored |= set(decoded[:, 2].tolist()).difference(self._builder.store_addresses(decoded))
+        return stored
+
+    def _store_from_arrow(self, columns: list[int]) -> None:
+        parts = [segment.read_features(columns) for segment in self._segments]
+        arrays = parts[0] if len(parts) == 1 else map(np.concatenate, zip(*map(list, parts), strict=True))
+        for start in range(0, len(columns), self._batch_size):
+            batch = columns[start : start + self._batch_size]
+            try:
+                self._builder.store_columns(batch, list(itertools.islice(arrays, len(batch))))
+            except InvalidValueError:
+                for segment in self._segments:
+                    list(segment.read_features(batch, is_checked=True))
+                raise

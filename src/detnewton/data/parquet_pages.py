@@ -1,0 +1,138 @@
+"""Reads the column chunks of a Parquet file for the page decoder in `numerics.parquet`."""
+
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.data.snapshots import DataFile
+from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
+
+_SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
+"""Thrift field ids: `type`, `repetition_type` and `num_children`."""
+_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(4,), (5,), (7,), (9,), (11,), (12, 3)]
+"""`codec`, `num_values`, `total_compressed_size`, `data_page_offset`, `dictionary_page_offset` and `null_count`."""
+_OPTIONAL = 1
+_TRAILER_BYTES = 8
+_MAX_GAP_BYTES = 2**16
+"""Reading such a gap costs less than another read."""
+_STREAM_BUFFER_BYTES = 4 * 2**20
+
+
+@dataclass
+class ParquetLayout:
+    file: DataFile
+    tail: bytes
+    """The file's last bytes, if they were fetched."""
+    metadata: pq.FileMetaData
+    leaf_indexes: dict[str, list[int]]
+    count_bytes: Callable[[int], object]
+    _jobs: np.ndarray | None = None
+
+    def get_jobs(self) -> np.ndarray:
+        """Return a `Job` for each row group and leaf column, with a file offset as its source.
+
+        `IS_DECODED` is 0 if the footer already shows that the kernel would refuse it.
+        """
+        if self._jobs is None:
+            self._jobs = self._build_jobs()
+        return self._jobs
+
+    def _build_jobs(self) -> np.ndarray:
+        """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
+        footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
+        with pa.BufferReader(self.tail) if self.tail else self.file.open_input() as source:
+            footer = np.frombuffer(source.read_at(footer_bytes, source.size() - footer_bytes), np.uint8)
+        shape = metadata.num_row_groups, metadata.num_columns
+        jobs = np.zeros((*shape, len(Job)), np.int64)
+        elements = _read_records(footer, _SCHEMA_ELEMENT, _SCHEMA_FIELDS, 1 + 8 * metadata.num_columns)
+        types, repetitions, _ = elements[(elements[:, 0] != ABSENT) & (elements[:, 2] <= 0)].T
+        chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
+        if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
+            return jobs
+        codecs, row_counts, sizes, data_offsets, dictionary_offsets, null_counts = chunks.T.reshape(-1, *shape)
+        starts = np.where(dictionary_offsets > 0, np.minimum(dictionary_offsets, data_offsets), data_offsets)
+        fields = jobs.transpose(2, 0, 1)
+        fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
+        fields[Job.PHYSICAL_TYPE], fields[Job.IS_OPTIONAL] = types, repetitions == _OPTIONAL
+        is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (null_counts <= 0)
+        fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
+        return jobs
+
+
+@dataclass(frozen=True)
+class SpanPages:
+    """Consecutive row groups, which start at row `first_row` of their file."""
+
+    layout: ParquetLayout
+    row_groups: list[int]
+    first_row: int
+    open_input: Callable[[], pa.NativeFile]
+
+    def plan_jobs(self, names: Sequence[str | None], rows: range) -> np.ndarray:
+        """Return the jobs that decode `rows`, by row group and by name. The name None has `IS_DECODED` 0."""
+        leaves = np.array([-1 if name is None else self.layout.leaf_indexes.get(name, [-1])[0] for name in names])
+        row_counts = np.array([[self.layout.metadata.row_group(index).num_rows] for index in self.row_groups])
+        first_rows = self.first_row + row_counts.cumsum(axis=0) - row_counts
+        jobs = self.layout.get_jobs()[self.row_groups][:, leaves]
+        jobs[:, :, Job.IS_DECODED] &= (
+            (leaves >= 0) & (jobs[:, :, Job.ROW_COUNT] == row_counts) & (row_counts.min() >= 0)
+        )
+        jobs[:, :, Job.START_ROW] = np.maximum(rows.start - first_rows, 0)
+        jobs[:, :, Job.STOP_ROW] = np.minimum(rows.stop - first_rows, row_counts)
+        return np.asarray(jobs[jobs[:, 0, Job.START_ROW] < jobs[:, 0, Job.STOP_ROW]])
+
+    def read_chunks(self, jobs: np.ndarray) -> list[pa.Buffer]:
+        """Replace the file offsets in `jobs` by addresses, which are valid as long as the returned buffers."""
+        offsets = jobs[:, :, Job.SOURCE_ADDRESS]
+        order = offsets.argsort(axis=None)
+        starts = offsets.ravel()[order]
+        stops = np.maximum.accumulate(starts + jobs[:, :, Job.BYTE_COUNT].ravel()[order])
+        # A remote file merges its requests itself, and frees a response once each of its chunks has been read.
+        is_merged = (
+            starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], _MAX_GAP_BYTES)
+        ) & self.layout.file.is_local
+        bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
+        starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
+        with self.open_input() as source:
+            buffers = list(map(self._read_range, itertools.repeat(source), starts.tolist(), stops.tolist()))
+        self.layout.count_bytes(sum(map(len, buffers)))
+        offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
+        return buffers
+
+    def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
+        """Yield a column in batches of `row_count` rows, without holding its whole chunk."""
+        metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
+        with self.open_input() as source:
+            reader = pq.ParquetReader()
+            reader.open(source, metadata=metadata, buffer_size=_STREAM_BUFFER_BYTES, page_checksum_verification=True)
+            byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
+            row_byte_count = byte_count / sum(metadata.row_group(index).num_rows for index in self.row_groups)
+            for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
+                self.layout.count_bytes(round(row_byte_count * len(batch)))
+                yield batch.column(name)
+
+    def _read_range(self, source: pa.NativeFile, start: int, stop: int) -> pa.Buffer:
+        source.seek(start)
+        if isinstance(source, pa.OSFile):
+            content = allocate_buffer(stop - start)
+            buffer = pa.py_buffer(content[: source.readinto(content)])
+        else:
+            buffer = source.read_buffer(stop - start)
+        if len(buffer) != stop - start:
+            raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")
+        return buffer
+
+
+def _read_records(
+    footer: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
+) -> np.ndarray:
+    paths = np.array([encode_path(*record, *field) for field in fields])
+    records, count = np.empty((max_count, len(fields)), np.int64), np.empty(1, np.int64)
+    call_kernel("read_footer", footer, encode_path(*record), paths, np.empty(STACK_SHAPE, np.int64), records, count)
+    return records[: max(count[0], 0)]
