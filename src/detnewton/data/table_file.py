@@ -7,6 +7,8 @@ from functools import cached_property
 
 import pyarrow as pa
 
+from detnewton.data.parquet_pages import SpanPages
+
 
 @dataclass(frozen=True)
 class RowSpan:
@@ -16,6 +18,10 @@ class RowSpan:
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
     has_decimal_comma: bool = False
+    pages: SpanPages | None = None
+    """Of a Parquet file."""
+    retain_rows: Callable[[range], object] = len
+    """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
 
 
 @dataclass(frozen=True)

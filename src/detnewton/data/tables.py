@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from detnewton.data.csv_header import open_text, read_header
 from detnewton.data.csv_rows import read_batches
 from detnewton.data.names import FileFormat
+from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.data.vector_columns import expand_vectors
@@ -140,6 +141,7 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
         leaf_indexes.setdefault(column_path[0], []).append(index)
+    layout = ParquetLayout(file, b"", metadata, leaf_indexes, count_bytes)
 
     def read_columns(row_groups: list[int], row_count: int, names: list[str]) -> Iterator[pa.ChunkedArray]:
         step = max(1, read_cell_count // row_count)
@@ -162,7 +164,8 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
             row_groups.append(index)
             row_count += metadata.row_group(index).num_rows
             if row_count >= _SPAN_ROW_COUNT or (row_count > 0 and index == metadata.num_row_groups - 1):
-                yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count))
+                pages = SpanPages(layout, row_groups, first_row, file.open_input)
+                yield RowSpan(first_row, row_count, partial(read_columns, row_groups, row_count), pages=pages)
                 first_row, row_count, row_groups = first_row + row_count, 0, []
 
     return TableFile(file.path, footer.schema_arrow, read_spans)
