@@ -9,10 +9,10 @@ from collections.abc import Iterator, Sequence
 from typing import Protocol
 from weakref import WeakValueDictionary
 
-import numpy as np
 import pyarrow as pa
 
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.numerics.buffers import allocate_buffer
 
 ByteRange = tuple[int, int]
 """The offset of the first byte, and the offset after the last."""
@@ -38,7 +38,7 @@ class _Download:
 
     def __init__(self, file: RemoteFile, start: int, stop: int) -> None:
         self._start = self._position = start
-        self._buffer = np.empty(stop - start, np.uint8).data  # NumPy asks for huge pages, which halves the CPU time.
+        self._buffer = allocate_buffer(stop - start).data
         self._condition = threading.Condition()
         self.failure: str | None = None
         threading.Thread(target=self._receive_blocks, args=(file, start, stop), daemon=True).start()

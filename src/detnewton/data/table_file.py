@@ -10,6 +10,7 @@ import pyarrow as pa
 
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
+from detnewton.data.parquet_pages import SpanPages
 
 
 @dataclass(frozen=True)
@@ -22,6 +23,10 @@ class RowSpan:
     has_decimal_comma: bool = False
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
+    pages: SpanPages | None = None
+    """Of a Parquet file."""
+    retain_rows: Callable[[range], object] = len
+    """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
 
 
 @dataclass(frozen=True)
