@@ -281,7 +281,7 @@ class SplitPipeline:
         fitting_count = max(
             int((self.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
         )
-        useful_count = min(local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
+        useful_count = min(2 * local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
         return min(fitting_count, max(useful_count, local_count))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:

@@ -34,7 +34,8 @@ _RETRY_CONFIG: "RetryConfig" = {
 }
 _CREDENTIAL_LIFETIME = timedelta(minutes=10)
 """obstore renews credentials 5 minutes before they expire."""
-_BLOCK_BYTES = 2**20
+_BLOCK_BYTES = 2**16
+"""obstore copies the blocks that it receives until they add up to this size."""
 _EPOCH = datetime.fromtimestamp(0, UTC)
 _OPTIONS = {"region", "scheme", "endpoint_override", "tls_ca_file_path", "tls_ca_dir_path", "tls_verify_certificates"}
 _IGNORED_OPTIONS = {"allow_bucket_creation", "allow_bucket_deletion", "allow_delayed_open", "smart_defaults"}

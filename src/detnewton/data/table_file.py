@@ -8,9 +8,10 @@ from functools import cached_property, partial
 
 import pyarrow as pa
 
+from detnewton.data.parquet_pages import SpanPages
+
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
-from detnewton.data.parquet_pages import SpanPages
 
 
 @dataclass(frozen=True)
