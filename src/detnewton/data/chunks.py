@@ -153,7 +153,7 @@ class ChunkLoader:
         columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes])
         task_count = math.ceil(self._row_count * self._plan.row_byte_count / _TASK_BYTES)
         task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns))
-        is_decodable = self._jobs[:, :, Job.IS_DECODED].all(axis=0)
+        is_decodable = self._jobs[:, :, Job.IS_DECODED].min(axis=0) > 0
 
         def store_columns(task: np.ndarray) -> None:
             stored = self._store_from_pages(task[is_decodable[task]]) if is_decodable[task].any() else set()

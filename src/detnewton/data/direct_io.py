@@ -7,8 +7,8 @@ them. See journal/split-loading.md.
 import io
 import os
 import random
-from dataclasses import dataclass
 
+import msgspec
 import pyarrow as pa
 
 from detnewton.data.snapshots import DataFile
@@ -19,8 +19,7 @@ _MIN_FILE_BYTES = 8 * 2**20
 _PROBE_COUNT = 3
 
 
-@dataclass(frozen=True)
-class _DirectFile(DataFile):
+class _DirectFile(DataFile, frozen=True):
     @property
     def has_read_ahead(self) -> bool:
         return False
@@ -56,7 +55,7 @@ def bypass_page_cache(file: DataFile) -> DataFile:
             source.read_buffer(1)
     except OSError:
         return file
-    return _DirectFile(**vars(file))
+    return _DirectFile(*msgspec.structs.astuple(file))
 
 
 def _is_cached(file: DataFile) -> bool:

@@ -17,7 +17,7 @@ from detnewton.data.columns import check_columns, format_names, get_role_columns
 from detnewton.data.direct_io import bypass_page_cache
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
-from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import measure_split
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
@@ -27,6 +27,7 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.numerics.limits import count_row_bytes
+from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.encoding import Encoding, group_feature_names
@@ -37,6 +38,8 @@ _PACKED_COLUMN_COUNT = 2**14
 _PARSER_BYTES = 48 * 2**20
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
+_REMOTE_FILE_COUNT = 8
+"""The files of a packed split whose requests overlap."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -88,6 +91,7 @@ class SplitReader:
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
+        self._request_thread_count = 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
         self.estimated_row_count = 1
         self.has_exact_features = True
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
@@ -116,12 +120,15 @@ class SplitReader:
         if group:
             yield group
 
+    def _open_table(self, file: DataFile) -> TableFile:
+        file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
+        with translate_read_errors(f"file {file.path}"):
+            return open_table(file, count_bytes=self._count_bytes)
+
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
-        for entry, file in zip(split.files, self.source.files, strict=True):
-            file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
-            with translate_read_errors(f"file {file.path}"):
-                table = open_table(file, count_bytes=self._count_bytes)
+        tables = map_in_threads(self._open_table, self.source.files, self._request_thread_count)
+        for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
                 plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
                 # A file that was cut from another one holds out the rows that its source would.
@@ -150,7 +157,7 @@ class SplitReader:
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        roles = map(Segment.read_roles, chunk.segments)
+        roles = map_in_threads(Segment.read_roles, chunk.segments, self._request_thread_count)
         segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
         return ChunkLoader(replace(chunk, segments=segments), roles, memory).load_rows(thread_count, report_progress)
 
@@ -158,13 +165,7 @@ class SplitReader:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
         for file in self.source.files:
             with translate_read_errors(f"file {file.path}"):
-                entry = file.filesystem.get_file_info(file.path)
-                # An object store may list milliseconds, but it states whole seconds for one object.
-                is_modified = abs((entry.mtime_ns or 0) - (file.modification_time_ns or 0)) >= (
-                    1 if file.is_local else 10**9
-                )
-                if entry.size != file.size or is_modified:
-                    raise DataUnavailableError("it changed while it was being read")
+                file.check_unchanged()
 
     def explain_error(self, error: Exception) -> Exception:
         """Return `error` with the options that would make its file valid, if there are any."""

@@ -8,7 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.snapshots import DataFile
+from detnewton.data.data_file import DataFile
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
@@ -56,7 +56,7 @@ class ParquetLayout:
         if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
             return jobs
         codecs, row_counts, sizes, data_offsets, dictionary_offsets, null_counts = chunks.T.reshape(-1, *shape)
-        starts = np.where(dictionary_offsets > 0, np.minimum(dictionary_offsets, data_offsets), data_offsets)
+        starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
         fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
         fields[Job.PHYSICAL_TYPE], fields[Job.IS_OPTIONAL] = types, repetitions == _OPTIONAL

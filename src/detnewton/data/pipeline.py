@@ -17,6 +17,7 @@ import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
 from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
+from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import SplitReader, SplitSource, estimate_parser_bytes
 from detnewton.data.scans import AllocatedSplit, LoadFailure, Scan, ScanAbortedError, SplitState
@@ -245,22 +246,26 @@ class SplitPipeline:
         for split in sorted(self._splits.values(), key=lambda split: split.priority):
             if split.cached in self._loads or not split.needs_load():
                 continue
-            min_count = 0 if split.source.files[0].is_local else _REMOTE_LOAD_COUNT
-            load_count = sum(load.owner.priority <= split.priority for load in self._loads.values() if load.owner)
-            if load_count >= max(self.thread_count + _SPARE_LOAD_COUNT, min_count):
+            loads = [load for load in self._loads.values() if load.owner and load.owner.priority <= split.priority]
+            if len(loads) >= self._choose_load_count(split.source):
                 return
-            max_parser_bytes = int(_PARSER_SHARE * self.memory_limit)
             parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
             parser_bytes = min(parser_bytes, int(_PARSER_SHARE * self._count_usable_bytes(split)))
-            if (
-                parser_bytes + sum(load.parser_byte_count for load in self._loads.values() if load.owner)
-                > max_parser_bytes
-            ):
+            if parser_bytes + sum(load.parser_byte_count for load in loads) > _PARSER_SHARE * self.memory_limit:
                 return
             self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes)
             self._cache.evict_to_fit(parser_bytes)
             self._cache.reserve_bytes(0, parser_bytes)
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
+
+    def _choose_load_count(self, source: SplitSource) -> int:
+        """A remote load keeps its responses while it waits for memory, so only as many start as need not wait."""
+        local_count = self.thread_count + _SPARE_LOAD_COUNT
+        if source.files[0].is_local:
+            return local_count
+        byte_count = self._memory_ratio * source.split.byte_count + min(source.split.byte_count, READ_AHEAD_BYTES)
+        fitting_count = int((self.memory_limit - self._count_allocated_bytes()) / (byte_count or 1))
+        return min(max(fitting_count, 1 + _SPARE_LOAD_COUNT), max(local_count, _REMOTE_LOAD_COUNT))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
         cached, failure = load.cached, None
@@ -317,8 +322,9 @@ class SplitPipeline:
         row_bytes = chunk.byte_count
         with self._condition:
             thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
-            # Only two such chunks fit at once, so what this clips is within the process's constant.
-            byte_count = chunk.peak_byte_count + min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes)
+            # Few loads run at once under a limit that clips these terms, so the process's constant covers the rest.
+            byte_count = min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes, self._reserve_byte_count)
+            byte_count += chunk.peak_byte_count + sum(segment.span.buffer_byte_count for segment in chunk.segments)
             byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
             self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
@@ -350,7 +356,7 @@ class SplitPipeline:
         thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
         # A sole load needs a thread that waits for storage while the others decode.
         thread_count += len(loading) == 1 or fitting_count == 1
-        return min(thread_count, max((split.cached.max_chunk_bytes - chunk_byte_count) // THREAD_BUFFER_BYTES, 0) + 2)
+        return min(thread_count, self._reserve_byte_count // THREAD_BUFFER_BYTES + 2)
 
     def _count_allocated_bytes(self, *, includes_backups: bool = True) -> int:
         return sum(self._count_bytes(s) for s in self._splits.values() if includes_backups or not s.source.is_backup)

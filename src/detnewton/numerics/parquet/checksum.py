@@ -8,6 +8,7 @@ import zlib
 
 import numpy as np
 
+from detnewton.numerics.intrinsics import prefetch_line
 from detnewton.numerics.kernels import compile_kernel
 from detnewton.numerics.parquet.memory_access import (
     BLOCK_BYTES,
@@ -21,6 +22,7 @@ from detnewton.numerics.parquet.memory_access import (
 _DEGREE_BYTES = 8 * 300
 _MARGIN_BYTES = 40 * BLOCK_BYTES
 EXTRA_SCRATCH_BYTES = 3 * _MARGIN_BYTES
+_PREFETCH_BYTES = 4096
 _ONES = 0xFFFFFFFF
 _TABLES = np.array(
     [[zlib.crc32(bytes([byte]) + bytes(count), _ONES) ^ _ONES for byte in range(256)] for count in range(8)], np.uint32
@@ -39,6 +41,7 @@ def compute_crc32(address: int, byte_count: int, scratch: int) -> int:
             xor_blocks(removed + folded_count + offset, (address, address))
         store_value(removed - _DEGREE_BYTES, np.uint32(_ONES))
         for offset in range(0, folded_count, BLOCK_BYTES):
+            prefetch_line(address + offset + _PREFETCH_BYTES)
             _add_removed_words(removed + offset, address + offset, removed + offset)
         byte_count -= folded_count
         copy_bytes(remainder, address + folded_count, byte_count)
