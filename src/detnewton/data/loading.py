@@ -39,7 +39,7 @@ _PACKED_COLUMN_COUNT = 2**14
 _PARSER_BYTES = 48 * 2**20
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
-_REMOTE_FILE_COUNT = 16
+_REMOTE_FILE_COUNT = 8
 """The files of a packed split whose requests overlap."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20

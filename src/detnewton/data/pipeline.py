@@ -256,16 +256,12 @@ class SplitPipeline:
         for split in sorted(self._splits.values(), key=lambda split: split.priority):
             if split.cached in self._loads or not split.needs_load():
                 continue
-            load_count = sum(load.owner.priority <= split.priority for load in self._loads.values() if load.owner)
-            if load_count >= self._choose_load_count(split.source):
+            loads = [load for load in self._loads.values() if load.owner and load.owner.priority <= split.priority]
+            if len(loads) >= self._choose_load_count(split.source):
                 return
-            max_parser_bytes = int(_PARSER_SHARE * self.memory_limit)
             parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
             parser_bytes = min(parser_bytes, int(_PARSER_SHARE * self._count_usable_bytes(split)))
-            if (
-                parser_bytes + sum(load.parser_byte_count for load in self._loads.values() if load.owner)
-                > max_parser_bytes
-            ):
+            if parser_bytes + sum(load.parser_byte_count for load in loads) > _PARSER_SHARE * self.memory_limit:
                 return
             self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes)
             self._cache.evict_to_fit(parser_bytes)
@@ -339,11 +335,10 @@ class SplitPipeline:
         row_bytes = chunk.byte_count
         with self._condition:
             thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
-            # Only two such chunks fit at once, so what this clips is within the process's constant.
-            byte_count = chunk.peak_byte_count + min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes)
-            byte_count += max(
-                sum(segment.span.buffer_byte_count for segment in chunk.segments) - load.parser_byte_count, 0
-            )
+            # Few loads run at once under a limit that clips these terms, so the process's constant covers the rest.
+            byte_count = min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes, self._reserve_byte_count)
+            response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)
+            byte_count += chunk.peak_byte_count + max(response_bytes - load.parser_byte_count, 0)
             byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
             self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
@@ -375,7 +370,7 @@ class SplitPipeline:
         thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
         # A sole load needs a thread that waits for storage while the others decode.
         thread_count += len(loading) == 1 or fitting_count == 1
-        return min(thread_count, max((split.cached.max_chunk_bytes - chunk_byte_count) // THREAD_BUFFER_BYTES, 0) + 2)
+        return min(thread_count, self._reserve_byte_count // THREAD_BUFFER_BYTES + 2)
 
     def _count_allocated_bytes(self, *, includes_backups: bool = True) -> int:
         return sum(self._count_bytes(s) for s in self._splits.values() if includes_backups or not s.source.is_backup)

@@ -22,12 +22,12 @@ class RowSpan:
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
     has_decimal_comma: bool = False
-    buffer_byte_count: int = 0
-    """A bound on the responses of an object store that are in memory while the span is read."""
     pages: SpanPages | None = None
     """Of a Parquet file."""
     retain_rows: Callable[[range], object] = len
     """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
+    buffer_byte_count: int = 0
+    """A bound on the responses of an object store that are in memory while the span is read."""
 
 
 @dataclass(frozen=True)

@@ -217,11 +217,12 @@ def _fill_values(page: tuple[int, bool, int, int, int, int], entries: np.ndarray
 
 @compile_kernel()
 def _convert_plain(physical_type: int, address: int, values: np.ndarray) -> bool:
-    """Return False if `values` may not hold them exactly."""
+    """Return False if `values` may not hold them exactly. A float32 target takes integers of up to 16 bits."""
     is_exact = values.itemsize == 8 or physical_type in (PhysicalType.INT32.value, PhysicalType.FLOAT.value)
     if physical_type == PhysicalType.INT32.value:
         for i in range(len(values)):
-            values[i] = load_item(address, i, np.int32)
+            values[i] = narrow = load_item(address, i, np.int32)
+            is_exact &= values.itemsize == 8 or -(2**15) <= narrow < 2**16
     elif physical_type == PhysicalType.INT64.value:
         for i in range(len(values)):
             values[i] = integer = load_item(address, i, np.int64)
