@@ -116,9 +116,9 @@ def run_cluster(root, layout, worker_count):
         start_time = time.time()
         status = client.wait_for_retrain(client.submit_retrain(snapshot), timeout_seconds=120)
         assert status.state is RetrainState.PUBLISHED, status.reason
-        lines = (line for line in cluster.state.log_path.read_text().splitlines() if '"round saved"' in line)
-        times = (datetime.fromisoformat(json.loads(line)["time"]).timestamp() - start_time for line in lines)
-        return client.get_model(), next(seconds for seconds in times if seconds > 0)
+        lines = cluster.state.log_path.read_text().splitlines()
+        record = json.loads(next(line for line in lines if '"round saved"' in line and status.id in line))
+        return client.get_model(), datetime.fromisoformat(record["time"]).timestamp() - start_time
 
     settings = TrainingSettings(features=tuple(layout.list_features()))
     with open_local_cluster(Topology(pool_size=worker_count, training=settings), None) as cluster:
@@ -169,9 +169,23 @@ def measure_failures(directory, proxy):
     )
 
 
+def count_listings(directory, proxy):
+    layout, snapshots = Layout(300, 500, 5, 500), ["hour-0", "hour-1", "hour-2"]
+    write_snapshots(directory, proxy.upstream_port, layout, snapshots)
+    for worker_count in 1, 4, 16:
+        counts = []
+        with run_cluster(format_uri(proxy.server_port, "data"), layout, worker_count) as run_retrain:
+            for snapshot in snapshots:
+                proxy.pop_requests()
+                run_retrain(snapshot)
+                counts.append(sum(request.operation == "LIST" for request in proxy.requests))
+        print(f"listings of consecutive retrains with {worker_count} workers: {counts}")
+
+
 def main():
+    other_cases = {"failures": measure_failures, "listings": count_listings}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", nargs="+", choices=[*LAYOUTS, "failures"], default=[*LAYOUTS, "failures"])
+    parser.add_argument("--cases", nargs="+", choices=[*LAYOUTS, *other_cases], default=[*LAYOUTS, *other_cases])
     parser.add_argument("--workers", type=int, nargs="+", default=[2])
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
@@ -182,8 +196,8 @@ def main():
             run_minio(Path(directory)) as port,
             StoreProxy(port, LATENCY_SECONDS, BYTES_PER_SECOND) as proxy,
         ):
-            if case == "failures":
-                measure_failures(Path(directory), proxy)
+            if case in other_cases:
+                other_cases[case](Path(directory), proxy)
             else:
                 compare_stores(case, Path(directory), proxy, arguments)
 

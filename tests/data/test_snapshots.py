@@ -9,7 +9,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data import snapshots
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_fingerprint
 from detnewton.data.snapshots import find_files, find_shard_files, get_snapshot_uri, list_shards, list_snapshots
@@ -114,7 +113,7 @@ def test_invalid_commit_marker_is_an_error(tmp_path, content):
 
 
 def test_directory_that_is_sorted_in_several_runs_is_in_order(tmp_path, monkeypatch):
-    monkeypatch.setattr(snapshots, "_SORT_RUN_LENGTH", 7)
+    monkeypatch.setattr("detnewton.data.names._SORT_RUN_LENGTH", 7)
     create_files(tmp_path, *(f"{index}.parquet" for index in range(50)))
     assert list_shards(str(tmp_path)) == sorted(map(str, range(50)))
 

@@ -1,7 +1,10 @@
 """Rules for the names of snapshots, shards and data files. This module does not import pyarrow."""
 
 import enum
+import heapq
 import re
+from collections.abc import Iterable
+from typing import AnyStr
 
 from detnewton.errors import InputError
 
@@ -32,8 +35,7 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|log|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
-_DATA_SUFFIXES = tuple(f".{suffix}" for suffix in (*_FORMATS, *_CODECS) if suffix != "txt")
-"""No auxiliary name ends in one of these, which is much faster to test."""
+_SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
 
 
@@ -64,6 +66,12 @@ def get_format(name: str) -> FileFormat:
     return parse_file_name(name)[1] or FileFormat.UNKNOWN
 
 
+def sort_names(names: list[AnyStr]) -> Iterable[AnyStr]:
+    """One sort would hold the GIL throughout, so this merges runs that take about 10 ms each."""
+    starts = range(0, len(names), _SORT_RUN_LENGTH)
+    return heapq.merge(*(sorted(names[start : start + _SORT_RUN_LENGTH]) for start in starts))
+
+
 def get_codec(name: str) -> str | None:
     """Return Arrow's name for the compression that the suffix of `name` states."""
     return _CODECS.get(name.rpartition(".")[2].casefold())
@@ -71,7 +79,7 @@ def get_codec(name: str) -> str | None:
 
 def is_auxiliary(name: str) -> bool:
     """Return whether `name` is that of documentation, code, a checksum or a directory marker, which hold no rows."""
-    return not name.endswith(_DATA_SUFFIXES) and bool(_AUXILIARY_FILE_NAME.fullmatch(name))
+    return bool(_AUXILIARY_FILE_NAME.fullmatch(name))
 
 
 def is_hidden(name: str) -> bool:

@@ -1,6 +1,5 @@
 """The layout of a data root: `<root>/<snapshot>/<shard>`, where a shard is one file or a directory of files."""
 
-import heapq
 import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -13,7 +12,15 @@ from detnewton.data import table_formats
 from detnewton.data.data_file import DataFile as DataFile
 from detnewton.data.data_file import Directory, Store
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.names import FileFormat, get_format, is_auxiliary, is_hidden, parse_file_name, validate_name
+from detnewton.data.names import (
+    FileFormat,
+    get_format,
+    is_auxiliary,
+    is_hidden,
+    parse_file_name,
+    sort_names,
+    validate_name,
+)
 from detnewton.data.stores import URI_SCHEME
 from detnewton.data.stores import resolve_uri as resolve_uri
 from detnewton.errors import InputError
@@ -22,8 +29,6 @@ from detnewton.numerics.parallel import map_in_threads
 _MAX_EMPTY_STREAM_BYTES = 32
 _MAX_DOCUMENT_BYTES = 2**20
 _MAGIC_BYTES = {b"PAR1": FileFormat.PARQUET, b"ARRO": FileFormat.ARROW, b"\xff\xff\xff\xff": FileFormat.ARROW}
-_SORT_RUN_LENGTH = 2**15
-"""A sort holds the GIL, for about 10 ms at this length."""
 _REMOTE_THREAD_COUNT = 32
 
 
@@ -66,7 +71,7 @@ def list_shard_files(snapshot_uri: str) -> dict[str, list[DataFile]]:
             if shard in shards:
                 raise InputError(f"{shards[shard][0].path} and {path}/{name} both belong to a shard named {shard!r}")
             shards[shard] = files
-    return {shard: shards[shard] for shard in _sort_names(list(shards))}
+    return {shard: shards[shard] for shard in sort_names(list(shards))}
 
 
 def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
@@ -167,19 +172,16 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
     table_formats.check_entry_names(path, directory)
     uncommitted_names = table_formats.find_uncommitted_names(directory)
     entries: Directory = {}
-    for name in _sort_names([name for name in directory if shard is None or parse_file_name(name)[0] == shard]):
+    for name in sort_names([name for name in directory if shard is None or parse_file_name(name)[0] == shard]):
         file = directory[name]
+        if name in uncommitted_names:
+            continue
         if not is_hidden(name) or (file is None and name.startswith("_") and "=" in name):
-            if file is None or (name not in uncommitted_names and _may_hold_rows(file, name)):
+            if file is None or (file.size and name.endswith(".parquet")) or _may_hold_rows(file, name):
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
             raise _describe_hidden_data(f"{path}/{name}")
     return entries
-
-
-def _sort_names(names: list[str]) -> Iterator[str]:
-    starts = range(0, len(names), _SORT_RUN_LENGTH)
-    return iter(heapq.merge(*(sorted(names[start : start + _SORT_RUN_LENGTH]) for start in starts)))
 
 
 def _may_hold_rows(file: DataFile, name: str) -> bool:

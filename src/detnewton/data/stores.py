@@ -12,7 +12,7 @@ from pyarrow import fs
 
 from detnewton.data.data_file import DataFile, Directory, Store, build_tree
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.names import get_format
+from detnewton.data.names import get_format, sort_names
 from detnewton.errors import InputError
 
 URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
@@ -61,7 +61,9 @@ class _LocalStore(_ArrowStore):
         """Arrow would omit dangling symbolic links, whose rows would then be left out of the snapshot unnoticed."""
         descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         try:
-            return {name: self._describe_entry(descriptor, path, name) for name in os.listdir(descriptor)}
+            # Objects that are created in sorted order spare every later pass over them its cache misses.
+            names = map(bytes.decode, sort_names(os.listdir(path.encode())))
+            return {name: self._describe_entry(descriptor, path, name) for name in names}
         finally:
             os.close(descriptor)
 
@@ -72,7 +74,7 @@ class _LocalStore(_ArrowStore):
 
     def _describe_entry(self, descriptor: int, directory: str, name: str) -> DataFile | None:
         try:
-            status = os.stat(name.encode(), dir_fd=descriptor)  # `encode` rejects a name that is not UTF-8.
+            status = os.stat(name.encode(), dir_fd=descriptor)
         except FileNotFoundError:
             return DataFile(self, f"{directory}/{name}", 0, None, get_format(name), "0")
         if stat.S_ISDIR(status.st_mode):
