@@ -3,7 +3,6 @@
 import bisect
 import io
 import itertools
-import math
 import threading
 from collections.abc import Iterator, Sequence
 from typing import Protocol
@@ -19,7 +18,8 @@ ByteRange = tuple[int, int]
 
 READ_AHEAD_BYTES = 128 * 2**20
 _READ_AHEAD_REQUEST_COUNT = 32
-_REQUEST_BYTES = 32 * 2**20
+_REQUEST_BYTES = 32 * 10**6
+"""A range is divided into requests of at least this size."""
 _GAP_SHARE = 0.1
 """Of the needed bytes: how many unneeded ones are received to save requests."""
 _SMALL_GAP_BYTES = 2**16
@@ -97,7 +97,7 @@ def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
     bounds.sort()
     requests: list[ByteRange] = []
     for start, stop in zip(bounds[::2], bounds[1::2], strict=True):
-        count = math.ceil((stop - start) / _REQUEST_BYTES)
+        count = max((stop - start) // _REQUEST_BYTES, 1)
         requests += itertools.pairwise([start + (stop - start) * index // count for index in range(count + 1)])
     return requests
 
