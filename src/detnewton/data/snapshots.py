@@ -136,7 +136,7 @@ def _list_path(store: Store, path: str) -> dict[str, Directory] | DataFile:
         except (FileNotFoundError, NotADirectoryError):
             if file := store.find_file(path):
                 return _detect_format(file)
-            raise DataUnavailableError(f"{path} does not exist") from None
+            raise FileNotFoundError(f"{os.path.basename(path)} does not exist") from None
         except PermissionError:
             with suppress(PermissionError):  # The credentials may be limited to one object.
                 if file := store.find_file(path):
