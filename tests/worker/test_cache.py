@@ -85,8 +85,8 @@ async def test_data_above_the_limit_is_streamed_within_it(
     paths = write_shards(tmp_path / "hour", shard_count=file_count, row_count=row_count)
     used_byte_counts, reserve_bytes = [], SplitCache.reserve_bytes
 
-    def record_reservation(cache, byte_count):
-        reserve_bytes(cache, byte_count)
+    def record_reservation(cache, *byte_counts):
+        reserve_bytes(cache, *byte_counts)
         used_byte_counts.append(cache.used_byte_count)
 
     monkeypatch.setattr(SplitCache, "reserve_bytes", record_reservation)

@@ -1,0 +1,129 @@
+"""The page decoder against Arrow, on valid and on corrupt files."""
+
+import itertools
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from numpy.testing import assert_array_equal
+
+from detnewton.data.chunks import ChunkLoader
+from detnewton.data.snapshots import find_files
+from detnewton.data.tables import open_table
+from detnewton.errors import InputError
+from detnewton.numerics.native import call_kernel
+from detnewton.numerics.parquet.fields import STACK_SHAPE, Job
+from tests.support.loading import load_shard
+
+LAYOUTS = [
+    {"use_dictionary": dictionary, "compression": codec, "data_page_version": version, "write_page_checksum": checksum}
+    for dictionary, codec, (version, checksum) in itertools.product(
+        (True, False), ("snappy", "none"), (("1.0", True), ("1.0", False), ("2.0", True), ("2.0", False))
+    )
+]
+SENTINEL = 0xA5
+
+
+def build_table(generator, row_count):
+    def repeat_patterns(dtype):
+        """Periods of 1 to 70 bytes give Snappy every kind of overlapping copy."""
+        patterns = (generator.integers(0, 64, generator.integers(1, 70), np.uint8) for _ in range(row_count // 25 + 1))
+        return np.concatenate([np.resize(pattern, 200) for pattern in patterns]).view(dtype)[:row_count]
+
+    normal = generator.standard_normal(row_count)
+    columns = {
+        "float": normal.astype(np.float32),
+        "double": normal,
+        "widened": normal.astype(np.float32).astype(np.float64),
+        "constant": np.full(row_count, 2.5, np.float32),
+        "rare": (normal > 2).astype(np.float64),
+        "pattern": repeat_patterns(np.float32),
+        "int8": generator.integers(-128, 128, row_count, np.int8),
+        "uint16": generator.integers(0, 2**16, row_count, np.uint16),
+        "int32": repeat_patterns(np.int32),
+        "int64": generator.integers(-(2**53), 2**53, row_count),
+        "boolean": np.repeat(normal > 0, 11)[:row_count],
+        "label": normal > 1,
+    }
+    fields = [pa.field(name, pa.array(values).type, generator.random() < 0.7) for name, values in columns.items()]
+    return pa.table(columns, pa.schema(fields))
+
+
+def plan_jobs(path, names, rows):
+    (span,) = open_table(find_files(str(path))[0]).read_spans(names)
+    return span.pages.plan_jobs(names, rows)
+
+
+def decode_column(content, jobs):
+    """Return None if the kernel refuses a chunk. It must write nothing around its target and its scratch."""
+    jobs, row_counts = jobs.copy(), jobs[:, Job.STOP_ROW] - jobs[:, Job.START_ROW]
+    target, scratch = (np.full(size + 512, SENTINEL, np.uint8) for size in (8 * row_counts.sum(), 2**19))
+    jobs[:, Job.SOURCE_ADDRESS] += content.ctypes.data
+    jobs[:, Job.TARGET_ADDRESS] = target.ctypes.data + 256 + 8 * (row_counts.cumsum() - row_counts)
+    jobs[:, Job.ITEM_SIZE] = 8
+    call_kernel("decode_chunks", jobs, scratch[256:-256], np.empty(STACK_SHAPE, np.int64))
+    assert all((array[:256] == SENTINEL).all() and (array[-256:] == SENTINEL).all() for array in (target, scratch))
+    return target[256:-256].view(np.float64) if jobs[:, Job.IS_DECODED].all() else None
+
+
+@pytest.mark.parametrize("seed", range(len(LAYOUTS)))
+def test_any_row_range_equals_what_was_written(tmp_path, seed):
+    generator, path = np.random.default_rng(seed), tmp_path / "shard.parquet"
+    for row_count in 1, 7, 601, 20_003:
+        table = build_table(generator, row_count)
+        sizes = {"data_page_size": 3 ** int(generator.integers(6, 13)), "dictionary_pagesize_limit": 20_000}
+        pq.write_table(
+            table, path, row_group_size=int(generator.integers(row_count // 4, row_count)) + 1, **sizes, **LAYOUTS[seed]
+        )
+        start = int(generator.integers(row_count))
+        for rows in range(row_count), range(start, generator.integers(start, row_count) + 1):
+            jobs, content = plan_jobs(path, table.column_names, rows), np.fromfile(path, np.uint8)
+            assert jobs[:, :, Job.IS_DECODED].all()
+            for index, column in enumerate(table.columns):
+                assert_array_equal(decode_column(content, jobs[:, index]), column.to_numpy()[rows])
+
+
+@pytest.mark.parametrize("seed", range(len(LAYOUTS)))
+def test_corrupt_chunk_is_refused_unless_arrow_reads_the_same_values(tmp_path, seed, trial_count=20):
+    generator, path = np.random.default_rng(seed), tmp_path / "shard.parquet"
+    table = build_table(generator, 900)
+    pq.write_table(table, path, write_batch_size=700, data_page_size=1, write_statistics=False, **LAYOUTS[seed])
+    jobs, original = plan_jobs(path, table.column_names, range(900)), np.fromfile(path, np.uint8)
+    for index, _ in itertools.product(range(table.num_columns), range(trial_count)):
+        start, byte_count = jobs[0, index, [Job.SOURCE_ADDRESS, Job.BYTE_COUNT]]
+        content, offset = original.copy(), start + int(byte_count ** generator.random()) - 1
+        content[offset] ^= generator.integers(1, 256, dtype=np.uint8)
+        values = decode_column(content, jobs[:, index])
+        if values is not None and not np.array_equal(values, table[index]):
+            reader = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
+            expected = reader.read([table.column_names[index]])[0].to_numpy()
+            assert_array_equal(values.astype(expected.dtype), expected)
+
+
+@pytest.mark.parametrize("options", [LAYOUTS[0], LAYOUTS[-1], {"compression": {"float": "zstd"}}])
+def test_loaded_rows_do_not_depend_on_the_decoder(tmp_path, monkeypatch, options):
+    pq.write_table(build_table(np.random.default_rng(0), 5000), tmp_path / "shard.parquet", 1200, **options)
+    arrow_columns, store_from_arrow = set(), ChunkLoader._store_from_arrow
+
+    def record_columns(loader, columns):
+        arrow_columns.update(columns)
+        store_from_arrow(loader, columns)
+
+    monkeypatch.setattr(ChunkLoader, "_store_from_arrow", record_columns)
+    decoded = load_shard(tmp_path, part_count=3)
+    assert arrow_columns == (set() if options in LAYOUTS else {0})
+    monkeypatch.setattr(ChunkLoader, "_store_from_pages", lambda _loader, _columns: set())
+    expected = load_shard(tmp_path, part_count=3)
+    assert decoded.summaries == expected.summaries
+    assert_array_equal(decoded.features, expected.features)
+
+
+@pytest.mark.parametrize("options", LAYOUTS[::3])
+@pytest.mark.parametrize("row", [1, 500, 1003])
+def test_null_is_found_without_statistics(tmp_path, options, row):
+    values = pa.array(np.ones(1003), mask=np.arange(1003) == row - 1)
+    table = pa.table({"x": values, "label": np.ones(1003)})
+    pq.write_table(table, tmp_path / "shard.parquet", write_statistics=False, **options)
+    with pytest.raises(InputError, match=f"column 'x', row {row}: the cell is null"):
+        load_shard(tmp_path)
