@@ -92,3 +92,27 @@ def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, 
     assert (client.get_model().retrain_id, client.get_model().missing_shards) == (retrains[2].id, ["small"])
     cluster.stop()
     assert run_command("audit", "--state-directory", cluster.state_directory).returncode == 0
+
+
+@pytest.mark.parametrize("cause", ["killed", "paused", "truncated"])
+def test_cluster_retrains_by_itself_when_missing_data_returns(tmp_path, start_cluster, paths, cause):
+    settings = [
+        "timing.disconnect_grace_seconds=0.2",
+        "timing.straggler_timeout_seconds=1",
+        "snapshots.max_shard_rows=600",
+    ]
+    cluster = start_cluster(tmp_path / "data", *(f"--set={item}" for item in settings), replica_count=1)
+    client, content = cluster.client, paths[1].read_bytes()
+    start_fault, end_fault = {
+        "killed": (cluster.kill_node, cluster.restart_node),
+        "paused": (cluster.pause_node, cluster.resume_node),
+        "truncated": (lambda _: paths[1].write_bytes(content[:100]), lambda _: paths[1].write_bytes(content)),
+    }[cause]
+    start_fault("small")
+    partial = client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
+    assert client.get_model().missing_shards == ["small"]
+    assert client.wait_for_model(partial.version, timeout_seconds=2) is None
+    end_fault("small")
+    model = client.wait_for_model(partial.version, timeout_seconds=60)
+    assert (model.coverage, model.retrain_id) == (1, client.get_retrain(client.get_retrain(partial.id).follow_up_id).id)
+    assert compute_model_gap(model, paths) <= 1e-8
