@@ -21,8 +21,9 @@ from moto.server import ThreadedMotoServer
 from pyarrow import feather, fs
 
 from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
+from detnewton.data.chunks import summarize_split
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.loading import SplitReader, SplitSource, summarize_split
+from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.manifest import build_manifest, read_manifest, write_manifest
 from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri, list_shards, list_snapshots
 from detnewton.data.stores import resolve_uri

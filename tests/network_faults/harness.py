@@ -24,15 +24,8 @@ from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
-from detnewton.retrain.messages import (
-    Allocation,
-    Assignment,
-    Inventory,
-    RoundRequest,
-    RoundTag,
-    Submission,
-    WorkerProgress,
-)
+from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission
+from detnewton.scheduler.messages import Allocation, Inventory, WorkerProgress
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
@@ -117,7 +110,7 @@ class ScriptedWorker:
         self.worker = worker
         self.uplink = Uplink(self, **uplink_options)
         self.assignment = self.allocation = self.request = self.reference_blob = self.preload = None
-        self.assignments, self.rejections = [], []
+        self.assignments, self.rejections, self.acknowledgements = [], [], []
         self.opened_link_count = 0
 
     def handle_link_opened(self, link):
@@ -144,12 +137,17 @@ class ScriptedWorker:
     def handle_rejection(self, rejection):
         self.rejections.append(rejection)
 
+    def handle_acknowledgement(self, acknowledgement):
+        self.acknowledgements.append(acknowledgement)
+
     def report_progress(self, **fields):
         self.uplink.send_message(WorkerProgress(retrain_id="retrain", epoch=1, worker=self.worker, **fields))
 
-    def submit(self, hessian=None, tag=None):
+    def submit(self, hessian=None, tag=None, is_repeat=False):
         contributions = [build_contribution(self.worker, self.allocation.number if self.allocation else 0)]
-        self.uplink.send_message(Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian))
+        self.uplink.send_message(
+            Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian), is_repeat
+        )
 
     async def wait_for_request(self, request):
         await wait_until_async(lambda: self.request and self.request.tag == request.tag)

@@ -15,6 +15,7 @@ import xxhash
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
 from detnewton.data.direct_io import bypass_page_cache
+from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
@@ -38,7 +39,7 @@ _PACKED_COLUMN_COUNT = 2**14
 _PARSER_BYTES = 48 * 2**20
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
-_REMOTE_FILE_COUNT = 8
+_REMOTE_FILE_COUNT = 16
 """The files of a packed split whose requests overlap."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
@@ -54,11 +55,16 @@ class SplitSource(NamedTuple):
     age: int
     is_backup: bool
 
+    @property
+    def response_byte_count(self) -> int:
+        """A bound on the responses of an object store that a load keeps between chunks."""
+        return 0 if self.files[0].is_local else min(math.ceil(self.split.byte_count), READ_AHEAD_BYTES)
+
 
 def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     """Return the memory that reading takes between chunks: CSV and Arrow rows are parsed before they are counted."""
     byte_count = sum(file.size for file in source.files if not file.is_splittable)
-    return min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+    return source.response_byte_count + min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:

@@ -43,7 +43,7 @@ _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
 _DEFAULT_MEMORY_RATIO = 1.5
 _PARSER_SHARE = 0.25
-"""Of the limit, for all CSV and Arrow files that are being read."""
+"""Of the limit, for all CSV, Arrow and remote files that are being read."""
 
 
 class _LoadCancelledError(Exception):
@@ -176,6 +176,16 @@ class SplitPipeline:
             self._start_loads()
             return True
 
+    def shrink_scan(self, scan: Scan, index: int) -> bool:
+        """Remove a split, and return True, unless the scan is complete or has taken one of its chunks."""
+        with self._condition:
+            if (split := self._splits.get(index)) and split.scan is scan:
+                if split.taken_chunks:
+                    return False
+                scan.remove_split(split)
+                self._condition.notify_all()
+            return not scan.is_complete
+
     def stop_scan(self, scan: Scan) -> None:
         with self._condition:
             scan.is_aborted, scan.is_evaluating, scan.last_chunk = not scan.is_complete, False, None
@@ -259,13 +269,16 @@ class SplitPipeline:
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
 
     def _choose_load_count(self, source: SplitSource) -> int:
-        """A remote load keeps its responses while it waits for memory, so only as many start as need not wait."""
+        """Small remote loads overlap their latency, as far as their responses fit beside the rows."""
         local_count = self.thread_count + _SPARE_LOAD_COUNT
-        if source.files[0].is_local:
+        if not source.response_byte_count:
             return local_count
-        byte_count = self._memory_ratio * source.split.byte_count + min(source.split.byte_count, READ_AHEAD_BYTES)
-        fitting_count = int((self.memory_limit - self._count_allocated_bytes()) / (byte_count or 1))
-        return min(max(fitting_count, 1 + _SPARE_LOAD_COUNT), max(local_count, _REMOTE_LOAD_COUNT))
+        byte_count = self._memory_ratio * source.split.byte_count + source.response_byte_count
+        fitting_count = max(
+            int((self.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
+        )
+        useful_count = min(local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
+        return min(fitting_count, max(useful_count, local_count))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
         cached, failure = load.cached, None
@@ -324,7 +337,8 @@ class SplitPipeline:
             thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
             # Few loads run at once under a limit that clips these terms, so the process's constant covers the rest.
             byte_count = min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes, self._reserve_byte_count)
-            byte_count += chunk.peak_byte_count + sum(segment.span.buffer_byte_count for segment in chunk.segments)
+            response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)
+            byte_count += chunk.peak_byte_count + max(response_bytes - load.parser_byte_count, 0)
             byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
             self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)

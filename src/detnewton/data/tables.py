@@ -176,8 +176,7 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
         spans = {
             span: groups for span, groups in _merge_row_groups(metadata) if span.start in rows or rows.start in span
         }
-        columns = (index for name in names for index in leaf_indexes.get(name, []))
-        inputs = plan_inputs(file, tail, metadata, spans.values(), columns)
+        inputs = plan_inputs(layout, spans.values(), names)
         for (span, row_groups), (open_input, buffer_byte_count) in zip(spans.items(), inputs, strict=True):
             read = partial(read_columns, open_input, row_groups, len(span))
             pages = SpanPages(layout, row_groups, span.start, open_input)

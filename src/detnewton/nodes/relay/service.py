@@ -11,24 +11,23 @@ import msgspec
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import encode_value
-from detnewton.nodes.relay.aggregation import RoundAggregator, SplitSet, WorkerAnswer, combine_answers
+from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
 from detnewton.nodes.transport.channel import Heartbeat
 from detnewton.nodes.transport.dialer import RELAY_HEARTBEAT
-from detnewton.nodes.transport.frames import Preload, WorkerLeft
+from detnewton.nodes.transport.frames import PathMessage, Preload, WorkerLeft
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import (
-    Allocation,
+    Acknowledgement,
     Assignment,
-    Inventory,
     Rejection,
     RejectionReason,
     RoundRequest,
     Submission,
     WorkerMessage,
-    WorkerProgress,
 )
+from detnewton.scheduler.messages import Allocation, Inventory, Role, WorkerProgress
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -47,18 +46,19 @@ _URGENT_DELAY_SECONDS = 0.005
 class _WorkerState:
     site: str
     allocation_number: int | None = None
-    splits: SplitSet = frozenset()
+    has_primaries: bool = False
 
 
 class Relay:
     """Stores no inventories: after an upstream reconnection it repeats the assignment, and the workers resend."""
 
     def __init__(self, verifier: TokenVerifier, replica_count: int) -> None:
-        self.hub = Hub(verifier, self, accepts_relays=False, heartbeat=_HUB_HEARTBEAT)
+        self.hub = Hub(verifier, self, upstream=self, heartbeat=_HUB_HEARTBEAT)
         self.uplink = Uplink(
             self,
             on_reference=self.hub.set_reference,
             on_replacement=lambda _link, message: self.hub.evict_process(message),
+            on_path_message=self.hub.forward_path_message,
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
@@ -72,11 +72,11 @@ class Relay:
 
     def is_available(self) -> bool:
         """Return whether the relay can expect to reach the leader. Otherwise its workers should use another path."""
-        has_majority = len(self.uplink.links) >= compute_majority(self._replica_count)
+        has_majority = len(self.uplink.get_urls()) >= compute_majority(self._replica_count)
         return self.uplink.active_link is not None or (has_majority and not self._is_leader_unreachable)
 
     def may_lack_leader_link(self) -> bool:
-        return self.uplink.active_link is None and len(self.uplink.links) < self._replica_count
+        return self.uplink.active_link is None and len(self.uplink.get_urls()) < self._replica_count
 
     def set_leader_unreachable(self, is_unreachable: bool) -> None:
         self._is_leader_unreachable = is_unreachable
@@ -114,9 +114,10 @@ class Relay:
     def handle_allocation(self, allocation: Allocation) -> None:
         state = self._workers.get(allocation.worker)
         if state is not None and state.allocation_number != allocation.number:
-            state.allocation_number, state.splits = allocation.number, frozenset(allocation.splits)
+            state.allocation_number = allocation.number
+            state.has_primaries = any(task.role is not Role.BACKUP for task in allocation.tasks)
             self.hub.send_allocation(allocation)
-            self._update_awaited_splits(allocation.worker, state)
+            self._update_awaited(allocation.worker, state)
 
     def handle_request(self, request: RoundRequest | None, reference_blob: bytes | None) -> None:
         self._replace_aggregator(request)
@@ -132,23 +133,34 @@ class Relay:
         if rejection.reason is not RejectionReason.OVERLAPPING_SUM:
             self.hub.send_rejection(rejection)
 
+    def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
+        self.hub.send_acknowledgement(acknowledgement)
+
     # Events from the workers.
+
+    def announce_worker(self, worker: str) -> None:
+        self._send_to_replicas(encode_value(self.hub.get_join_message(worker)))
+
+    def send_path_message(self, message: PathMessage) -> bool:
+        if link := self.uplink.active_link:
+            link.channel.send(encode_value(message), message)
+        return link is not None
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         self._workers[worker.identity.name] = _WorkerState(worker.identity.site)
-        self._send_to_replicas(encode_value(self.hub.get_join_message(worker.identity.name)))
+        self.announce_worker(worker.identity.name)
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         name = worker.identity.name
         self.hub.discard_allocation(name)  # The leader sends the newest one when the worker returns.
-        self._update_awaited_splits(name, _WorkerState(self._workers.pop(name).site))
+        self._update_awaited(name, _WorkerState(self._workers.pop(name).site))
         self._send_reports()
         self._send_to_replicas(encode_value(WorkerLeft(name)))
 
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
-        is_urgent = isinstance(message, Inventory) or bool(message.failures or message.profiles)
+        is_urgent = isinstance(message, Inventory) or bool(message.failures)
         delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
         self._reports.append(message)
         self._report_deadline = min(self._report_deadline, time.monotonic() + delay_seconds)
@@ -166,9 +178,7 @@ class Relay:
                 return []
             reason: RejectionReason | None = RejectionReason.NOT_LEADER
         else:
-            state = self._workers[worker]
-            splits = state.splits if contribution.part_number == state.allocation_number else None
-            answer = WorkerAnswer(contribution, submission.hessian, state.site, splits)
+            answer = WorkerAnswer(contribution, submission.hessian, self._workers[worker].site, submission.parts[0])
             reason = self._aggregator.add_answer(answer, time.monotonic())
             self._schedule_flush()
         if reason is None:
@@ -176,15 +186,15 @@ class Relay:
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
         return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
 
-    def _update_awaited_splits(self, worker: str, state: _WorkerState) -> None:
+    def _update_awaited(self, worker: str, state: _WorkerState) -> None:
         if self._aggregator is not None:
-            self._aggregator.set_awaited_splits(worker, state.site, state.splits)
+            self._aggregator.set_awaited(worker, state.site, state.has_primaries and self.hub.is_subscribed(worker))
             self._schedule_flush()
 
     def _replace_aggregator(self, request: RoundRequest | None) -> None:
         self._aggregator = None if request is None else RoundAggregator(request, time.monotonic())
         for worker, state in self._workers.items():
-            self._update_awaited_splits(worker, state)
+            self._update_awaited(worker, state)
 
     def _schedule_flush(self) -> None:
         """Flush now if anything is due. A timer that is set too early stays, and is set again when it fires."""
@@ -201,7 +211,7 @@ class Relay:
 
     def _flush_due_messages(self) -> None:
         self._flush_time = math.inf
-        self._send_reports()  # A split is reported before the first contribution that covers it.
+        self._send_reports()
         if (aggregator := self._aggregator) is not None:
             for answers in aggregator.take_due_groups(time.monotonic()):
                 if len(answers) > 1 and answers[0].hessian is not None:
