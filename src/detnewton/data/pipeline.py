@@ -348,6 +348,10 @@ class SplitPipeline:
             report_progress = partial(self._record_progress, load, chunk.row_count)
             result = reader.load_chunk(chunk, self._cache.memory, thread_count, report_progress)
         finally:
+            if load.parser_byte_count or chunk.peak_byte_count > row_bytes:
+                # Parsers and vector columns use the heap, whose arenas each keep their peak size.
+                pa.default_memory_pool().release_unused()
+                pa.system_memory_pool().release_unused()
             with self._condition:
                 load.reserved_byte_count, load.cached.decoded_row_count = 0, 0.0
                 self._cache.release_bytes(byte_count)

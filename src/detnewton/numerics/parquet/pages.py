@@ -163,7 +163,9 @@ def _decode_values(
         if dictionary_count or not (is_plain or encoding == PageEncoding.RLE.value):
             return False
         if not is_plain:
-            address, end = address + 4, min(end, address + 4 + load_value(address, np.int32))
+            if not 0 <= load_value(address, np.int32) <= end - address - 4:
+                return False
+            address, end = address + 4, address + 4 + load_value(address, np.int32)
         store_value(dictionary, np.float32(0))
         store_value(dictionary + 4, np.float32(0 if is_wide else 1))
         store_value(dictionary + 8, np.float64(1))
