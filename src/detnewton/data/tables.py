@@ -126,7 +126,9 @@ def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.Chunke
         return
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
-        reader = _open_parquet_reader(source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES)
+        reader = _open_parquet_reader(
+            source, metadata=footer.metadata, buffer_size=_PROBE_BUFFER_BYTES, pre_buffer=False
+        )
         indexes = [index for index, path in enumerate(reader.column_paths) if path[0] == name]
         for batch in reader.iter_batches(_PROBE_ROW_COUNT, range(reader.num_row_groups), indexes, use_threads=False):
             yield batch.column(name)
