@@ -110,7 +110,8 @@ class SpanPages:
         metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
         with self.open_input() as source:
             reader = pq.ParquetReader()
-            reader.open(source, metadata=metadata, buffer_size=_STREAM_BUFFER_BYTES, page_checksum_verification=True)
+            options = {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
+            reader.open(source, metadata=metadata, **options)
             byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
             row_byte_count = byte_count / sum(metadata.row_group(index).num_rows for index in self.row_groups)
             for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
