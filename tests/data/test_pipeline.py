@@ -167,3 +167,14 @@ def test_part_of_a_row_group_counts_all_the_bytes_that_it_reads(tmp_path):
     pipeline = start_pipeline({part: source._replace(split=Split(source.split.file, part, 5)) for part in range(5)})
     count_scanned_rows(pipeline, pipeline.start_scan(range(5)))
     assert pipeline.read_byte_count == pytest.approx(5 * source.files[0].size, rel=0.01)
+
+
+def test_vector_row_group_above_the_limit_is_decoded_in_batches(tmp_path, monkeypatch, used_byte_counts):
+    monkeypatch.setattr("detnewton.data.vector_columns._BATCH_CELL_COUNT", 1)
+    values = np.random.default_rng(0).random((30_000, 3))
+    source = write_sources(tmp_path, [30_000], lambda _index, columns: columns.update(v=list(values)))[0]
+    pipeline, names = SplitPipeline(10**6, 2, lambda: None), ("v[0]", "v[1]", "v[2]")
+    pipeline.allocate_splits({0: source}, ColumnKey(DataSettings(features=("v",)), names), ["hour"])
+    parts = [LoadedRows(names, [], [rows]).features for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))]
+    np.testing.assert_allclose(np.vstack(parts), values, rtol=1e-14)
+    assert len(parts) > 5 and max(used_byte_counts) <= 10**6
