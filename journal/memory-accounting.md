@@ -20,8 +20,8 @@ refuted two first versions:
 |---|---|---|
 | Each direct read took 8 MiB, and kept it | Buffers by size class, with 96 MiB spare at most | 2,200 MB, then 159 |
 | A vector column was decoded whole, and not counted | Batches of 2^20 elements, reserved with their chunk | 4,000 MB, then 1,385 |
-| glibc's arenas each kept their peak | `release_unused` after a chunk that used the heap | CSV: 3,505 MB, then CSV_PEAK |
-| `ParquetReader` pre-buffers by default, so finding a vector's length read the whole column | No pre-buffering | With the row above: 1,385 MB, then VECTOR_PEAK |
+| glibc's arenas each kept their peak | `release_unused` after a chunk that used the heap | CSV: 3,505 MB, then 445 |
+| `ParquetReader` pre-buffers by default, so finding a vector's length read the whole column | No pre-buffering | With the row above: 1,385 MB, then 265 |
 
 Flat Parquet files exceeded limits of 400 to 1,000 MB by 11 to 246 MB over a whole retrain. All these are `VmHWM`; no
 cgroup cap was applied. I first blamed reference cycles for the CSV growth, but disabling the collector changed little. It
