@@ -29,6 +29,9 @@ appeared only with the system allocator, which local clusters select. In one rou
 381 MiB, the peak was 2,211 MiB, 1,292 with one arena, 913 with fixed mmap and trim thresholds, 733 with trimming, and 650
 with mimalloc.
 
+With a full cache, only one or two vector chunks have room to load at once. Setting aside up to a third of the limit for
+their buffers took a streamed round from 10.4 to 8.6 s (one run each), but doubled its CPU time, so I did not keep it.
+
 A row group above half the limit is still read once for each of its chunks, though only the needed pages are decoded.
 
 ## Rounding errors
