@@ -21,6 +21,7 @@ from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Fini
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.log import ResumeState
+from detnewton.storage.consensus.store import LocalReader
 
 T = TypeVar("T")
 
@@ -90,7 +91,7 @@ class RetrainRunner:
     async def run(self) -> None:
         """Return when the retrain and its renewal have finished, or it is superseded, cancelled or requeued."""
         term, record = self._term, self.record
-        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(term.store, record.id)
+        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(LocalReader(term.store), record.id)
         if retrain is None:
             raise DetnewtonError(f"the store has no input for retrain {record.id}")
         async with run_in_background(self._watch_files(retrain)):

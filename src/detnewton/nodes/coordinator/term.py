@@ -42,7 +42,13 @@ class LeaderTerm:
     """
 
     def __init__(
-        self, leadership: Leadership, store: Store, log: VersionLog, queue: RetrainQueue, metrics: CoordinatorMetrics
+        self,
+        leadership: Leadership,
+        store: Store,
+        log: VersionLog,
+        queue: RetrainQueue,
+        metrics: CoordinatorMetrics,
+        is_head_current: bool = False,
     ) -> None:
         self.epoch = leadership.epoch
         self.store = store
@@ -57,7 +63,7 @@ class LeaderTerm:
         self._lock = asyncio.Lock()
         self._ended = asyncio.Event()
         self._end_reason = ""
-        self._is_head_confirmed = False
+        self._is_head_confirmed = is_head_current
 
     def end(self, reason: str) -> None:
         self._end_reason = self._end_reason or reason

@@ -4,7 +4,15 @@ import msgspec
 
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.files import Digest, Document, decode_document
-from detnewton.storage.consensus.store import Condition, Put, RevisionEquals, Store, StoreError, ValueEquals
+from detnewton.storage.consensus.store import (
+    Condition,
+    Put,
+    RevisionEquals,
+    Store,
+    StoreError,
+    StoreReader,
+    ValueEquals,
+)
 
 HEAD_KEY = "history/head"
 
@@ -26,7 +34,7 @@ class Head(Document, frozen=True, kw_only=True):
         return Put(HEAD_KEY, msgspec.json.encode(self))
 
 
-async def read_head(store: Store) -> Head:
+async def read_head(store: StoreReader) -> Head:
     try:
         stored = await store.get(HEAD_KEY)
     except StoreError as error:
