@@ -14,8 +14,10 @@ from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.consensus.binary import ENVIRONMENT_VARIABLE, find_etcd
 from detnewton.storage.consensus.etcd.database import read_cluster_version
-from detnewton.storage.consensus.etcd.versions import read_etcd_version
+from detnewton.storage.consensus.etcd.versions import read_etcd_release
+from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX
+from detnewton.storage.consensus.recovery.planning import Rejoin, Wait, plan_start
 from tests.consensus.replica_set import ReplicaSet
 from tests.support.waiting import wait_until
 
@@ -43,7 +45,7 @@ def list_member_ids(replicas):
 
 
 def wait_for_cluster_version(replicas):
-    version = read_etcd_version(find_etcd())
+    version = read_etcd_release(find_etcd())[1]
     directories = [replicas.get_member_directory(name) for name in replicas.names]
     wait_until(lambda: all(read_cluster_version(directory) == version for directory in directories))
     return version
@@ -58,9 +60,9 @@ def test_unsupported_etcd_is_refused_by_name(monkeypatch, tmp_path, release):
 
 def test_version_is_read_again_after_the_executable_is_replaced(tmp_path):
     path = write_etcd_stub(tmp_path / "etcd", "3.4.23")
-    assert read_etcd_version(path) == 4
+    assert read_etcd_release(path) == (3, 4, 23)
     write_etcd_stub(tmp_path / "upgrade", "3.6.4").rename(path)
-    assert read_etcd_version(path) == 6
+    assert read_etcd_release(path) == (3, 6, 4)
 
 
 @pytest.mark.parametrize(
@@ -100,6 +102,42 @@ def test_etcd_that_skips_a_minor_release_is_refused_before_it_joins(start_replic
     assert not stub.with_suffix(".json").exists()
     replicas.start_replicas("abc")
     assert [replicas.read_version(name) for name in "abc"] == [2, 2, 2]
+
+
+def test_restart_on_3_6_requires_data_from_3_5_26(start_replica_set, monkeypatch, tmp_path):
+    replicas = start_replica_set()
+    version = wait_for_cluster_version(replicas)
+    replicas.kill_replicas("abc")
+    release_paths = [replicas.get_member_directory(name) / "release.json" for name in "abc"]
+    for path in release_paths:
+        assert tuple(json.loads(path.read_text())) == read_etcd_release(find_etcd())
+        database = path.parent / "member" / "snap" / "db"
+        database.write_bytes(database.read_bytes().replace(b"clusterVersion3.%d" % version, b"clusterVersion3.5"))
+        path.write_text("[3, 5, 16]")
+    release_paths[2].unlink()
+    stub = write_etcd_stub(tmp_path / "etcd", "3.6.4")
+    monkeypatch.setenv(ENVIRONMENT_VARIABLE, str(stub))
+
+    replicas.start_replicas("abc")
+    for name, release in zip("abc", ["etcd 3.5.16", "etcd 3.5.16", "an unrecorded release of etcd 3.5"], strict=True):
+        replicas.wait_for_problem(name, f"written by {release}: first run every replica on etcd 3.5.26")
+    replicas.kill_replicas("abc")
+    assert not stub.with_suffix(".json").exists()
+
+    for path in release_paths:
+        path.write_text("[3, 5, 26]")
+    replicas.start_replicas("abc")
+    wait_until(stub.with_suffix(".json").exists)
+
+
+@pytest.mark.parametrize(("release", "plan_type"), [((3, 5, 25), Wait), (None, Wait), ((3, 5, 26), Rejoin)])
+def test_3_6_joins_only_members_of_3_5_26_or_later(release, plan_type):
+    reports = {
+        name: Report(name, name, Phase.VOTING, has_quorum=True, etcd_version=5, etcd_release=own_release)
+        for name, own_release in [("a", (3, 5, 30)), ("b", release)]
+    }
+    reports["c"] = Report("c", "c", Phase.WAITING, Disk(None), etcd_version=6)
+    assert isinstance(plan_start("c", "abc", reports), plan_type)
 
 
 async def test_replica_does_not_start_beside_release_0_1_0(start_replica_set):

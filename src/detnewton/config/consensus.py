@@ -30,7 +30,7 @@ class ConsensusTimeouts(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 
     raft_election: float = 0.6
     """etcd's election timeout. Its heartbeat interval is one tenth of this."""
-    leader_lease: float = 2.0
+    leader_lease: float = 1.5
     """How long the leader may go without renewing its lease before a follower replaces it."""
     read: float = 1.8
     """How long a read may wait for confirmation."""
@@ -45,8 +45,8 @@ class ConsensusTimeouts(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
                 raise ValueError(f"timeout {field} must be between 0.05 and 50 seconds, not {value}")
 
 
-LOCAL_TIMEOUTS = ConsensusTimeouts(raft_election=0.5)
-"""For replicas on one machine."""
+LOCAL_TIMEOUTS = ConsensusTimeouts(raft_election=0.5, leader_lease=2.0)
+"""For replicas on one machine, whose cores they share with the workers."""
 
 
 class ConsensusConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -26,10 +26,13 @@ from detnewton.nodes.transport.registry import ConnectedWorker
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerMessage, reject_contribution
 from detnewton.security.tokens import TokenVerifier
+from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.head import read_head
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.election import Leadership
 from detnewton.storage.consensus.service import Consensus
+from detnewton.storage.consensus.store import LocalReader
 
 logger = logging.getLogger(__name__)
 
@@ -142,9 +145,14 @@ class Leader:
 
     async def _run_term(self, leadership: Leadership, log: VersionLog) -> None:
         store = self._consensus.store
-        queue, workers = await asyncio.gather(read_queue(store), read_expected_workers(store))
+        reader = LocalReader(store)
+        queue, workers, head = await asyncio.gather(
+            read_queue(reader), read_expected_workers(reader), read_head(reader)
+        )
+        latest = log.get_channel(Channel.HEAD)
+        is_head_current = head.version == (latest.version if latest else 0)
         self.expected_workers = ExpectedWorkers(self.hub, store, leadership.fence, workers)
-        term = self.term = LeaderTerm(leadership, store, log, queue, self._metrics)
+        term = self.term = LeaderTerm(leadership, store, log, queue, self._metrics, is_head_current)
         self.term_starts.notify_waiters()
         try:
             await run_until_first_exit(

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from detnewton.errors import InputError
-from detnewton.storage.consensus.etcd.versions import read_etcd_version
+from detnewton.storage.consensus.etcd.versions import read_etcd_release
 
 ENVIRONMENT_VARIABLE = "DETNEWTON_ETCD"
 
@@ -15,7 +15,7 @@ def find_etcd() -> Path:
     configured = os.environ.get(ENVIRONMENT_VARIABLE)
     if path := shutil.which(configured or "etcd"):
         executable = Path(path).absolute()
-        read_etcd_version(executable)
+        read_etcd_release(executable)
         return executable
     cause = f"{ENVIRONMENT_VARIABLE}={configured} is not an executable" if configured else "etcd is not on PATH"
     raise InputError(

@@ -176,13 +176,13 @@ class Election:
         """Return None if the leader renews its lease, or has been replaced.
 
         While etcd itself elects, a live leader cannot renew, and the last renewal of a dead one commits late. So only
-        a renewal after a confirmed read counts, and the leader has a quarter of the lease for it.
+        a renewal after a confirmed read counts, and the leader has a third of the lease for it.
         """
         await self._read_leader_with_retries()
         confirmed, lease = self._entry, self._timeouts.leader_lease
         if confirmed is None or confirmed.value != entry.value:
             return None
-        timeout_seconds = max(silence_start + lease - time.monotonic(), lease / 4)
+        timeout_seconds = max(silence_start + lease - time.monotonic(), lease / 3)
         if await wait_for_event(self._changes.get_next_change(), timeout_seconds):
             return None
         return RevisionEquals(LEADER_KEY, confirmed.revision)

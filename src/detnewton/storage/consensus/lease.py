@@ -13,7 +13,7 @@ from contextlib import AbstractAsyncContextManager, suppress
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.store import Put, Store, StoreError, ValueEquals
 
-RENEWALS_PER_LEASE = 8
+RENEWALS_PER_LEASE = 6
 
 StoreFactory = Callable[[], AbstractAsyncContextManager[Store]]
 
@@ -31,7 +31,7 @@ class LeaseRenewer:
         self._owner_time = time.monotonic()
 
     async def renew_until_lost(self) -> None:
-        """Return when the fence has been replaced, or no renewal has succeeded for two lease periods."""
+        """Return when the fence has been replaced, or no renewal has succeeded for three lease periods."""
         thread = threading.Thread(target=lambda: asyncio.run(self._send_renewals()), name="lease", daemon=True)
         thread.start()
         try:
@@ -45,7 +45,7 @@ class LeaseRenewer:
         """Renewals overlap, so that one which was lost with etcd's leader does not delay the next."""
         pending: set[asyncio.Task[None]] = set()
         async with self._open_store() as store:
-            while not self._is_stopped and self._failure_count < 2 * RENEWALS_PER_LEASE:
+            while not self._is_stopped and self._failure_count < 3 * RENEWALS_PER_LEASE:
                 self._failure_count += 1
                 # A leader whose event loop hangs must lose its lease.
                 if time.monotonic() - self._owner_time < self._timeouts.unresponsive_member:

@@ -5,7 +5,7 @@ etcd's election takes seconds between distant sites, and no read succeeds meanwh
 
 import asyncio
 import logging
-import random
+import math
 from collections.abc import Callable
 from contextlib import AbstractAsyncContextManager
 from typing import NoReturn
@@ -45,10 +45,18 @@ class LeaderSeparator:
                 await asyncio.sleep(_RETRY_DELAY_SECONDS)
 
     async def _choose_successor(self) -> int | None:
-        """Return None unless the other voters would form a quorum without this replica."""
+        """Return the member through which this replica commits fastest, if the other voters form a quorum."""
         reports = await self._peers.collect_reports()
         names = {name for name, report in reports.items() if report.phase is Phase.VOTING and report.has_quorum}
         async with asyncio.timeout(self._config.timeouts.read):
             members = (await self._gateway.call_method("cluster/member/list", {}, MemberList)).members
-        member_ids = [member.member_id for member in members if member.name in names and not member.is_learner]
-        return random.choice(member_ids) if len(member_ids) >= self._config.majority else None
+        member_ids = {
+            member.name: member.member_id for member in members if member.name in names and not member.is_learner
+        }
+        if len(member_ids) < self._config.majority:
+            return None
+
+        def estimate_commit_seconds(name: str) -> float:
+            return self._peers.get_round_trip(name) + (reports[name].quorum_round_trip_seconds or math.inf)
+
+        return member_ids[min(member_ids, key=estimate_commit_seconds)]

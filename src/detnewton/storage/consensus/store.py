@@ -103,6 +103,31 @@ class StoreReader(ABC):
         return (await self.get_many([key], allow_stale=allow_stale))[0]
 
 
+class LocalReader(StoreReader):
+    """Answers every read from the local replica, without a round trip to the others.
+
+    On the leader this is current for keys that are written only under the fence: its replica has applied the
+    election and every write before it, and applies each of the leader's own writes before acknowledging it.
+    """
+
+    def __init__(self, store: StoreReader) -> None:
+        self._store = store
+
+    async def get_many(self, keys: Sequence[str], *, allow_stale: bool = True) -> list[StoreEntry | None]:
+        return await self._store.get_many(keys, allow_stale=True)
+
+    async def get_range(
+        self,
+        prefix: str,
+        *,
+        after: str | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
+        allow_stale: bool = True,
+    ) -> list[StoreEntry]:
+        return await self._store.get_range(prefix, after=after, limit=limit, reverse=reverse, allow_stale=True)
+
+
 class Store(StoreReader):
     """Linearizable reads, durable conditional transactions and change notification."""
 

@@ -22,11 +22,12 @@ from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
 from detnewton.storage.consensus.directory import MEMBER_DIRECTORY_NAME
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME
-from detnewton.storage.consensus.etcd.versions import read_etcd_version
+from detnewton.storage.consensus.etcd.versions import EtcdRelease, read_etcd_release
 
 logger = logging.getLogger(__name__)
 
 _LAUNCHER_PATH = Path(__file__).with_name("launcher.py")
+_RELEASE_FILE_NAME = "release.json"
 _REQUIRED_BYTES = 140_000_000
 """etcd preallocates two log segments of 64 MB."""
 
@@ -104,10 +105,22 @@ class EtcdMember:
         self._directory = directory
         self._tls = tls
         self._executable = find_etcd()
+        self._running_release: EtcdRelease | None = None
 
-    async def read_version(self) -> int:
-        """Return the minor version of the executable, which a package upgrade can replace at any time."""
-        return await asyncio.to_thread(read_etcd_version, self._executable)
+    async def read_release(self) -> EtcdRelease:
+        """Return the release of the executable, which a package upgrade can replace at any time."""
+        return await asyncio.to_thread(read_etcd_release, self._executable)
+
+    def read_data_release(self) -> EtcdRelease | None:
+        """Return the release that last reached a quorum with this data. etcd itself stores no patch number."""
+        try:
+            return msgspec.json.decode((self.data_directory / _RELEASE_FILE_NAME).read_bytes(), type=EtcdRelease)
+        except (OSError, msgspec.DecodeError):
+            return None
+
+    def record_data_release(self) -> None:
+        if self._running_release != self.read_data_release():
+            (self.data_directory / _RELEASE_FILE_NAME).write_bytes(msgspec.json.encode(self._running_release))
 
     def find_start_problem(self) -> str | None:
         """Return why etcd would fail to start on this machine, whatever its data."""
@@ -139,7 +152,8 @@ class EtcdMember:
     async def run_process(self, initial_cluster: InitialCluster | None) -> AsyncIterator[MemberProcess]:
         """Run the member during the block. Without `initial_cluster`, it resumes from its data directory."""
         (self._directory / SOCKET_NAME).unlink(missing_ok=True)
-        flags = self._build_flags(await self.read_version()) | self._build_cluster_flags(initial_cluster)
+        self._running_release = await self.read_release()
+        flags = self._build_flags(self._running_release[1]) | self._build_cluster_flags(initial_cluster)
         arguments = [f"--{name}={value}" for name, value in flags.items()]
         # etcd refuses to start if a variable and a flag set the same option.
         environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}

@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+from detnewton.storage.consensus.etcd.versions import EtcdRelease
 from detnewton.storage.consensus.etcd.wal import LogState
 
 
@@ -48,6 +49,9 @@ class Report(msgspec.Struct, frozen=True):
     """The minor version of the replica's etcd executable, once it is known."""
     founders: dict[str, str] = {}
     """The incarnations, by name, that form the new cluster which this member has started."""
+    etcd_release: EtcdRelease | None = None
+    quorum_round_trip_seconds: float | None = None
+    """To the farthest replica of its nearest majority, or None if it reaches no majority."""
 
 
 class Caller(msgspec.Struct, frozen=True):

@@ -2,6 +2,9 @@
 
 import asyncio
 import logging
+import math
+import time
+from collections import deque
 from typing import TypeVar
 
 import aiohttp
@@ -18,6 +21,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 ROUTE_PREFIX = f"{PEER_PREFIX}/consensus/"
+_ROUND_TRIP_SAMPLE_COUNT = 8
 
 
 class PeerError(DetnewtonError):
@@ -35,6 +39,10 @@ class Peers:
         """Updated in place when a replica moves."""
         self.incompatible_names: set[str] = set()
         """The replicas that answered the last request for a report as another release."""
+        self._round_trips: dict[str, deque[float]] = {
+            name: deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT) for name in self.urls
+        }
+        self._majority = config.majority
         self._session = session
         self._timeouts = config.timeouts
 
@@ -42,6 +50,14 @@ class Peers:
         """Return the reports of the replicas that answer. Each request also announces this replica's URL."""
         reports = await asyncio.gather(*map(self._fetch_report, self.urls))
         return {report.name: report for report in reports if report}
+
+    def get_round_trip(self, name: str) -> float:
+        """Return the seconds of the fastest recent request for a report, or infinity if the last one failed."""
+        return min(self._round_trips[name], default=math.inf)
+
+    def compute_quorum_round_trip(self) -> float | None:
+        seconds = sorted(map(self.get_round_trip, self.urls))[self._majority - 2]
+        return seconds if math.isfinite(seconds) else None
 
     async def follow_move(self, caller: Caller) -> bool:
         """Adopt the URL of `caller`, unless a replica of that name still answers at the known URL."""
@@ -83,13 +99,16 @@ class Peers:
             raise PeerError(f"{name} did not answer {method}: {describe_request_error(error)}") from error
 
     async def _fetch_report(self, name: str) -> Report | None:
+        start_time = time.monotonic()
         try:
             report = await self.call_peer(name, "report", self.caller, Report, self._timeouts.read)
+            self._round_trips[name].append(time.monotonic() - start_time)
         except _IncompatiblePeerError:
             self.incompatible_names.add(name)
             return None
         except PeerError as error:
             logger.debug("%s", error)
             report = None
+            self._round_trips[name].clear()
         self.incompatible_names.discard(name)
         return report if report and report.name == name else None

@@ -20,6 +20,7 @@ from dataclasses import dataclass
 
 from detnewton.config.consensus import compute_majority
 from detnewton.storage.consensus.compatibility import describe_incompatibility
+from detnewton.storage.consensus.etcd.versions import find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 
@@ -91,6 +92,13 @@ def _find_etcd_conflict(name: str, reports: Mapping[str, Report], is_new_cluster
                 f"etcd 3.{own_version} cannot run with etcd 3.{report.etcd_version} of replica {other}: "
                 "install releases that differ by at most one minor version"
             )
+        if (
+            report.phase is Phase.VOTING
+            and own_version
+            and report.etcd_version == 5
+            and (conflict := find_upgrade_conflict(own_version, report.etcd_release, f"replica {other}"))
+        ):
+            return conflict
     return None
 
 

@@ -114,6 +114,7 @@ class MemberRunner:
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
         await self._store.verify_checksums()
+        await asyncio.to_thread(self._member.record_data_release)
         self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True)
         await self._monitor_member()
 
@@ -182,5 +183,6 @@ class MemberRunner:
         while True:
             await asyncio.sleep(self._timeouts.raft_election)
             reports = await self._peers.collect_reports()
+            self._state.update_report(quorum_round_trip_seconds=self._peers.compute_quorum_round_trip())
             if must_stop_for_restart(self._state.report, list(reports.values()), self._config.majority):
                 raise MemberError("no quorum: comparing this disk with those of the restarted replicas")

@@ -15,7 +15,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.database import read_cluster_version
 from detnewton.storage.consensus.etcd.member import EtcdMember
 from detnewton.storage.consensus.etcd.store import EtcdStore
-from detnewton.storage.consensus.etcd.versions import find_cluster_conflict
+from detnewton.storage.consensus.etcd.versions import find_cluster_conflict, find_upgrade_conflict
 from detnewton.storage.consensus.etcd.wal import read_log_state
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Disk, LearnerAdmission, Phase
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
@@ -114,10 +114,14 @@ class Supervisor:
 
     async def _make_plan(self, disk: Disk, cluster_version: int | None) -> Plan:
         """`cluster_version` is that of `disk`. It restricts only a start from that disk."""
-        etcd_version = await self._member.read_version()
+        release = await self._member.read_release()
+        etcd_version = release[1]
         machine_problem = self._member.find_start_problem()
-        disk = replace(disk, start_problem=machine_problem or find_cluster_conflict(etcd_version, cluster_version))
-        self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version)
+        conflict = find_cluster_conflict(etcd_version, cluster_version)
+        if conflict is None and cluster_version == 5:
+            conflict = find_upgrade_conflict(etcd_version, self._member.read_data_release(), "this replica")
+        disk = replace(disk, start_problem=machine_problem or conflict)
+        self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version, etcd_release=release)
         if machine_problem:
             return Wait(machine_problem)
         if (plan := await self._plan_from_reports()) != Resume():
@@ -136,7 +140,7 @@ class Supervisor:
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.
         self.state.begin_incarnation(Phase.WAITING)
-        request = AdmissionRequest(self._peers.caller, self._member.peer_url, await self._member.read_version())
+        request = AdmissionRequest(self._peers.caller, self._member.peer_url, (await self._member.read_release())[1])
         try:
             return await self._peers.call_peer(
                 sponsor, "admission", request, LearnerAdmission, 2 * self._timeouts.write
