@@ -168,6 +168,7 @@ async def measure_hub(security, port, options):
         runner, HOST, port, ssl_context=create_server_context(credentials.tls, HOST), backlog=4096
     ).start()
     print("connect: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
+    await asyncio.sleep(IDLE_SECONDS + 0.04 * options.workers / (options.relays or 1))  # Standby connections open.
     gatherer.start_phase(Inventory)
     hub.set_assignment(Assignment(retrain_id="", epoch=1, snapshots=[""], data_settings=DataSettings()))
     print("inventories: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))

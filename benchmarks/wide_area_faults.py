@@ -65,10 +65,6 @@ async def time_freeze(trial, is_leader):
     old_tags = {tag for _, tag in trial.history.requests}
     node.pause()
     node.signal_member(signal.SIGSTOP)
-    if not is_leader:
-        await wait_until(
-            lambda: {tag for _, tag in trial.history.requests} - old_tags, "one worker has the next request"
-        )
     start_time = time.monotonic()
     await wait_until(
         lambda: any(not is_leader or new_tag[2] > tag[2] for new_tag in get_common_tags(trial) - old_tags),

@@ -147,15 +147,18 @@ async def test_site_of_a_pool_worker_comes_from_its_token(network):
     assert worker.identity == WorkerIdentity("pool:b", "east")
 
 
-async def test_worker_of_protocol_version_1_is_told_the_cause(network, caplog):
+@pytest.mark.parametrize("version", [1, 2])
+async def test_worker_of_an_earlier_protocol_version_is_told_the_cause(network, caplog, version):
     replica = await network.start_replica()
     replica.hub.set_assignment(build_assignment())
-    websocket = await network.open_session(network.issue_worker_token("w")).ws_connect(replica.url + "/v1/connect")
+    websocket = await network.open_session(network.issue_worker_token("w")).ws_connect(
+        f"{replica.url}/v{version}/connect"
+    )
 
     rejection = decode_value(await websocket.receive_bytes(), dict)
 
     assert rejection.keys() == {"type", "reason", "shard", "worker", "tag", "detail"}
-    assert "'w' runs another release: it uses protocol version 1" in rejection["detail"]
+    assert f"'w' runs another release: it uses protocol version {version}" in rejection["detail"]
     assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
     assert rejection["detail"] in caplog.text
     assert replica.events == []

@@ -108,6 +108,25 @@ async def test_repeat_and_its_replies_use_the_standby_path(site, monkeypatch):
     assert worker.acknowledgements == acknowledgements
 
 
+async def test_site_that_falls_back_receives_a_new_reference_a_few_workers_at_a_time(network, monkeypatch):
+    monkeypatch.setattr("detnewton.nodes.transport.hub.MAX_FALLBACK_TRANSFER_COUNT", 1)
+    replica = await network.start_replica()
+    relay_url, stop_relay = network.start_relay("relay", [replica.url])
+    workers = [network.start_scripted_worker(name, [replica.url], [relay_url]) for name in "abcd"]
+    replica.hub.set_assignment(build_assignment())
+    await stop_relay()
+    await wait_until_async(lambda: all(worker.assignment for worker in workers))
+    sent_blob_counts = []
+    for worker in workers:
+        worker.uplink._on_reference = lambda *_: sent_blob_counts.append(replica.hub.get_byte_counts()[0] // len(BLOB))
+
+    replica.hub.set_request(request := build_request(reference_blob=BLOB), BLOB)
+
+    for worker in workers:
+        await worker.wait_for_request(request)
+    assert sent_blob_counts == [1, 2, 3, 4]
+
+
 async def test_references_of_alternating_models_arrive_once_before_their_retrains(network):
     replica = await network.start_replica()
     relay_url, _ = network.start_relay("relay", [replica.url])

@@ -12,7 +12,13 @@ import aiohttp
 from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heartbeat, MessageChannel
-from detnewton.nodes.transport.frames import CONNECT_PATH, MAX_DOWNSTREAM_BYTES, PROTOCOL_VERSION, DownstreamMessage
+from detnewton.nodes.transport.frames import (
+    CONNECT_PATH,
+    MAX_DOWNSTREAM_BYTES,
+    PROTOCOL_VERSION,
+    WORKER_COUNT_HEADER,
+    DownstreamMessage,
+)
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.retrain.messages import WorkerIdentity
 
@@ -23,6 +29,8 @@ RELAY_HEARTBEAT = Heartbeat(interval_seconds=1.0, max_silent_intervals=3)
 _CONNECT_TIMEOUT_SECONDS = 10.0
 _STANDBY_DELAY_SECONDS = 0.5
 """A handshake waits one to two times this long for each rank, so that the preferred connections open first."""
+_STANDBY_SPREAD_SECONDS = 0.04
+"""For each worker at the same hub. A handshake costs a hub about a tenth of this in CPU time."""
 _FALLBACK_RANK = 2
 _STABLE_CONNECTION_SECONDS = 2.0
 _WARNING_DELAY_SECONDS = 5.0
@@ -30,18 +38,6 @@ _REFUSAL_CAUSES = {
     401: "the credential was refused",
     404: f"it runs another release, without protocol version {PROTOCOL_VERSION}; run one release on every node",
 }
-
-
-async def open_channel(
-    session: aiohttp.ClientSession, url: str, query: dict[str, str], heartbeat: Heartbeat
-) -> MessageChannel[DownstreamMessage]:
-    """Connect to the hub at `url`. Raise `aiohttp.ClientError` or `OSError` on failure."""
-    async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
-        websocket = await session.ws_connect(
-            url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=MAX_FRAME_BYTES
-        )
-    # aiohttp has no public way to close a client WebSocket without waiting for the peer.
-    return MessageChannel(websocket, websocket._writer.transport, DownstreamMessage, heartbeat)
 
 
 class Dialer:
@@ -52,6 +48,7 @@ class Dialer:
         uplink.worker_name = identity.name if identity else ""
         process_id = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
         self._query = {"worker": identity.name, "site": identity.site, "process": process_id} if identity else {}
+        self._peer_worker_count = 0
         self._failure_start_times: dict[str, float] = {}
         self._logged_refusals: dict[str, str | None] = {}
 
@@ -89,24 +86,43 @@ class Dialer:
         backoff = Backoff()
         while True:
             if rank:
-                await asyncio.sleep(rank * _STANDBY_DELAY_SECONDS * random.uniform(1, 2))
+                await self._delay_standby_handshake(group, rank)
             for url in urls:
                 if channel := await self._open_channel(url, heartbeat, is_standby=rank > 0):
                     await self._serve_link(Link(url, channel, group, rank, is_subscribed=rank == 0), backoff)
             await asyncio.sleep(backoff.draw_delay())
+
+    async def _delay_standby_handshake(self, group: str, rank: int) -> None:
+        def has_working_link() -> bool:
+            return any(
+                link.group == group and link.rank < rank and not link.is_suspected for link in self._uplink.links
+            )
+
+        if group:  # A replica that has not accepted the first connection may be overloaded.
+            await self._wait_until(lambda: group in self._uplink.get_urls())
+        await asyncio.sleep(rank * _STANDBY_DELAY_SECONDS * random.uniform(1, 2))
+        if self._uplink.worker_name:
+            spread_seconds = random.uniform(0, _STANDBY_SPREAD_SECONDS * self._peer_worker_count)
+            await run_until_first_exit(asyncio.sleep(spread_seconds), self._wait_until(lambda: not has_working_link()))
 
     async def _open_channel(
         self, url: str, heartbeat: Heartbeat, *, is_standby: bool
     ) -> MessageChannel[DownstreamMessage] | None:
         query = self._query | ({"standby": "1"} if is_standby else {"references": " ".join(self._uplink.references)})
         try:
-            channel = await open_channel(self._session, url, query, heartbeat)
+            async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+                websocket = await self._session.ws_connect(
+                    url.rstrip("/") + CONNECT_PATH, params=query, autoping=False, max_msg_size=MAX_FRAME_BYTES
+                )
         except (aiohttp.ClientError, OSError) as error:
             self._report_failure(url, error)
             return None
         self._failure_start_times.pop(url, None)
         self._logged_refusals.pop(url, None)
-        return channel
+        # aiohttp has no public way to read the handshake's headers, or to close without waiting for the peer.
+        if not is_standby:
+            self._peer_worker_count = int(websocket._response.headers.get(WORKER_COUNT_HEADER, 0))
+        return MessageChannel(websocket, websocket._writer.transport, DownstreamMessage, heartbeat)
 
     def _report_failure(self, url: str, error: Exception) -> None:
         """Log one warning for each refusal, and for each outage that outlasts a normal restart."""

@@ -12,6 +12,8 @@ from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, 
 
 PROTOCOL_VERSION = 3
 CONNECT_PATH = f"/v{PROTOCOL_VERSION}/connect"
+WORKER_COUNT_HEADER = "Detnewton-Worker-Count"
+"""In the handshake's response: the number of workers at the hub, by which clients spread their standby handshakes."""
 
 # An inventory, an allocation or a progress report of 250,000 splits, at 250 bytes each, fits in this size.
 _BASE_MESSAGE_BYTES = 64 << 20
@@ -46,7 +48,7 @@ class ReferenceBlob(msgspec.Struct, frozen=True, tag="Reference"):
 
 
 class ReferenceHeld(msgspec.Struct, frozen=True, tag=True):
-    """The client received this blob from another hub."""
+    """The client has received this blob, from any hub."""
 
     digest: str
 

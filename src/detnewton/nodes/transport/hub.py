@@ -15,6 +15,7 @@ from detnewton.nodes.transport.channel import MAX_FRAME_BYTES, FrameError, Heart
 from detnewton.nodes.transport.frames import (
     CONNECT_PATH,
     PROTOCOL_VERSION,
+    WORKER_COUNT_HEADER,
     AssignmentCleared,
     EpochStarted,
     PathMessage,
@@ -54,6 +55,8 @@ from detnewton.security.tokens import MAX_NAME_LENGTH, Claims, PoolClaims, Relay
 logger = logging.getLogger(__name__)
 
 _WARNING_INTERVAL_SECONDS = 5.0
+MAX_FALLBACK_TRANSFER_COUNT = 16
+"""Of reference blobs at one time. A site that leaves its relay only briefly then does not congest its link."""
 
 
 class HubListener(Protocol):
@@ -115,6 +118,8 @@ class Hub:
         self._references = ReferenceCache()
         self._unsynchronized_workers: set[str] = set()
         """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
+        self._fallback_transfers: set[Connection] = set()
+        self._deferred_transfers: dict[Connection, str] = {}
         self._request_needs_reference = False
         self._largest_dimension = 0
         self._next_warning_times: dict[RejectionReason, float] = {}
@@ -276,6 +281,8 @@ class Hub:
             return
         if self._request_needs_reference:
             self._send_reference(connection, self._references.requested_digest)
+            if self._references.requested_digest not in connection.reference_digests:
+                return
         connection.channel.send(self._request, RoundRequest)
         self._send_reference(connection, self._references.requested_digest)
 
@@ -286,12 +293,29 @@ class Hub:
                 connection.reference_digests.discard(evicted_digest)
 
     def _send_reference(self, connection: Connection, digest: str | None) -> None:
-        if digest and digest in self._references and digest not in connection.reference_digests:
-            connection.reference_digests.add(digest)
-            connection.channel.send(self._references[digest], (ReferenceBlob, digest))
+        if digest is None or digest not in self._references or digest in connection.reference_digests:
+            return
+        if connection.is_fallback:
+            if len(self._fallback_transfers) >= MAX_FALLBACK_TRANSFER_COUNT:
+                self._deferred_transfers[connection] = digest
+                return
+            self._fallback_transfers.add(connection)
+        connection.reference_digests.add(digest)
+        connection.channel.send(self._references[digest], (ReferenceBlob, digest))
+
+    def _end_fallback_transfer(self, ended: Connection) -> None:
+        self._fallback_transfers.discard(ended)
+        while self._deferred_transfers and len(self._fallback_transfers) < MAX_FALLBACK_TRANSFER_COUNT:
+            connection = next(iter(self._deferred_transfers))
+            digest = self._deferred_transfers.pop(connection)
+            if connection.is_subscribed and connection in self._registry.connections:
+                if self._request_needs_reference:
+                    self._send_request(connection)
+                self._send_reference(connection, digest)
 
     def _handle_stall(self, connection: Connection) -> None:
         """The client cannot detect the loss of a message that it never received, so it is told over a standby path."""
+        self._end_fallback_transfer(connection)
         if not connection.is_subscribed:
             return
         if connection.is_relay:
@@ -345,6 +369,7 @@ class Hub:
         if claims is None or not (identity or (isinstance(claims, RelayClaims) and self._upstream is None)):
             raise self._refuse_token(request)
         websocket = web.WebSocketResponse(autoping=False, compress=False, max_msg_size=MAX_FRAME_BYTES)
+        websocket.headers[WORKER_COUNT_HEADER] = str(self._registry.count_workers())
         try:
             await websocket.prepare(request)
         except ConnectionError:
@@ -355,6 +380,7 @@ class Hub:
             MessageChannel(websocket, request.transport, UpstreamMessage, self._heartbeat),
             client=identity.name if identity else claims.name,
             is_relay=identity is None,
+            is_fallback=identity is not None and "standby" in request.query,
             is_subscribed="standby" not in request.query,
             reference_digests=set(request.query.get("references", "").split()),
         )
@@ -373,6 +399,7 @@ class Hub:
         finally:
             connection.channel.abort()
             self._registry.remove_connection(connection)
+            self._end_fallback_transfer(connection)
         return websocket
 
     async def _serve_connection(self, connection: Connection) -> None:
@@ -394,6 +421,7 @@ class Hub:
         elif isinstance(message, ReferenceHeld):
             if len(connection.reference_digests) < 2 * MAX_REFERENCE_COUNT:
                 connection.reference_digests.add(message.digest)
+            self._end_fallback_transfer(connection)
         elif isinstance(message, ReferenceMissing):
             connection.reference_digests.discard(message.digest)
             if message.digest == self._references.requested_digest:

@@ -26,6 +26,8 @@ class Connection:
     client: str
     """The worker's or the relay's name."""
     is_relay: bool
+    is_fallback: bool
+    """A worker opened it as a standby connection."""
     is_subscribed: bool
     """False on a standby connection, which carries no broadcasts."""
     reference_digests: set[str]
@@ -87,6 +89,9 @@ class Registry:
 
     def get_workers(self) -> list[ConnectedWorker]:
         return [process.routes[process.get_newest_route()] for process in self._processes.values()]
+
+    def count_workers(self) -> int:
+        return len(self._processes)
 
     def get_connections(self, worker: str) -> list[Connection]:
         return list(self._processes[worker].routes) if worker in self._processes else []

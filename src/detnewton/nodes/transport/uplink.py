@@ -31,7 +31,15 @@ from detnewton.nodes.transport.frames import (
     needs_reference,
 )
 from detnewton.nodes.transport.references import ReferenceCache
-from detnewton.retrain.messages import Acknowledgement, Allocation, Assignment, Rejection, RoundRequest, WorkerMessage
+from detnewton.retrain.messages import (
+    Acknowledgement,
+    Allocation,
+    Assignment,
+    Rejection,
+    RejectionReason,
+    RoundRequest,
+    WorkerMessage,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -175,7 +183,8 @@ class Uplink:
                 case Rejection() if self._reaches_leader(link):
                     self._listener.handle_rejection(message)
                 case Rejection():
-                    logger.info("rejected by an inactive hub: %s %s", message.reason, message.detail)
+                    level = logging.WARNING if message.reason is RejectionReason.MALFORMED else logging.INFO
+                    logger.log(level, "rejected by %s: %s %s", link.url, message.reason, message.detail)
                 case EpochStarted():
                     link.epoch = message.epoch
                 case PathStalled() | PathProbe():
@@ -269,7 +278,7 @@ class Uplink:
         for link in self.links:
             if link.is_subscribed and evicted_digest:
                 link.channel.send(encode_value(ReferenceMissing(evicted_digest)))
-            if link.is_subscribed and link is not source:
+            if link.is_subscribed or link is source:
                 link.channel.send(encode_value(ReferenceHeld(digest)))
         self._on_reference(digest, blob)
 
