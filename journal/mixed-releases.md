@@ -41,3 +41,16 @@ silently enables the check on 3.7. It is now a flag chosen by the version, and a
 Run with 3.4.23, 3.5.16 and 3.5.30: one member up and back, a rolling upgrade, an upgrade of all at once, and a 3.4 member
 against a 3.5 cluster, both running and stopped. The last was refused with nothing changed. Neither Debian nor conda-forge
 offered 3.6 or 3.7, so the tests use a stub that prints those versions.
+
+## From 3.5 to 3.6
+
+A restart of all replicas from 3.5.16 on 3.6 was reported to lose the quorum. 3.6 reads the membership from a table in which
+early 3.5 releases do not record a learner's promotion, and here every replica that has restarted was a learner. etcd
+requires 3.5.26 first.
+
+The database holds no patch number, so a member now records its release in a file once it has a quorum. 3.6 starts from
+3.5 data only if that file says 3.5.26 or later; a missing file is refused too. It also does not join while an earlier
+3.5 member votes, because that member's snapshot would carry the same table.
+
+Run with real 3.5.16 and 3.5.30, and the stub as 3.6, which Debian and conda-forge still lack: one replica and then all
+three were refused, with every file's hash unchanged. After a start on 3.5.30 the value was intact and the stub was launched.
