@@ -52,3 +52,6 @@ later handover is a second one.
 
 With 32 busy loops on the benchmark's 4 cores, etcd itself lost its quorum, and the run failed its liveness check. That
 load was not run with the earlier code.
+
+With 8 busy loops for 70 s and two such clusters on those cores, one with each lease, neither had a needless election.
+A frozen relay then cost 1.22 to 1.62 s (14 trials).
