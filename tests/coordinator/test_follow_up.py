@@ -96,11 +96,8 @@ def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, 
 
 @pytest.mark.parametrize("cause", ["killed", "paused", "truncated"])
 def test_cluster_retrains_by_itself_when_missing_data_returns(tmp_path, start_cluster, paths, cause):
-    settings = [
-        "timing.disconnect_grace_seconds=0.2",
-        "timing.straggler_timeout_seconds=1",
-        "snapshots.max_shard_rows=600",
-    ]
+    settings = ["timing.disconnect_grace_seconds=0.2", "timing.straggler_timeout_seconds=1"]
+    assert run_command("manifest", paths[0].parent, "--write").returncode == 0
     cluster = start_cluster(tmp_path / "data", *(f"--set={item}" for item in settings), replica_count=1)
     client, content = cluster.client, paths[1].read_bytes()
     start_fault, end_fault = {
