@@ -36,7 +36,7 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
     cases: list[str] = []
     """The label of each retrain. Its words, joined by "+", may name faults."""
     generated_hours: int = 3
-    """The hours cycle through this many distinct ones, by hard links."""
+    """The hours alternate between this many distinct ones, through hard links: 0, 1, 2, 1, 0, 1, ..."""
     unusual_share: float = 0.0
     """Of the worker machines: their rows come from a further region, with its own features and click rate."""
     sizes: ShardSizes = ShardSizes.EVEN
@@ -46,7 +46,8 @@ class Series(msgspec.Struct, forbid_unknown_fields=True):
         return self.window - 1 + len(self.cases)
 
     def get_generated_hour(self, hour):
-        return hour % self.generated_hours
+        period = max(1, 2 * (self.generated_hours - 1))
+        return min(hour % period, period - hour % period)
 
 
 class PlannedFile(NamedTuple):
