@@ -1,4 +1,4 @@
-"""What the release gate remembers of the last published hour. Checkpoints of every format version have it."""
+"""What checkpoints without a `verdicts.review.Review` remember of the last published hour. It is only read."""
 
 import msgspec
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ def remove_sampling(click_rate: float, negative_sampling_rate: float) -> float:
     return click_rate / (click_rate + (1 - click_rate) / negative_sampling_rate)
 
 
-def decode_baseline(checkpoint_blob: bytes) -> GateBaseline | None:
+def decode_gate_baseline(checkpoint_blob: bytes) -> GateBaseline | None:
     """Raise `msgspec.DecodeError` if the checkpoint is malformed."""
     checkpoint = decode_value(checkpoint_blob, _Checkpoint)
     baseline, rate = checkpoint.gate_baseline, checkpoint.settings.negative_sampling_rate

@@ -125,13 +125,15 @@ class GateMeasure(enum.StrEnum):
     EXPECTED_LOG_LOSS = "expected_log_loss"
     NORMALIZED_ENTROPY = "normalized_entropy"
     CLICK_RATE = "click_rate"
+    SITE_SHARE = "site_share"
+    COLUMN_SCALE = "column_scale"
 
 
 class FailedCheck(msgspec.Struct, frozen=True, kw_only=True):
     measure: GateMeasure
     value: float
     baseline: float
-    """For the log-loss, that of the model in service; otherwise the last published hour's value."""
+    """For the log-loss, that of the model in service; otherwise the nearest value among accepted snapshots."""
     message: str
     site: str | None = None
 

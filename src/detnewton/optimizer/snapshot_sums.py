@@ -1,0 +1,161 @@
+"""Sums over each snapshot by itself, from which `verdicts` judges it. They do not affect the step.
+
+They come from the loader's moments and the gradient pass's margins. Weights are those in the files, without decay.
+"""
+
+import math
+from collections import defaultdict
+from operator import itemgetter
+
+import msgspec
+import numpy as np
+
+from detnewton.numerics.metrics import MarginBins, compute_statistics
+from detnewton.numerics.moments import ColumnMoments, combine_moments
+from detnewton.numerics.row_block import RowBlock
+from detnewton.numerics.split_rows import SplitRows
+
+SNAPSHOT_BINS = MarginBins(64, 1.0, 12.0)
+_SCORED_ROW_COUNT = 65_536
+"""Of one snapshot in one part, if the snapshots are equally large."""
+_MIN_SCORED_SLICE_ROW_COUNT = 256
+_SAMPLED_CELL_COUNT = 2**15
+"""Of one chunk of rows, for the magnitudes."""
+_COLUMN_VECTOR_COUNT = 8
+
+
+class SnapshotQuery(msgspec.Struct, frozen=True, array_like=True):
+    snapshot_count: int
+    score_ages: list[int]
+    """The snapshots for which every round with validation scores returns `ScoreSums`."""
+    column_ages: list[int]
+    """The snapshots for which each split returns `ColumnSums` once, with its moments."""
+
+
+class ScoreSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """Of a sample of the training rows."""
+
+    weight_sum: float
+    squared_weight_sums: tuple[float, float]
+    """Of the non-clicks and of the clicks."""
+    statistics: np.ndarray
+    """`compute_statistics` of the base, then of the model in service if there is one, with weights that sum to 1."""
+
+    def get_statistics(self) -> np.ndarray:
+        return self.statistics.reshape(-1, SNAPSHOT_BINS.statistic_count).astype(np.float64)
+
+
+class ColumnSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    weight_sum: float
+    absent_column: int | None
+    """The first feature that one of the files lacks."""
+    values: np.ndarray
+    """In float32, so that 1,000 snapshots of 4,096 features fit in a message. See `decode_values`."""
+
+    def decode_values(self) -> tuple[ColumnMoments, np.ndarray]:
+        """Return the moments, and the sums of `log(abs(cell)) ** (0, 1, 2)` over a sample of the nonzero cells."""
+        values = self.values.reshape(_COLUMN_VECTOR_COUNT, -1).astype(np.float64)
+        minima, maxima, means, deviations = np.ldexp(values[1:5], values[0].astype(np.int32))
+        return ColumnMoments(self.weight_sum, 0.0, 0.0, means, deviations**2, means, minima, maxima), values[5:]
+
+
+class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """By age."""
+
+    scores: dict[int, ScoreSums]
+    columns: dict[int, ColumnSums]
+
+    def is_well_formed(self, query: SnapshotQuery, feature_count: int, scored_point_count: int) -> bool:
+        scores, columns = self.scores.values(), self.columns.values()
+        arrays = [(item.statistics, scored_point_count * SNAPSHOT_BINS.statistic_count) for item in scores]
+        arrays += [(item.values, _COLUMN_VECTOR_COUNT * feature_count) for item in columns]
+        weight_sums = [item.weight_sum for item in scores] + [item.weight_sum for item in columns]
+        return (
+            self.scores.keys() <= set(query.score_ages)
+            and self.columns.keys() <= set(query.column_ages)
+            and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
+            and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
+            and all(item.absent_column is None or 0 <= item.absent_column < feature_count for item in columns)
+        )
+
+
+def combine_scores(parts: list[ScoreSums]) -> ScoreSums:
+    weights = np.array([part.weight_sum for part in parts])
+    non_click_sum, click_sum = np.sum([part.squared_weight_sums for part in parts], axis=0).tolist()
+    statistics = np.average([part.statistics for part in parts], axis=0, weights=weights)
+    return ScoreSums(float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32))
+
+
+def combine_columns(parts: list[ColumnSums]) -> ColumnSums:
+    return _encode_columns([(*part.decode_values(), part.absent_column) for part in parts])
+
+
+_ColumnPart = tuple[ColumnMoments, np.ndarray, int | None]
+
+
+def _encode_columns(parts: list[_ColumnPart]) -> ColumnSums:
+    part_moments, magnitude_sums, absent_columns = zip(*parts, strict=True)
+    moments = combine_moments(list(part_moments), len(part_moments[0].means))
+    exponents = np.frexp(np.maximum(-moments.minima, moments.maxima))[1]
+    mantissas = np.ldexp([moments.minima, moments.maxima, moments.means, np.sqrt(moments.variances)], -exponents)
+    return ColumnSums(
+        moments.weight_sum,
+        min((column for column in absent_columns if column is not None), default=None),
+        np.vstack([exponents, mantissas, sum(magnitude_sums)]).astype(np.float32).ravel(),
+    )
+
+
+class SnapshotAccumulator:
+    """Builds one part's `SnapshotSums`. Any thread may add rows, in any order of the splits."""
+
+    def __init__(self, query: SnapshotQuery | None, worker_row_count: int) -> None:
+        query = query or SnapshotQuery(1, [], [])
+        self._score_ages, self._column_ages = set(query.score_ages), set(query.column_ages)
+        self._stride = math.ceil(worker_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
+        self._scored_rows: list[tuple[int, tuple[int, int], np.ndarray]] = []
+        self._column_parts: list[tuple[int, int, _ColumnPart]] = []
+
+    def add_columns(self, age: int, split_index: int, rows: SplitRows) -> None:
+        if age in self._column_ages and rows.moments.weight_sum > 0:
+            self._column_parts.append((age, split_index, (rows.moments, _sum_magnitudes(rows), rows.absent_column)))
+
+    def add_margins(self, age: int, split_index: int, block: RowBlock, margins: list[np.ndarray]) -> None:
+        if age in self._score_ages:
+            stride = max(1, min(self._stride, block.row_count // _MIN_SCORED_SLICE_ROW_COUNT))
+            values = np.array([array[: block.row_count : stride] for array in (block.weights, block.labels, *margins)])
+            values[0] *= stride
+            if values[0].any():
+                self._scored_rows.append((age, (split_index, block.first_row), values))
+
+    def build_sums(self, score_center: float | None) -> SnapshotSums | None:
+        scored_rows, column_parts = defaultdict(list), defaultdict(list)
+        for age, _, values in sorted(self._scored_rows, key=itemgetter(0, 1)):
+            scored_rows[age].append(values)
+        for age, _, part in sorted(self._column_parts, key=itemgetter(0, 1)):
+            column_parts[age].append(part)
+        scores = {age: _sum_scores(np.hstack(parts), score_center or 0.0) for age, parts in scored_rows.items()}
+        columns = {age: _encode_columns(parts) for age, parts in column_parts.items()}
+        return SnapshotSums(scores, columns) if scores or columns else None
+
+
+def _sum_scores(values: np.ndarray, score_center: float) -> ScoreSums:
+    weights, labels, *margins = values
+    weight_sum = float(weights.sum())
+    statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
+    squares = weights**2
+    squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
+    return ScoreSums(weight_sum, squared_weight_sums, np.hstack(statistics, dtype=np.float32))
+
+
+def _sum_magnitudes(rows: SplitRows) -> np.ndarray:
+    feature_count = len(rows.moments.means)
+    stride = math.ceil(rows.row_count / np.clip(_SAMPLED_CELL_COUNT // max(feature_count, 1), 64, 2048))
+    samples = []
+    for block in (part.block for part in rows.slices):
+        tile_indices, row_indices = np.divmod(stride * np.flatnonzero(block.weights[::stride]), block.tiles.shape[2])
+        magnitudes = np.abs(block.shifts + block.units * block.tiles[tile_indices, :feature_count, row_indices])
+        # A zero is stored as its float32 difference from the shift, and does not return exactly.
+        samples.append(magnitudes * (magnitudes > 1e-6 * np.abs(block.shifts)))
+    magnitudes = np.vstack(samples)
+    logarithms = np.log(magnitudes + (magnitudes == 0))
+    return np.array([np.count_nonzero(magnitudes, axis=0), logarithms.sum(axis=0), np.square(logarithms).sum(axis=0)])

@@ -1,0 +1,77 @@
+"""What a model remembers of its accepted snapshots. It is in the published checkpoint, so a revert restores it."""
+
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.formats.codec import decode_value
+from detnewton.formats.gate_baseline import GateBaseline, decode_gate_baseline
+from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Bounds, Traffic, bound_click_rate
+from detnewton.verdicts.units import ColumnScales
+
+_SAMPLED_SNAPSHOT_STRIDE = 7
+_SAMPLED_SNAPSHOT_COUNT = 100
+"""Before the recent snapshots, every seventh is kept: each hour of the day, over a month. A sale can be that long."""
+
+
+class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
+    label: str | None = None
+    configured_sites: list[str] = []
+    traffic: list[Traffic] = []
+    """In the order of acceptance."""
+    accepted_keys: list[str] = []
+    """Of the snapshots whose traffic is accepted; see `compute_snapshot_key`."""
+    effective_click_count: float | None = None
+    """The volume of the rows that the model was trained on."""
+    feature_names: list[str] = []
+    """The columns of `scales`."""
+    scales: list[ColumnScales] = []
+    """The units in use, then those that they replaced. A window of one has none."""
+    column_digest: str = ""
+    compatible_keys: list[str] = []
+    """Of the snapshots that have the input columns of `column_digest`, in the units in use."""
+
+
+def append_traffic(accepted: Sequence[Traffic], added: Traffic) -> list[Traffic]:
+    number = accepted[-1].number + 1 if accepted else 0
+    for index, item in enumerate(accepted):
+        if (item.snapshot, item.click_rate) == (added.snapshot, added.click_rate):
+            return [*accepted[:index], replace(added, number=item.number), *accepted[index + 1 :]]
+    traffic = [*accepted, replace(added, number=number)]
+    sampled = [item for item in traffic[:-RECENT_SNAPSHOT_COUNT] if item.number % _SAMPLED_SNAPSHOT_STRIDE == 0]
+    return sampled[-_SAMPLED_SNAPSHOT_COUNT:] + traffic[-RECENT_SNAPSHOT_COUNT:]
+
+
+class _Review(msgspec.Struct):
+    baseline: Baseline
+
+
+class _Checkpoint(msgspec.Struct):
+    review: _Review | None = None
+
+
+def decode_baseline(checkpoint_blob: bytes | None) -> Baseline:
+    """Return the baseline in a published checkpoint of any release, or an empty one if it cannot be read."""
+    with suppress(msgspec.DecodeError):
+        if review := decode_value(checkpoint_blob or b"", _Checkpoint).review:
+            return review.baseline
+        if stored := decode_gate_baseline(checkpoint_blob or b""):
+            traffic = [_convert_hour(hour) for hour in (stored.before_override, stored) if hour]
+            return Baseline(traffic=traffic, effective_click_count=stored.effective_click_count)
+    return Baseline()
+
+
+def _convert_hour(hour: GateBaseline) -> Traffic:
+    click_count, information = hour.effective_click_count or math.inf, None
+
+    def bound_rate(click_rate: float, site_count: int) -> Bounds:
+        return bound_click_rate(click_rate, click_count / (hour.click_rate or 1.0) / site_count)
+
+    if hour.normalized_entropy is not None:
+        root, margin = math.sqrt(max(0.0, 1 - hour.normalized_entropy)), 1.5 / math.sqrt(click_count)
+        information = max(0.0, root - margin) ** 2, (root + margin) ** 2
+    site_rates = {site: bound_rate(rate, len(hour.site_click_rates)) for site, rate in hour.site_click_rates.items()}
+    return Traffic("", bound_rate(hour.click_rate, 1), site_rates if len(site_rates) > 1 else {}, {}, information)

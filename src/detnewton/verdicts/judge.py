@@ -1,0 +1,192 @@
+"""Judges a window's snapshots after each round.
+
+Columns, sites and click rates are judged as soon as every split has reported, and information at convergence. Each
+stage reports all its unfit snapshots together.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from detnewton.errors import InputError
+from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport
+from detnewton.optimizer.request import compute_score_center
+from detnewton.optimizer.responses import Response
+from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
+from detnewton.optimizer.state import OptimizerState
+from detnewton.optimizer.update import Update
+from detnewton.verdicts.baseline import append_traffic
+from detnewton.verdicts.gate import build_report
+from detnewton.verdicts.information import estimate_information
+from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
+from detnewton.verdicts.review import ColumnDecision, Review
+from detnewton.verdicts.totals import SnapshotTotals, sum_window
+from detnewton.verdicts.traffic import RECENT_SNAPSHOT_COUNT, Observation, Traffic, build_median_traffic
+from detnewton.verdicts.units import ColumnScales, find_medoid, measure_scales
+
+_MEDIAN_CLICK_RATIO = 0.7
+"""Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
+
+
+class Judgement(NamedTuple):
+    review: Review
+    """For the round's checkpoint."""
+    violations: list[str]
+    """Why the converged model must not be published."""
+    report: GateReport | None = None
+
+
+def judge_round(
+    review: Review,
+    state: OptimizerState,
+    responses: list[Response],
+    update: Update,
+    sum_totals: Callable[[], dict[int, SnapshotTotals]],
+) -> Judgement:
+    """`update` follows from `state` and `responses`. Raise `UnfitSnapshotsError` if an older snapshot is unfit.
+
+    `sum_totals` is called only once every included split is loaded.
+    """
+    if state.frame is None:  # A starting round asks every split for its column sums again.
+        review = review.discard_sums()
+    review = review.add_responses(responses, update.state.round_count)
+    if update.gap_bound is not None:
+        return _Judge(review, update, sum_totals()).judge_optimum()
+    query = review.build_query(state.settings)
+    has_older = len(query.score_ages) > 1 or bool(query.column_ages)
+    # An older snapshot's click rate is compared with the prediction of the model in service, which round 1 lacks.
+    awaits_scores = len(query.score_ages) > 1 and state.frame is None
+    if has_older and review.column_decision is None and update.state.accepted is not None and not awaits_scores:
+        review = _Judge(review, update, sum_totals()).judge_loaded_rows()
+    return Judgement(review, [])
+
+
+class _Judge:
+    def __init__(self, review: Review, update: Update, totals: dict[int, SnapshotTotals]) -> None:
+        if 0 not in totals:
+            raise InputError(f"snapshot {review.snapshots[0]!r} has no training row with a positive weight")
+        self._review, self._update, self._totals = review, update, totals
+        self._baseline, self._settings = review.baseline, update.state.settings
+        self._window = sum_window(totals, self._settings.half_life)
+        self._verdicts: dict[str, Verdict] = {}
+        self._columns = review.column_decision or self._judge_columns()
+
+    def judge_loaded_rows(self) -> Review:
+        self._judge_older_snapshots()
+        return replace(self._review, columns={}, column_decision=self._columns)
+
+    def judge_optimum(self) -> Judgement:
+        """The new baseline accepts the newest snapshot even if it fails: only an override can then publish it."""
+        review, baseline, settings = self._review, self._baseline, self._settings
+        observations, peers, traffic = self._judge_older_snapshots()
+        checks = self._list_failed_checks(observations, 0, peers, traffic)
+        checks += filter(None, [self._columns.failed_check or review.failed_check])
+        report = build_report(self._update, settings, self._window, baseline.effective_click_count, checks)
+        absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
+        traffic = [item.retire_sites(absent_sites) for item in traffic]
+        compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
+        baseline = replace(
+            baseline,
+            traffic=append_traffic(traffic, observations[0].summarize_traffic()),
+            accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
+            effective_click_count=self._window.effective_click_count,
+            scales=self._columns.scales,
+            compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
+        )
+        violations = report.violations if report else [check.message for check in checks]
+        return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
+
+    def _add_keys(self, old_keys: list[str], ages: list[int]) -> list[str]:
+        """Keep the keys of this window, and some others for the case that a later window reaches further back."""
+        keys, totals = self._review.keys, self._totals
+        known_keys = {*old_keys, *(keys[age] for age in ages if age in totals and totals[age].is_covered)}
+        ordered_keys = dict.fromkeys(key for key in (*keys, *old_keys) if key in known_keys)
+        return list(ordered_keys)[: self._settings.window + 2 * RECENT_SNAPSHOT_COUNT]
+
+    def _add_verdict(self, age: int, cause: str, depends_on_columns: bool) -> None:
+        settings_digest = compute_settings_digest(self._settings) if depends_on_columns else ""
+        verdict = Verdict(self._review.keys[age], cause, settings_digest=settings_digest)
+        self._verdicts.setdefault(self._review.snapshots[age], verdict)
+
+    def _judge_columns(self) -> ColumnDecision:
+        names, snapshots = self._baseline.feature_names, {}
+        for age, sums in sorted(self._review.columns.items()):
+            if age > 0 and sums.absent_column is not None:
+                cause = f"it lacks the feature {names[sums.absent_column]!r}; set missing = 'indicator' to train on it"
+                self._add_verdict(age, cause, depends_on_columns=True)
+            elif age in self._totals:
+                snapshots[age] = measure_scales(sums, self._totals[age].overall.effective_size)
+        if 0 not in snapshots:
+            return ColumnDecision(scales=self._baseline.scales)
+        current, *replaced = self._baseline.scales or [find_medoid(list(snapshots.values()), names)]
+        for age, scales in reversed(snapshots.items()):
+            if (change := current.find_change(scales, names)) is None:
+                current = current.add_snapshot(scales)
+            elif age > 0:
+                self._add_verdict(age, change.message, depends_on_columns=True)
+            else:
+                return self._change_units(snapshots, current, change)
+        return ColumnDecision(scales=[current, *replaced])
+
+    def _change_units(
+        self, snapshots: dict[int, ColumnScales], current: ColumnScales, change: FailedCheck
+    ) -> ColumnDecision:
+        """Train without the snapshots of the units in use, so that the model that an override publishes mixes none."""
+        names, newest = self._baseline.feature_names, snapshots[0]
+        earlier = next((item for item in self._baseline.scales[1:] if not item.find_change(newest, names)), None)
+        scales, failed_check = (newest, change) if earlier is None else (earlier.add_snapshot(newest), None)
+        self._verdicts.clear()
+        for age in range(1, len(self._review.keys)):
+            if age not in snapshots or scales.find_change(snapshots[age], names):
+                cause = f"in snapshot {self._review.snapshots[0]!r}, {change.message}"
+                self._add_verdict(age, cause, depends_on_columns=True)
+        if self._verdicts:
+            raise UnfitSnapshotsError(self._verdicts, is_permanent=False, failed_check=failed_check)
+        return ColumnDecision(scales=[scales, current], changes_units=True, failed_check=failed_check)
+
+    def _judge_older_snapshots(self) -> tuple[dict[int, Observation], list[Traffic], list[Traffic]]:
+        """Return the observations, the baseline of a first window, and the accepted traffic with the older ones'."""
+        ages = self._review.build_query(self._settings).score_ages or [0]
+        observations = {
+            age: self._observe_snapshot(age)
+            for age in ages
+            if age in self._totals and self._review.snapshots[age] not in self._verdicts
+        }
+        traffic = self._baseline.traffic
+        peers = [] if traffic else [build_median_traffic([item.summarize_traffic() for item in observations.values()])]
+        for age in sorted(observations.keys() - {0}, reverse=True):
+            if checks := self._list_failed_checks(observations, age, peers, traffic):
+                self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns=False)
+            else:
+                traffic = append_traffic(traffic, observations[age].summarize_traffic())
+        if self._verdicts:
+            raise UnfitSnapshotsError(self._verdicts)
+        return observations, peers, traffic
+
+    def _list_failed_checks(
+        self, observations: dict[int, Observation], age: int, peers: list[Traffic], traffic: list[Traffic]
+    ) -> list[FailedCheck]:
+        min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
+        return observations[age].list_failed_checks(peers + traffic, set(self._review.snapshots[:age]), min_click_ratio)
+
+    def _observe_snapshot(self, age: int) -> Observation:
+        update, state, sampling_rate = self._update, self._update.state, self._settings.negative_sampling_rate
+        assert state.accepted is not None and state.moments is not None
+        # Every split has been evaluated since the optimum's round, and each base since then is within a step of it.
+        is_converged = update.gap_bound is not None
+        site_scores = self._review.select_scores(age, state.accepted.round_number if is_converged else 0)
+        scores: dict[str | None, ScoreSums] = {None: combine_scores(list(site_scores.values()))} if site_scores else {}
+        scores.update(site_scores.items())
+        information = None
+        if scores and is_converged:
+            center, click_count = compute_score_center(state.moments), self._window.effective_click_count
+            information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
+        predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
+        return Observation(
+            snapshot=self._review.snapshots[age],
+            totals=self._totals[age],
+            sampling_rate=sampling_rate,
+            predicted_rates={} if state.current_point is None else predicted_rates,
+            information=information,
+        )

@@ -1,0 +1,68 @@
+"""The verdicts on unfit snapshots, which the coordinator stores for each model, by snapshot name.
+
+Losing one is safe: a snapshot enters a model only after a `Review` has accepted it, so it would be judged again.
+"""
+
+from collections.abc import Iterable, Mapping
+
+import msgspec
+
+from detnewton.errors import DetnewtonError
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import FailedCheck
+from detnewton.formats.settings import TrainingSettings
+
+MAX_VERDICT_COUNT = 1200
+"""Of all models together. It exceeds the largest window."""
+MAX_CAUSE_LENGTH = 300
+
+
+class Verdict(msgspec.Struct, frozen=True, array_like=True):
+    key: str
+    """`compute_snapshot_key` of the content that was judged."""
+    cause: str
+    is_replaced: bool = False
+    """The next older snapshot takes its position in a window. Otherwise the window is shorter."""
+    settings_digest: str = ""
+    """If set, it holds only under these data settings, since others may select other columns."""
+
+    def applies_to(self, catalog: Catalog, settings: TrainingSettings) -> bool:
+        is_same_content = self.key == compute_snapshot_key(catalog, settings)
+        return is_same_content and self.settings_digest in ("", compute_settings_digest(settings))
+
+
+class UnfitSnapshotsError(DetnewtonError):
+    """The attempt ends, and the window must be selected again without the older snapshots in `verdicts`."""
+
+    def __init__(
+        self, verdicts: dict[str, Verdict], is_permanent: bool = True, failed_check: FailedCheck | None = None
+    ) -> None:
+        """Unless `is_permanent`, they only differ from the newest snapshot, which has then failed `failed_check`."""
+        super().__init__(f"{len(verdicts)} older snapshots are unfit, of which the first is {min(verdicts)!r}")
+        self.verdicts = verdicts
+        self.is_permanent = is_permanent
+        self.failed_check = failed_check
+
+
+def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
+    """The key changes with the files' identities. It ignores the manifest, unless nothing else describes the files."""
+    content = sorted(catalog.site_digests.items()) if any(shard.files for shard in catalog.shards) else catalog.digest
+    return compute_digest(encode_value((catalog.snapshot, content, settings.label, settings.weight)))[:16]
+
+
+def compute_settings_digest(settings: TrainingSettings) -> str:
+    return compute_digest(encode_value(settings.get_data_settings()))[:16]
+
+
+def store_verdicts(
+    ledger: dict[str, Verdict], verdicts: Mapping[str, Verdict], all_ledgers: Iterable[dict[str, Verdict]]
+) -> None:
+    """Add `verdicts` to one model's `ledger`. Beyond the limit, the model that has the most loses its oldest."""
+    for snapshot, verdict in verdicts.items():
+        ledger.pop(snapshot, None)
+        ledger[snapshot] = msgspec.structs.replace(verdict, cause=verdict.cause[:MAX_CAUSE_LENGTH])
+    ledgers = list(all_ledgers)
+    for _ in range(sum(map(len, ledgers)) - MAX_VERDICT_COUNT):
+        largest = max(ledgers, key=len)
+        del largest[next(iter(largest))]

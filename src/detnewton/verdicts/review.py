@@ -1,0 +1,124 @@
+"""One retrain's state in judging its snapshots: what it asks of the workers, and the sums that have arrived."""
+
+from collections import defaultdict
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.reports import FailedCheck
+from detnewton.formats.settings import TrainingSettings
+from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.optimizer.responses import Response, get_part_key
+from detnewton.optimizer.snapshot_sums import ColumnSums, ScoreSums, SnapshotQuery, combine_columns, combine_scores
+from detnewton.verdicts.baseline import Baseline, decode_baseline
+from detnewton.verdicts.ledger import compute_snapshot_key
+from detnewton.verdicts.units import ColumnScales
+
+
+class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
+    """What only the coordinator knows."""
+
+    configured_sites: list[str] = []
+    failed_check: FailedCheck | None = None
+    """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
+
+
+class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    round_number: int
+    sites: dict[str, ScoreSums]
+
+    @property
+    def weight_sum(self) -> float:
+        return sum(scores.weight_sum for scores in self.sites.values())
+
+
+class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
+    scales: list[ColumnScales]
+    """The next `Baseline.scales`."""
+    changes_units: bool = False
+    failed_check: FailedCheck | None = None
+
+
+class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
+    """It is stored in each checkpoint. Lists and mappings are by age."""
+
+    baseline: Baseline
+    """That of the model in service. Once the retrain has converged, the one that its publication establishes."""
+    snapshots: list[str]
+    keys: list[str]
+    failed_check: FailedCheck | None = None
+    """See `ReviewContext`."""
+    scores: dict[int, list[RoundScores]] = {}
+    """Oldest first. Each covers more of the snapshot than all later ones."""
+    columns: dict[int, ColumnSums] = {}
+    """Until `column_decision` replaces them."""
+    column_decision: ColumnDecision | None = None
+
+    def build_query(self, settings: TrainingSettings) -> SnapshotQuery:
+        """Ask for the newest snapshot, and for the older ones that have no verdict."""
+        return SnapshotQuery(
+            len(self.keys),
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
+            self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
+        )
+
+    def _list_ages(self, judged_keys: set[str]) -> list[int]:
+        return [age for age, key in enumerate(self.keys) if age == 0 or key not in judged_keys]
+
+    def discard_sums(self) -> "Review":
+        return replace(self, scores={}, columns={}, column_decision=None)
+
+    def add_responses(self, responses: list[Response], round_number: int) -> "Review":
+        column_parts = defaultdict(list, {age: [sums] for age, sums in self.columns.items()})
+        score_parts: dict[int, dict[str, list[ScoreSums]]] = defaultdict(lambda: defaultdict(list))
+        for response in sorted(responses, key=get_part_key):
+            if sums := response.contribution.snapshot_sums:
+                for age, column_sums in sums.columns.items():
+                    column_parts[age].append(column_sums)
+                for age, score_sums in sums.scores.items():
+                    score_parts[age][response.site].append(score_sums)
+        scores = dict(self.scores)
+        for age, sites in score_parts.items():
+            added = RoundScores(round_number, {site: combine_scores(parts) for site, parts in sites.items()})
+            # The samples' weight sums vary slightly with the allocation.
+            scores[age] = [*(item for item in scores.get(age, ()) if item.weight_sum > 1.02 * added.weight_sum), added]
+        return replace(self, scores=scores, columns={age: combine_columns(item) for age, item in column_parts.items()})
+
+    def select_scores(self, age: int, first_round_number: int) -> dict[str, ScoreSums]:
+        """Return the scores of the round, from `first_round_number` on, that covered most of the snapshot."""
+        return next((item.sites for item in self.scores.get(age, ()) if item.round_number >= first_round_number), {})
+
+
+def start_review(
+    catalogs: list[Catalog],
+    settings: TrainingSettings,
+    feature_names: list[str],
+    encoding: Encoding | None,
+    previous_checkpoint: bytes | None,
+    context: ReviewContext,
+) -> Review:
+    """`feature_names` are in the optimizer's order. `previous_checkpoint` is that of the model in service."""
+    baseline = decode_baseline(previous_checkpoint)
+    if baseline.label not in (None, settings.label):
+        baseline = Baseline()
+    removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
+    input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
+    column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
+    scales = baseline.scales if settings.window > 1 else []
+    return Review(
+        baseline=replace(
+            baseline,
+            label=settings.label,
+            configured_sites=context.configured_sites,
+            traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
+            feature_names=feature_names if settings.window > 1 else [],
+            scales=[item.select_columns(baseline.feature_names, feature_names) for item in scales],
+            column_digest=column_digest,
+            compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
+        ),
+        snapshots=[catalog.snapshot for catalog in catalogs],
+        keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
+        failed_check=context.failed_check,
+    )

@@ -1,0 +1,169 @@
+"""Compares a snapshot's sites, click rates and information with those of accepted snapshots."""
+
+import math
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.formats.gate_baseline import remove_sampling
+from detnewton.formats.reports import FailedCheck, GateMeasure
+from detnewton.verdicts.information import Information
+from detnewton.verdicts.totals import SnapshotTotals, Totals
+
+RECENT_SNAPSHOT_COUNT = 24
+_MAX_CLICK_RATIO = 4.0
+_MIN_INFORMATION_RATIO = 0.4
+_MIN_EXPECTED_INFORMATION_RATIO = 0.1
+"""The model in service excuses a fall to this share at most: it expects no information from constant features."""
+_REQUIRED_SITE_SHARE = 0.1
+_MIN_EXPECTED_SITE_ROW_COUNT = 20
+
+Bounds = tuple[float, float]
+"""A confidence interval of about 3 standard deviations on each side."""
+
+
+class Traffic(msgspec.Struct, frozen=True, array_like=True):
+    """What is remembered of an accepted snapshot. It describes the rows before their non-clicks were sampled."""
+
+    snapshot: str
+    click_rate: Bounds
+    site_click_rates: dict[str, Bounds]
+    site_shares: dict[str, float]
+    """Of the rows. Both mappings are empty for a snapshot of one site, which may have read every site's files."""
+    information: Bounds | None
+    number: int = 0
+    """Counts the model's accepted snapshots."""
+
+    def retire_sites(self, sites: Collection[str | None]) -> "Traffic":
+        return replace(self, site_shares={site: share for site, share in self.site_shares.items() if site not in sites})
+
+
+@dataclass(frozen=True, kw_only=True)
+class Observation:
+    """One snapshot, as a retrain has measured it."""
+
+    snapshot: str
+    totals: SnapshotTotals
+    sampling_rate: float
+    predicted_rates: dict[str | None, float]
+    """The click rates in the files that the model in service predicts: by site, and under None for all sites."""
+    information: Information | None
+
+    def summarize_traffic(self) -> Traffic:
+        overall, sites = self.totals.overall, self.totals.sites if len(self.totals.sites) > 1 else {}
+        return Traffic(
+            self.snapshot,
+            self._bound_click_rate(overall),
+            {site: self._bound_click_rate(totals) for site, totals in sites.items()},
+            {site: totals.row_count / overall.row_count for site, totals in sites.items()},
+            self.information.bounds if self.information else None,
+        )
+
+    def list_failed_checks(
+        self, accepted: Sequence[Traffic], newer_snapshots: Collection[str], min_click_ratio: float
+    ) -> list[FailedCheck]:
+        """`accepted` is in the order of acceptance. A site that only `newer_snapshots` have is not required."""
+        recent = [item for item in accepted[-RECENT_SNAPSHOT_COUNT:] if item.snapshot not in newer_snapshots]
+        return [
+            *self._check_sites(recent),
+            *self._check_information(accepted),
+            *self._check_click_rates(accepted, min_click_ratio),
+        ]
+
+    def _bound_click_rate(self, totals: Totals) -> Bounds:
+        low, high = bound_click_rate(totals.click_rate, totals.effective_size)
+        return remove_sampling(low, self.sampling_rate), remove_sampling(high, self.sampling_rate)
+
+    def _check_sites(self, recent: Sequence[Traffic]) -> Iterator[FailedCheck]:
+        totals = self.totals
+        if not totals.sites:
+            return
+        for site in sorted({site for item in recent for site in item.site_shares} - totals.sites.keys()):
+            shares = [item.site_shares[site] for item in recent if site in item.site_shares]
+            # The excluded splits of a covered snapshot are too small to be a required site of unknown name.
+            is_declared = site in totals.excluded_sites or ("" in totals.excluded_sites and not totals.is_covered)
+            is_significant = sum(shares) / len(shares) * totals.overall.row_count >= _MIN_EXPECTED_SITE_ROW_COUNT
+            if max(shares) > _REQUIRED_SITE_SHARE and is_significant and not is_declared:
+                message = f"site {site!r} has no rows, and had {max(shares):.0%} of those of a recent snapshot"
+                measure = GateMeasure.SITE_SHARE
+                yield FailedCheck(measure=measure, value=0.0, baseline=max(shares), message=message, site=site)
+
+    def _check_information(self, accepted: Sequence[Traffic]) -> Iterator[FailedCheck]:
+        if self.information is None or not (levels := [item.information for item in accepted if item.information]):
+            return
+        baseline = required = _find_range(levels)[0]
+        if (expected := self.information.expected) is not None:
+            required = min(baseline, max(expected, _MIN_EXPECTED_INFORMATION_RATIO * baseline))
+        low, high = self.information.bounds
+        value = (math.sqrt(low) + math.sqrt(high)) ** 2 / 4 if low else 0.0
+        if value < _MIN_INFORMATION_RATIO * required and high < (1 + _MIN_INFORMATION_RATIO) / 2 * required:
+            change = f"normalized entropy rose from {1 - baseline:.4f} to {1 - value:.4f}"
+            message, measure = f"{change}: the features barely predict the clicks", GateMeasure.NORMALIZED_ENTROPY
+            yield FailedCheck(measure=measure, value=1 - value, baseline=1 - baseline, message=message)
+
+    def _check_click_rates(self, accepted: Sequence[Traffic], min_ratio: float) -> Iterator[FailedCheck]:
+        overall, sites = self.totals.overall, self.totals.sites
+        site_rates = {
+            site: _find_range(levels)
+            for site in sites
+            if (levels := [item.site_click_rates[site] for item in accepted if site in item.site_click_rates])
+        }
+        rates = list(_find_range([item.click_rate for item in accepted]))
+        if sites and site_rates.keys() == sites.keys():  # A change of the sites' shares moves the overall rate.
+            for side in (0, 1):
+                rates.append(sum(site_rates[s][side] * sites[s].weight_sum for s in sites) / overall.weight_sum)
+        yield from self._check_click_rate(None, overall, rates, min_ratio)
+        for site, bounds in site_rates.items() if len(sites) > 1 else ():
+            yield from self._check_click_rate(site, sites[site], list(bounds), min_ratio)
+
+    def _check_click_rate(
+        self, site: str | None, totals: Totals, expected_rates: list[float], min_ratio: float
+    ) -> Iterator[FailedCheck]:
+        if site in self.predicted_rates:
+            expected_rates = [*expected_rates, remove_sampling(self.predicted_rates[site], self.sampling_rate)]
+        rate, (low, high) = remove_sampling(totals.click_rate, self.sampling_rate), self._bound_click_rate(totals)
+        lowest, highest = min(expected_rates), max(expected_rates)
+        if rate < min_ratio * lowest and high < (1 + min_ratio) / 2 * lowest:
+            cause, baseline = "missing", lowest
+        elif rate > _MAX_CLICK_RATIO * highest and low > (1 + _MAX_CLICK_RATIO) / 2 * highest:
+            cause, baseline = "inflated", highest
+        else:
+            return
+        subject = "the snapshot" if site is None else f"site {site!r}"
+        message = f"clicks are {cause}: the click rate of {subject} is {rate:.3g}, against {baseline:.3g} in recent hours"
+        yield FailedCheck(measure=GateMeasure.CLICK_RATE, value=rate, baseline=baseline, message=message, site=site)
+
+
+def bound_click_rate(click_rate: float, effective_size: float) -> Bounds:
+    """The root of a Poisson count has deviation 1/2."""
+    root, margin = math.sqrt(click_rate), 1.5 / math.sqrt(effective_size)
+    return max(0.0, root - margin) ** 2, min(1.0, math.sqrt(click_rate + 1 / effective_size) + margin) ** 2
+
+
+def build_median_traffic(peers: Sequence[Traffic]) -> Traffic:
+    """Return the baseline of a model's first window. Ties go to the higher value, since faults mostly lower it."""
+
+    def find_median(levels: list[Bounds]) -> Bounds:
+        lows, highs = map(sorted, zip(*levels, strict=True))
+        return lows[len(levels) // 2], highs[len(levels) // 2]
+
+    sites = sorted({site for peer in peers for site in peer.site_click_rates})
+    information_levels = [peer.information for peer in peers if peer.information]
+    return Traffic(
+        "",
+        find_median([peer.click_rate for peer in peers]),
+        {site: find_median([p.site_click_rates[site] for p in peers if site in p.site_click_rates]) for site in sites},
+        {},
+        find_median(information_levels) if information_levels else None,
+    )
+
+
+def _find_range(levels: Sequence[Bounds]) -> Bounds:
+    """Return the lowest and the highest level that the intervals prove, or their intersection if they all overlap.
+
+    A small snapshot has a wide interval, so it moves neither end.
+    """
+    first, second = max(low for low, _ in levels), min(high for _, high in levels)
+    return min(first, second), max(first, second)

@@ -1,0 +1,90 @@
+"""Detects a change of a column's units between snapshots.
+
+Such a change multiplies every measure of the column's scale alike. Ordinary traffic moves only some: a heavy tail or
+a change of sparsity moves the deviation, and a counter that is reset moves the magnitudes.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from detnewton.formats.reports import FailedCheck, GateMeasure
+from detnewton.optimizer.snapshot_sums import ColumnSums
+
+_TYPICAL, _PEAK, _DEVIATION = range(3)
+"""The measures: the geometric mean of the nonzero magnitudes, the largest magnitude, and the standard deviation."""
+_LOG_LIMITS = np.log([[16.0], [200.0], [5.0]])
+_LOG_OFFSET_LIMIT = np.log(2000.0)
+"""A change of the peak beyond this counts even if the deviation stays."""
+_MIN_SAMPLE_COUNT = 16
+_MIN_PEAK_ROW_COUNT = 8
+"""The peak counts only if the sum of squares is that of this many cells of its size, which excludes heavy tails."""
+_CONTRACTION = 1 / 96
+"""Each accepted snapshot moves the bounds this share of the way to its own, so that old extremes expire."""
+_MAX_MEDOID_CANDIDATE_COUNT = 25
+
+
+class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """Bounds on the logarithm of each measure of each column, over one or more snapshots. NaN where it is unknown."""
+
+    values: np.ndarray
+
+    @classmethod
+    def from_bounds(cls, lows: np.ndarray, highs: np.ndarray) -> "ColumnScales":
+        return cls(np.array([lows, highs], np.float32).ravel())
+
+    def get_bounds(self) -> np.ndarray:
+        """Return the lower and the upper bounds, by measure and column."""
+        return self.values.reshape(2, len(_LOG_LIMITS), -1)
+
+    def select_columns(self, old_names: list[str], new_names: list[str]) -> "ColumnScales":
+        indices = {name: index for index, name in enumerate(old_names)}
+        bounds = np.pad(self.get_bounds(), [(0, 0), (0, 0), (0, 1)], constant_values=np.nan)
+        return self.from_bounds(*bounds[:, :, [indices.get(name, -1) for name in new_names]])
+
+    def add_snapshot(self, snapshot: "ColumnScales") -> "ColumnScales":
+        bounds, added = self.get_bounds(), snapshot.get_bounds()
+        lows, highs = bounds + _CONTRACTION * np.nan_to_num(added - bounds)
+        return self.from_bounds(np.fmin(lows, added[0]), np.fmax(highs, added[1]))
+
+    def find_change(self, snapshot: "ColumnScales", feature_names: list[str]) -> FailedCheck | None:
+        (lows, highs), (snapshot_lows, snapshot_highs) = self.get_bounds(), snapshot.get_bounds()
+        for gaps in (snapshot_lows - highs, lows - snapshot_highs):
+            exceeds = gaps > _LOG_LIMITS
+            is_changed = exceeds[_DEVIATION] & (exceeds[_TYPICAL] | exceeds[_PEAK]) | (gaps[_PEAK] > _LOG_OFFSET_LIMIT)
+            if is_changed.any():
+                column = int(is_changed.argmax())
+                measure, adjective = (_TYPICAL, "typical") if exceeds[_TYPICAL, column] else (_PEAK, "largest")
+                value, baseline = (
+                    float(np.exp(item.get_bounds()[:, measure, column].mean(dtype=float))) for item in (snapshot, self)
+                )
+                message = (
+                    f"column {feature_names[column]!r} has other units: its {adjective} magnitude is {value:.3g}, "
+                    f"against {baseline:.3g} in the other snapshots"
+                )
+                return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=value, baseline=baseline, message=message)
+        return None
+
+
+def measure_scales(sums: ColumnSums, effective_size: float) -> ColumnScales:
+    moments, (counts, logarithm_sums, squared_sums) = sums.decode_values()
+    with np.errstate(all="ignore"):
+        typical = np.where(counts >= _MIN_SAMPLE_COUNT, logarithm_sums / counts, np.nan)
+        # Sampling noise, and a change of the mix of rows whose magnitudes differ.
+        margins = np.sqrt(np.maximum(squared_sums / counts - typical**2, 0)) * (0.2 + 3 / np.sqrt(counts))
+        peaks = np.maximum(-moments.minima, moments.maxima)
+        has_peak = effective_size * (moments.variances + moments.means**2) >= _MIN_PEAK_ROW_COUNT * peaks**2
+        measures = np.array([typical, np.where(has_peak, np.log(peaks), np.nan), np.log(moments.variances) / 2])
+    # Only a column of one or two values reaches the Bhatia-Davis bound on its variance.
+    variance_bounds = (moments.maxima - moments.means) * (moments.means - moments.minima)
+    measures[:, (moments.variances >= 0.999 * variance_bounds) | (moments.variances == 0)] = np.nan
+    widths = np.zeros_like(measures)
+    widths[_TYPICAL] = margins
+    return ColumnScales.from_bounds(measures - widths, measures + widths)
+
+
+def find_medoid(snapshots: Sequence[ColumnScales], feature_names: list[str]) -> ColumnScales:
+    """Return the snapshot that has the units of most others, or the first of several."""
+    sample = snapshots[:: -(-len(snapshots) // _MAX_MEDOID_CANDIDATE_COUNT)]
+    return max(sample, key=lambda item: sum(item.find_change(other, feature_names) is None for other in sample))
