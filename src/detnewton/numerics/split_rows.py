@@ -50,6 +50,9 @@ class RowSlice:
 
 
 class SplitRows:
+    absent_column: int | None = None
+    """The first feature that the loader has set to 0 because a file lacks it."""
+
     def __init__(self, builders: list[RowBlockBuilder], feature_count: int) -> None:
         blocks = [builder.finish_block() for builder in builders]
         self.moments = combine_moments([builder.compute_moments() for builder in builders], feature_count)

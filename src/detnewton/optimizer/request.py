@@ -3,6 +3,7 @@
 import math
 
 from detnewton.formats.reports import RoundKind
+from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
@@ -12,12 +13,16 @@ EXACT_SETBACK_COUNT = 2
 """From this many setbacks on, the retrain is damped Newton on the pooled Hessian of every row."""
 
 
+def compute_score_center(moments: ColumnMoments) -> float:
+    click_rate = compute_click_rate(moments)
+    return math.log(click_rate / (1 - click_rate))
+
+
 def build_task(state: OptimizerState) -> RoundTask:
     plan, settings = state.plan, state.settings
     if state.frame is None or state.moments is None:
-        return RoundTask(kind=plan.kind, candidates=plan.candidates)
+        return RoundTask(kind=plan.kind, candidates=plan.candidates, snapshot_query=state.snapshot_query)
     is_scored = (settings.gate or settings.holdout_fraction > 0) and plan.kind is not RoundKind.RENEWAL
-    click_rate = compute_click_rate(state.moments)
     return RoundTask(
         kind=plan.kind,
         candidates=plan.candidates,
@@ -36,6 +41,7 @@ def build_task(state: OptimizerState) -> RoundTask:
         targets=plan.targets,
         corrects_bias=get_method(settings).corrects_bias,
         current_point=state.current_point if is_scored else None,
-        score_center=math.log(click_rate / (1 - click_rate)) if is_scored else None,
+        score_center=compute_score_center(state.moments) if is_scored else None,
         held_out_unit=state.moments.weight_sum if settings.holdout_fraction > 0 else None,
+        snapshot_query=state.snapshot_query,
     )

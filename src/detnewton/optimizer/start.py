@@ -71,6 +71,7 @@ def restart_optimizer(
         settings=state.settings,
         feature_names=state.feature_names,
         current_point=state.current_point,
+        snapshot_query=state.snapshot_query,
         plan=replace(_plan_start(np.zeros_like(point) if is_cold else point, reason), is_awaited=awaits_all),
         is_warm=state.is_warm and not is_cold,
         known_objective=_get_zero_objective(state.settings),

@@ -13,6 +13,7 @@ from detnewton.numerics.metrics import MarginBins, get_bins
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
+from detnewton.optimizer.snapshot_sums import SnapshotQuery, SnapshotSums
 
 MOMENT_VECTOR_COUNT = 5
 _MAX_MAGNITUDE = 1e250
@@ -36,6 +37,7 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """Validation statistics of each candidate and of the model in service."""
     is_supplement: bool = False
     """It is not its worker's first primary part, so it has no step, and no Hessian unless the round is pooled."""
+    snapshot_sums: SnapshotSums | None = None
 
     def get_arrays(self) -> tuple[np.ndarray, ...]:
         return self.terms, self.moments, self.curvature, self.steps, self.scores
@@ -118,6 +120,7 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """None if no scores are needed."""
     held_out_unit: float | None = None
     """If set, the held-out rows are scored, with weights in this unit to keep their sums in float32's range."""
+    snapshot_query: SnapshotQuery | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def score_bins(self) -> MarginBins:
@@ -184,6 +187,10 @@ class ContributionLayout:
 
     def is_well_formed(self, contribution: Contribution, splits: Collection[int], weight_sum: float) -> bool:
         """`weight_sum` is the training weight that was reported for `splits`, after decay."""
+        task, sums = self._task, contribution.snapshot_sums
+        query, point_count = task.snapshot_query, 1 + (task.current_point is not None)
+        if sums and not (query and sums.is_well_formed(query, task.dimension - 1, point_count)):
+            return False
         sizes = [(len(array), array.itemsize) for array in contribution.get_arrays()]
         return sizes == self.compute_sizes(splits, contribution.is_supplement) and math.isclose(
             contribution.terms[Term.WEIGHT], weight_sum, rel_tol=1e-9

@@ -7,7 +7,8 @@ from both, and the mean of the workers' targets is the exact gradient.
 """
 
 import dataclasses
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from operator import itemgetter
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
 from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
 
@@ -33,6 +35,9 @@ class WeightedRows:
     rows: SplitRows
     decay: float
     age: int = 0
+
+
+_MarginConsumer = Callable[[list[np.ndarray]], None]
 
 
 class _SliceResult(NamedTuple):
@@ -78,7 +83,8 @@ class WorkerStep:
             source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
             if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
-        terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum)
+        snapshots = SnapshotAccumulator(task.snapshot_query or None, row_count)
+        terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_key, self._hessian_source = (
                 hessian_sum.finish(terms[0, Term.WEIGHT]),
@@ -101,29 +107,37 @@ class WorkerStep:
             steps,
             compute_scores(task, validation),
             is_supplement,
+            snapshots.build_sums(task.score_center),
         )
         if model is None or not task.expects_hessian(self._worker):
             return contribution, None
         return contribution, self._pack_hessian(model, terms[0, Term.WEIGHT])
 
     def _sum_splits(
-        self, task: RoundTask, splits: Iterable[WeightedRows], row_count: int, hessian_sum: LocalHessianSum | None
+        self,
+        task: RoundTask,
+        splits: Iterable[WeightedRows],
+        row_count: int,
+        hessian_sum: LocalHessianSum | None,
+        snapshots: SnapshotAccumulator,
     ) -> tuple[np.ndarray, ColumnMoments | None, list[ValidationRows]]:
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
 
-        def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int]]]:
-            for index, rows, decay in ((item.index, item.rows, item.decay) for item in splits):
+        def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer]]:
+            for index, rows, decay, age in ((item.index, item.rows, item.decay, item.age) for item in splits):
                 owed = [position for position, missing in enumerate(missing_splits) if index in missing]
                 owed_indices.update(owed)
                 if task.base is None or any(task.pending[position].is_start for position in owed):
                     moment_parts.append((index, _apply_decay(rows.moments, decay)))
+                    snapshots.add_columns(age, index, rows)
                 slice_indices.extend([index] * len(rows.slices))
-                yield from ((part, rows.moments, decay, owed) for part in rows.slices)
+                for part in rows.slices:
+                    yield part, rows.moments, decay, owed, partial(snapshots.add_margins, age, index, part.block)
 
-        def evaluate_slice(item: tuple[RowSlice, ColumnMoments, float, list[int]]) -> _SliceResult:
+        def evaluate_slice(item: tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer]) -> _SliceResult:
             return _evaluate_slice(task, *item, row_count, hessian_sum)
 
         results = []
@@ -178,6 +192,7 @@ def _evaluate_slice(
     moments: ColumnMoments,
     decay: float,
     owed_indices: list[int],
+    add_margins: _MarginConsumer,
     row_count: int,
     hessian_sum: LocalHessianSum | None,
 ) -> _SliceResult:
@@ -203,4 +218,5 @@ def _evaluate_slice(
             evaluations[id(point)].margins for point in (*task.candidates, task.current_point) if point is not None
         ]
         validation = select_validation_rows(task, part.block, scored, decay, row_count)
+        add_margins([evaluations[id(point)].margins for point in (task.base, task.current_point) if point is not None])
     return _SliceResult(terms, part.block.shifts, hessian, validation, decay)

@@ -132,7 +132,9 @@ class Observation:
         else:
             return
         subject = "the snapshot" if site is None else f"site {site!r}"
-        message = f"clicks are {cause}: the click rate of {subject} is {rate:.3g}, against {baseline:.3g} in recent hours"
+        message = (
+            f"clicks are {cause}: the click rate of {subject} is {rate:.3g}, against {baseline:.3g} in recent hours"
+        )
         yield FailedCheck(measure=GateMeasure.CLICK_RATE, value=rate, baseline=baseline, message=message, site=site)
 
 
