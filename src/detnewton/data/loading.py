@@ -32,7 +32,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, has
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 
 _TASK_CELL_COUNT = 2**23
 _BATCH_CELL_COUNT = 2**19
@@ -80,8 +80,10 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
-    The newest snapshot must have exactly these features. In an older one, a missing feature is 0 and other columns are
-    ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
+    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent one is
+    missing in every row if the encoding allows that; otherwise `SplitRows.absent_column` reports it.
+
+    The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
 
     def __init__(
@@ -158,9 +160,10 @@ class SplitReader:
                 span.first_row, self._feature_count, labels, weights, offsets, is_held_out, memory
             )
             for column in self._plan.absent_indexes:
-                builder.store_columns([column], [np.zeros(span.row_count, np.float32)])
+                builder.store_columns([column], [np.full(span.row_count, column in self._plan.indicators, np.float32)])
             list(map_in_threads(store_columns, filter(None, tasks), min(thread_count, task_count)))
             rows = SplitRows([builder], self._feature_count)
+            rows.absent_column = None if self._settings.missing else min(self._plan.absent_indexes, default=None)
         role_hashes = np.array([hash_values(values, span.first_row) for values in (labels, weights, offsets)])
         return rows, ChunkSummary(
             column_hashes=builder.get_column_hashes().tobytes() + role_hashes.tobytes(),
@@ -191,6 +194,8 @@ class _ColumnPlan:
     indexes: dict[str, int]
     """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
+    indicators: set[int]
+    """The features that are 1 where their column is absent."""
     wide_column_count: int
     mismatch: str | None
     """How the file's own features differ from the requested ones."""
@@ -240,4 +245,6 @@ def _plan_columns(
     except InputError as error:
         mismatch = str(error)
     wide_column_count = sum(types[name] not in _EXACT_TYPES for name in inputs)
-    return _ColumnPlan(list(inputs), indexes, absent_indexes, wide_column_count, mismatch)
+    encoded_features = encoding.list_features() if encoding else []
+    indicators = {requested[feature.name] for feature in encoded_features if feature.kind is FeatureKind.MISSING}
+    return _ColumnPlan(list(inputs), indexes, absent_indexes, indicators, wide_column_count, mismatch)

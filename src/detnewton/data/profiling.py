@@ -30,7 +30,7 @@ def profile_split(
     column_names: list[str],
     report_progress: Callable[[], None] = lambda: None,
 ) -> SplitProfile:
-    """Profile those of `column_names` that the file has. `report_progress` follows each column; it may raise to abort.
+    """A column that the file lacks is missing. `report_progress` follows each column; it may raise to abort.
 
     Raise `InputError` or `DataUnavailableError`, as loading does.
     """
@@ -59,6 +59,8 @@ def profile_split(
                 if len(counts[name]) > _MAX_PENDING_CATEGORY_COUNT:
                     counts[name] = Counter(truncate_counts(counts[name], _MAX_PENDING_CATEGORY_COUNT))
                 report_progress()
+    if settings.missing and row_count:
+        missing_columns.update(set(column_names) - stored_names)
     return SplitProfile(
         size=SplitSize(row_count, math.fsum(weight_sums)),
         category_counts={name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in counts.items()},
