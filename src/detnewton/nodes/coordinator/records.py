@@ -9,9 +9,10 @@ from detnewton.api import FINISHED_STATES, RoundOverview, WorkerStatus
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import compute_digest, decode_value, encode_value
-from detnewton.formats.reports import GateReport, RetrainState
+from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.model import Model
+from detnewton.verdicts.ledger import Verdict
 
 T = TypeVar("T")
 
@@ -38,6 +39,11 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     allows_label_change: bool = False
     revision: int | None = None
     """The request's precondition."""
+    snapshot_key: str = ""
+    """`compute_snapshot_key` of the newest snapshot, once it is listed."""
+    verdicts: dict[str, Verdict] = {}
+    failed_check: FailedCheck | None = None
+    """`verdicts` and `failed_check` are those of the submission's earlier retrains of `snapshot_key`."""
     is_scheduled: bool = False
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
@@ -76,6 +82,9 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_resubmitted: bool = False
     submitted_revision: int = 0
     cancelled_revision: int = 0
+    snapshot_key: str = ""
+    settings_digest: str = ""
+    """`snapshot_key` and `settings_digest` are those of a `Verdict` on the newest snapshot."""
 
     def get_label(self) -> str | None:
         """A record of format version 1 has the label only in its settings."""
@@ -115,8 +124,8 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     last_outcome: RetrainState | None = None
     last_retrain_id: str = ""
     """`last_outcome` and `last_retrain_id` are of the publishing retrain that finished last."""
-    refusal_digests: dict[str, str] = {}
-    """By snapshot; see `refusals`."""
+    verdicts: dict[str, Verdict] = {}
+    """On unfit snapshots, by name, oldest first."""
 
 
 class ControlState(msgspec.Struct, kw_only=True):

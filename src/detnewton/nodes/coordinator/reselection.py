@@ -1,0 +1,39 @@
+"""Continues a submission without the older snapshots that its retrain has found unfit."""
+
+import logging
+
+from msgspec.structs import replace
+
+from detnewton.nodes.coordinator.operations import replace_retrain
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
+from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.verdicts import add_verdicts
+from detnewton.nodes.coordinator.window import WindowListing
+from detnewton.verdicts.ledger import UnfitSnapshotsError
+
+logger = logging.getLogger(__name__)
+
+
+async def skip_unfit_snapshots(
+    term: LeaderTerm, record: RetrainRecord, retrain: RetrainInput, listing: WindowListing, error: UnfitSnapshotsError
+) -> None:
+    """Save the verdicts, and replace the active retrain `record` by one of the remaining snapshots of `listing`.
+
+    No other snapshot takes their positions, so nothing is listed or loaded, and each repetition shortens the window.
+    """
+    for snapshot, verdict in error.verdicts.items():
+        logger.warning("snapshot skipped", extra={"retrain": record.id, "snapshot": snapshot, "reason": verdict.cause})
+    if error.is_permanent and record.publish:
+        async with term.lock_queue() as queue:
+            if term.is_active(record):
+                add_verdicts(queue.control, record.model, error.verdicts)
+                await term.save_changes()
+    older = [item.identity for item in listing.snapshots[1:] if item.catalog.snapshot not in error.verdicts]
+    successor = replace(
+        retrain,
+        spec=replace(listing.spec, window_digest=compute_snapshots_digest(older) if older else ""),
+        verdicts=retrain.verdicts | error.verdicts,
+        failed_check=retrain.failed_check or error.failed_check,
+    )
+    await replace_retrain(term, record, successor)
