@@ -17,10 +17,11 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.nodes.coordinator.records import RetrainInput
-from detnewton.nodes.coordinator.refusals import create_skip_cause_finder
 from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, create_location
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.verdicts import create_verdict_finder
 from detnewton.nodes.coordinator.window import WindowListing, list_window
+from detnewton.verdicts.ledger import compute_snapshot_key
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits. One that starts reuses a listing younger than this."""
@@ -33,13 +34,18 @@ async def list_retrain_files(
 ) -> tuple[RetrainInput, WindowListing]:
     """Return `retrain` with the digests of its current files, or raise `DataUnavailableError` or `InputError`."""
     spec, marker = retrain.spec, retrain.marker
-    find_skip_cause = create_skip_cause_finder(term.queue.control.get_model(spec.model), spec.settings)
+    find_verdict = create_verdict_finder(term.queue.control, retrain)
     cached = term.catalogs.get_snapshots(spec, marker) if uses_cache else {}
-    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_skip_cause, cached)
+    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_verdict, cached)
     term.catalogs.add_listing(listing, marker)
+    snapshot_key = compute_snapshot_key(listing.snapshots[0].catalog, spec.settings)
+    if retrain.verdicts and snapshot_key != retrain.snapshot_key:  # They may rest on the replaced files.
+        unjudged = replace(retrain, verdicts={}, failed_check=None)
+        return await list_retrain_files(term, config, unjudged, uses_cache=uses_cache)
     listed = replace(
         retrain,
         spec=listing.spec,
+        snapshot_key=snapshot_key,
         file_count=len(listing.snapshots[0].files.entries),
         is_manifest_current=not spec.manifest,
     )

@@ -19,8 +19,9 @@ from detnewton.nodes.coordinator.records import (
     compute_content_digest,
     encode_stored,
 )
-from detnewton.nodes.coordinator.refusals import update_refusals
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.verdicts import update_newest_verdict
+from detnewton.verdicts.ledger import compute_settings_digest
 
 # One transaction can supersede every unfinished publishing retrain of a model. These limits keep it within etcd's 128
 # operations and 1.5 MiB. Retrains with priority are counted apart, so that a sweep cannot use up their limit.
@@ -108,6 +109,8 @@ class RetrainQueue:
             allows_older=retrain.allows_older,
             is_resubmitted=previous is not None,
             submitted_revision=self.control.revision + 1,
+            snapshot_key=retrain.snapshot_key,
+            settings_digest=compute_settings_digest(spec.settings),
         )
         admission = Admission(
             retrain=retrain,
@@ -238,7 +241,7 @@ class RetrainQueue:
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.models.setdefault(finished.model, ModelRecord())
-        update_refusals(model, finished)
+        update_newest_verdict(self.control, finished)
         if finished.publish and finished.is_finished:
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
         if finished.state == RetrainState.PUBLISHED:
@@ -255,6 +258,7 @@ class RetrainQueue:
                 self._update_model(self.records[source.id])
         model = self.control.models.setdefault(source.model, ModelRecord())
         model.label = source.get_label() or model.label
+        model.verdicts.pop(source.snapshot, None)
         model.publication_revision = self.control.advance_revision()
         for record in self.list_queued(source.model):
             if is_older(record.snapshot, source.snapshot) and not record.allows_older:

@@ -21,13 +21,14 @@ from detnewton.nodes.coordinator.snapshots import (
     iterate_older_snapshots,
 )
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.verdicts.ledger import Verdict
 
 THREAD_COUNT = 8
 LOOKBACK_FACTOR = 2
 """A window of N is selected from the `LOOKBACK_FACTOR * N` snapshots that precede its newest one."""
 
-SkipCauseFinder = Callable[[Catalog], str | None]
-"""Returns why a window must skip an older snapshot, or None. It is called outside the event loop."""
+VerdictFinder = Callable[[Catalog], Verdict | None]
+"""Returns the verdict on an unfit snapshot, or None. It is called outside the event loop."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -49,7 +50,7 @@ def list_window(
     config: SnapshotSettings,
     spec: RetrainSpec,
     marker: str = "",
-    find_skip_cause: SkipCauseFinder = lambda catalog: None,
+    find_verdict: VerdictFinder = lambda catalog: None,
     cached_snapshots: Mapping[str, Snapshot] = {},
 ) -> WindowListing:
     """List the newest snapshot, and the older ones that are not in `cached_snapshots`.
@@ -68,6 +69,7 @@ def list_window(
     # The absence of a marker means nothing if the writer does not write any.
     trusts_older = window_size > 1 and config.trust_listing and not inspector.has_marker(spec.snapshot)
     reusable = {} if spec.manifest or config.trust_listing else {spec.snapshot: newest}
+    unreplaced_names: set[str] = set()
 
     def inspect_older_snapshot(name: str) -> str | None:
         """Return the cause for skipping it. A storage outage is none, and is raised."""
@@ -86,12 +88,14 @@ def list_window(
         if newest.files.entries and not snapshot.files.entries:
             return f"snapshot {name!r} has no data file"
         reusable[name] = snapshot
-        return find_skip_cause(snapshot.catalog)
+        if (verdict := find_verdict(snapshot.catalog)) and not verdict.is_replaced:
+            unreplaced_names.add(name)
+        return verdict.cause if verdict else None
 
     names = islice(iterate_older_snapshots(inspector.location, spec.snapshot), LOOKBACK_FACTOR * window_size)
     older: list[Snapshot] = []
     skipped: dict[str, str] = {}
-    while batch := list(islice(names, window_size - 1 - len(older))):
+    while batch := list(islice(names, window_size - 1 - len(older) - len(unreplaced_names))):
         for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, THREAD_COUNT), strict=True):
             if cause is None:
                 older.append(reusable[name])

@@ -29,6 +29,8 @@ const MEASURE_NAMES = {
   expected_log_loss: "Expected log-loss",
   normalized_entropy: "Normalized entropy",
   click_rate: "Click rate",
+  site_share: "Row share",
+  column_scale: "Column magnitude",
 };
 
 function describeProgress({ state, progress: { round_number: roundNumber, coverage } }) {
