@@ -9,6 +9,7 @@ import numpy as np
 
 from detnewton.data.synthetic import generate_shard
 from detnewton.errors import InputError
+from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
@@ -262,6 +263,7 @@ class Simulation:
             shards=self._shards,
             site_files=dict(self._site_files),
             listing_digests={},
+            catalogs=[Catalog(snapshot=name, shards=[], digest="") for name in self._snapshots],
             epoch=self._epoch,
             now=self.now,
             age_seconds=self.now,

@@ -80,8 +80,8 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
-    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent one is
-    missing in every row if the encoding allows that; otherwise `SplitRows.absent_column` reports it.
+    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent
+    one is missing in every row if the encoding allows that; otherwise `SplitRows.absent_column` reports it.
 
     The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """

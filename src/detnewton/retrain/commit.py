@@ -13,11 +13,12 @@ from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
-from detnewton.retrain.gate import evaluate_gate
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.split_table import SplitTable
+from detnewton.verdicts.judge import judge_round
+from detnewton.verdicts.totals import SnapshotTotals, SplitReport, sum_snapshots
 
 
 class FrozenTable:
@@ -104,18 +105,31 @@ class ClosedRound:
         return commit, result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
+        assert checkpoint.review is not None
+        review, violations, report = judge_round(
+            checkpoint.review, self.round.state, self.inputs.responses, update, self._sum_snapshots
+        )
+        checkpoint = replace(checkpoint, review=review)
         if update.gap_bound is None:
             if update.failure is None:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
-        report, baseline = evaluate_gate(
-            self.frozen.table, checkpoint.included_splits, update, checkpoint.gate_baseline, self.has_shared_files
-        )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
-        if report and report.violations and update.state.settings.gate:
-            state, reason = RetrainState.REJECTED, "; ".join(report.violations)
+        if violations:
+            state, reason = RetrainState.REJECTED, "; ".join(violations)
         outcome = Outcome(state=state, reason=reason, gate=report, shard_errors=self.shard_errors)
-        return replace(checkpoint, gate_baseline=baseline), outcome
+        return checkpoint, outcome
+
+    def _sum_snapshots(self) -> dict[int, SnapshotTotals]:
+        table, included = self.frozen.table, set(self.round.included_splits)
+        reports = (
+            SplitReport(
+                item.split.file.age, item.site, item.split.byte_count, item.summary if index in included else None
+            )
+            for index, item in enumerate(table.records)
+            if item.split and not item.is_retired
+        )
+        return sum_snapshots(reports, self.has_shared_files)
 
     def _build_model(self, update: Update, version: int) -> Model:
         checkpoint, table = self.round.parent.checkpoint, self.frozen.table

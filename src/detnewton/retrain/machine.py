@@ -14,8 +14,8 @@ import msgspec
 import numpy as np
 
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.catalog import Catalog
 from detnewton.formats.codec import encode_value
-from detnewton.formats.gate_baseline import decode_baseline
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
@@ -44,6 +44,7 @@ from detnewton.retrain.round import Round
 from detnewton.retrain.split_table import SplitTable
 from detnewton.retrain.supervisor import RoundSupervisor
 from detnewton.retrain.waiting import InventoryWait, Verdict
+from detnewton.verdicts.review import ReviewContext, start_review
 
 _CHECK_SECONDS = 0.01
 _CHECK_SECONDS_PER_ITEM = 2e-6
@@ -74,6 +75,8 @@ class RetrainMachine:
         shards: list[ShardExpectation],
         site_files: dict[str, list[FileEntry]],
         listing_digests: dict[str, str],
+        catalogs: list[Catalog],
+        review_context: ReviewContext | None = None,
         epoch: int,
         now: float,
         age_seconds: float = 0.0,
@@ -93,12 +96,14 @@ class RetrainMachine:
         """
         self._spec = spec
         self._attempt = attempt
+        self._catalogs, self._review_context = catalogs, review_context or ReviewContext()
         self._timing = timing
         self._published_model = published_model
         self._initial_model = initial_model or (published_model if spec.settings.warm_start else None)
         self._previous_checkpoint = previous_checkpoint
         self._reference_blob = reference_blob
         self._parent = _load_parent(checkpoint, reference_blob)
+        self._parent = self._parent if self._parent and self._parent.checkpoint.review else None
         resumed = self._parent.checkpoint if self._parent else None
         self._table = resumed.decode_table() if resumed else SplitTable.create(shards, snapshots, spec.settings)
         self.assignment = Assignment(
@@ -297,9 +302,10 @@ class RetrainMachine:
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
-        previous, baseline = _load_parent(self._previous_checkpoint, self._reference_blob), None
-        with suppress(msgspec.DecodeError):
-            baseline = decode_baseline(self._previous_checkpoint or b"")
+        previous, settings = _load_parent(self._previous_checkpoint, self._reference_blob), self._spec.settings
+        review = start_review(
+            self._catalogs, settings, sorted(feature_names), encoding, self._previous_checkpoint, self._review_context
+        )
         state = create_state(
             self._spec.settings,
             sorted(feature_names),
@@ -312,9 +318,9 @@ class RetrainMachine:
             retrain_id=self.assignment.retrain_id,
             snapshots=table.snapshots,
             feature_names=feature_names,
-            optimizer=state,
+            optimizer=msgspec.structs.replace(state, snapshot_query=review.build_query(settings)),
             split_table=SplitTable(table.shards, [], table.snapshots, table.settings).encode_blob(),
-            gate_baseline=baseline,
+            review=review,
             attempt=self._attempt,
             encoding=encoding,
         )

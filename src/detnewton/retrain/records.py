@@ -10,7 +10,6 @@ import numpy as np
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
-from detnewton.formats.gate_baseline import GateBaseline
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
@@ -22,6 +21,7 @@ from detnewton.optimizer.step import StepRecord
 from detnewton.optimizer.task import RoundTask
 from detnewton.retrain.messages import RoundRequest, RoundTag
 from detnewton.retrain.split_table import SplitTable
+from detnewton.verdicts.review import Review
 
 T = TypeVar("T")
 
@@ -41,7 +41,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     split_errors: dict[int, str] = {}
     """The cause for each split whose content was refused."""
     worker_count: int = 0
-    gate_baseline: GateBaseline | None
+    review: Review | None = None
+    """None in a checkpoint of release 0.2, which cannot be resumed, because its rounds have no snapshot sums."""
     attempt: int = 1
     """Through the request digest, it separates the tags of attempts, which number their allocations independently."""
     encoding: Encoding | None = None

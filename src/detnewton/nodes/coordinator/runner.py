@@ -17,6 +17,7 @@ from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.reselection import skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.window import WindowListing
@@ -25,6 +26,8 @@ from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Fini
 from detnewton.retrain.machine import RetrainMachine
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.log import ResumeState
+from detnewton.verdicts.ledger import UnfitSnapshotsError
+from detnewton.verdicts.review import ReviewContext
 
 T = TypeVar("T")
 
@@ -49,6 +52,7 @@ def convert_listing(listing: WindowListing) -> dict[str, Any]:
     return {
         "snapshots": [snapshot.catalog.snapshot for snapshot in listing.snapshots],
         "shards": shards,
+        "catalogs": [snapshot.catalog for snapshot in listing.snapshots],
         "site_files": site_files,
         "listing_digests": {site: compute_listing_digest(entries) for site, entries in site_files.items()},
     }
@@ -121,7 +125,11 @@ class RetrainRunner:
                 match instruction:
                     case CloseRound():
                         if await self._wait_for_recheck(files):
-                            deferred = await self._commit_round(files)
+                            try:
+                                deferred = await self._commit_round(files)
+                            except UnfitSnapshotsError as error:
+                                assert files.listing is not None
+                                await skip_unfit_snapshots(term, record, retrain, files.listing, error)
                     case Finish() if self.is_renewing:
                         return
                     case Finish(outcome):
@@ -257,6 +265,10 @@ class RetrainRunner:
             self._config.timing,
             retrain_id=self.record.id,
             **convert_listing(listing),
+            review_context=ReviewContext(
+                configured_sites=sorted({*self._config.snapshots.site_roots, *(r.site for r in self._config.relays)}),
+                failed_check=retrain.failed_check,
+            ),
             epoch=self._term.epoch,
             now=time.monotonic(),
             age_seconds=max(0.0, time.time() - self.record.submitted_at),
