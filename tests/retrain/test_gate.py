@@ -7,6 +7,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RetrainState
+from detnewton.verdicts.baseline import decode_baseline
 from tests.retrain.datasets import assert_optimal, generate_hour, generate_rows
 from tests.retrain.simulated_worker import WorkerSpec
 from tests.retrain.simulation import Rows, Simulation, build_dataset, split_rows
@@ -168,7 +169,8 @@ def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation
     shards = generate_hour(1)
     for rows in shards.values():
         drop_clicks(rows)
-    assert "against 0.111 in the last published hour" in simulation.run_retrain(shards).outcome.reason
+    assert decode_baseline(simulation.blobs["old"]).traffic[0].click_rate == pytest.approx((1 / 9, 1 / 9))
+    assert "clicks are missing" in simulation.run_retrain(shards).outcome.reason
 
 
 def test_sites_that_share_their_files_are_not_compared_with_the_last_hour():

@@ -163,9 +163,11 @@ def build_median_traffic(peers: Sequence[Traffic]) -> Traffic:
 
 
 def _find_range(levels: Sequence[Bounds]) -> Bounds:
-    """Return the lowest and the highest level that the intervals prove, or their intersection if they all overlap.
+    """Return the lowest and the highest accepted level. The range contains the intervals' intersection.
 
-    A small snapshot has a wide interval, so it moves neither end.
+    A snapshot extends it only to the nearer end of its interval's middle half, so a small one hardly does.
     """
-    first, second = max(low for low, _ in levels), min(high for _, high in levels)
-    return min(first, second), max(first, second)
+    roots = [(math.sqrt(low), math.sqrt(high)) for low, high in levels]
+    lowest = min(max(low for low, _ in roots), *((low + 3 * high) / 4 for low, high in roots))
+    highest = max(min(high for _, high in roots), *((3 * low + high) / 4 for low, high in roots if low), lowest)
+    return lowest**2, highest**2
