@@ -25,29 +25,31 @@ from detnewton.verdicts.ledger import compute_snapshot_key
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits. One that starts reuses a listing younger than this."""
+MAX_CAUSE_LENGTH = 500
 SCHEMA_TIMEOUT_SECONDS = 2.0
 """After this time, the leader leaves reading the feature names to the workers."""
 
 
 async def list_retrain_files(
-    term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput, *, uses_cache: bool
+    term: LeaderTerm, config: SnapshotSettings, retrain: RetrainInput, *, trusts_cache: bool
 ) -> tuple[RetrainInput, WindowListing]:
     """Return `retrain` with the digests of its current files, or raise `DataUnavailableError` or `InputError`."""
     spec, marker = retrain.spec, retrain.marker
     find_verdict = create_verdict_finder(term.queue.control, retrain)
-    cached = term.catalogs.get_snapshots(spec, marker) if uses_cache else {}
-    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_verdict, cached)
+    cached = term.catalogs.get_snapshots(spec, marker)
+    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_verdict, cached, trusts_cache)
     term.catalogs.add_listing(listing, marker)
     snapshot_key = compute_snapshot_key(listing.snapshots[0].catalog, spec.settings)
     if retrain.verdicts and snapshot_key != retrain.snapshot_key:  # They may rest on the replaced files.
         unjudged = replace(retrain, verdicts={}, failed_check=None)
-        return await list_retrain_files(term, config, unjudged, uses_cache=uses_cache)
+        return await list_retrain_files(term, config, unjudged, trusts_cache=trusts_cache)
     listed = replace(
         retrain,
-        spec=listing.spec,
+        spec=listing.legacy_spec if listing.legacy_spec.compute_id() in term.queue.records else listing.spec,
         snapshot_key=snapshot_key,
         file_count=len(listing.snapshots[0].files.entries),
         is_manifest_current=not spec.manifest,
+        skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in listing.skipped_snapshots.items()},
     )
     return listed, listing
 
@@ -82,7 +84,7 @@ class FileWatcher:
             listing = None
         while listing is None:
             try:
-                listed, current = await list_retrain_files(self._term, self._config, self._retrain, uses_cache=True)
+                listed, current = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
                 if not self._retrain.spec.listing_digest:  # Release 0.1.0 stored no digest.
                     self._retrain = listed
                 if listed.spec != self._retrain.spec and current.has_cached_snapshots:
@@ -128,7 +130,7 @@ class FileWatcher:
     async def reselect_window(self) -> bool:
         """Apply a new verdict, without listing cached snapshots. Return whether `changed_input` is set."""
         with suppress(DetnewtonError):  # The check below reports the error, and is repeated.
-            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, uses_cache=True)
+            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
             self._compare_input(listed)
         self.request_check()
         self._results.notify_waiters()
@@ -139,7 +141,7 @@ class FileWatcher:
         return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.spec.settings)
 
     async def _list_storage(self) -> tuple[RetrainInput, WindowListing]:
-        return await list_retrain_files(self._term, self._config, self._retrain, uses_cache=False)
+        return await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=False)
 
     async def _check_files(self) -> None:
         assert self.listing is not None
