@@ -24,8 +24,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """In the order of acceptance."""
     accepted_keys: list[str] = []
     """Of the snapshots whose traffic is accepted; see `compute_snapshot_key`."""
-    effective_click_count: float | None = None
-    """The volume of the rows that the model was trained on."""
+    effective_click_counts: list[float] = []
+    """The volumes that the recent published models were trained on."""
     feature_names: list[str] = []
     """The columns of `scales`."""
     scales: list[ColumnScales] = []
@@ -60,7 +60,7 @@ def decode_baseline(checkpoint_blob: bytes | None) -> Baseline:
             return review.baseline
         if stored := decode_gate_baseline(checkpoint_blob or b""):
             traffic = [_convert_hour(hour) for hour in (stored.before_override, stored) if hour]
-            return Baseline(traffic=traffic, effective_click_count=stored.effective_click_count)
+            return Baseline(traffic=traffic, effective_click_counts=list(filter(None, [stored.effective_click_count])))
     return Baseline()
 
 

@@ -82,6 +82,6 @@ def _check_loss(
     if expected_loss <= limit:
         return expected_loss, None
     message = f"the expected log-loss is {expected_loss:.6g}, against {current_loss:.6g} for the model in service"
-    message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    message += f", which had at least {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
     measure = GateMeasure.EXPECTED_LOG_LOSS
     return expected_loss, FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)

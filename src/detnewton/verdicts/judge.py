@@ -82,15 +82,18 @@ class _Judge:
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
         checks += filter(None, [self._columns.failed_check or review.failed_check])
-        report = build_report(self._update, settings, self._window, baseline.effective_click_count, checks)
+        report = build_report(
+            self._update, settings, self._window, min(baseline.effective_click_counts, default=None), checks
+        )
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
         traffic = [item.retire_sites(absent_sites) for item in traffic]
+        click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
             traffic=append_traffic(traffic, observations[0].summarize_traffic()),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
-            effective_click_count=self._window.effective_click_count,
+            effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )

@@ -25,7 +25,10 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     is_replaced: bool = False
     """The next older snapshot takes its position in a window. Otherwise the window is shorter."""
     settings_digest: str = ""
-    """If set, it holds only under these data settings, since others may select other columns."""
+    """If set, it holds only under these settings, since others may select other columns."""
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "cause", self.cause[:MAX_CAUSE_LENGTH])
 
     def applies_to(self, catalog: Catalog, settings: TrainingSettings) -> bool:
         is_same_content = self.key == compute_snapshot_key(catalog, settings)
@@ -52,7 +55,7 @@ def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
 
 
 def compute_settings_digest(settings: TrainingSettings) -> str:
-    return compute_digest(encode_value(settings.get_data_settings()))[:16]
+    return compute_digest(encode_value(settings))[:16]
 
 
 def store_verdicts(
@@ -61,7 +64,7 @@ def store_verdicts(
     """Add `verdicts` to one model's `ledger`. Beyond the limit, the model that has the most loses its oldest."""
     for snapshot, verdict in verdicts.items():
         ledger.pop(snapshot, None)
-        ledger[snapshot] = msgspec.structs.replace(verdict, cause=verdict.cause[:MAX_CAUSE_LENGTH])
+        ledger[snapshot] = verdict
     ledgers = list(all_ledgers)
     for _ in range(sum(map(len, ledgers)) - MAX_VERDICT_COUNT):
         largest = max(ledgers, key=len)

@@ -125,7 +125,8 @@ class Observation:
             expected_rates = [*expected_rates, remove_sampling(self.predicted_rates[site], self.sampling_rate)]
         rate, (low, high) = remove_sampling(totals.click_rate, self.sampling_rate), self._bound_click_rate(totals)
         lowest, highest = min(expected_rates), max(expected_rates)
-        if rate < min_ratio * lowest and high < (1 + min_ratio) / 2 * lowest:
+        # Sites are many and some are small, so they need stronger evidence.
+        if rate < min_ratio * lowest and high < ((1 + min_ratio) / 2 if site is None else min_ratio) * lowest:
             cause, baseline = "missing", lowest
         elif rate > _MAX_CLICK_RATIO * highest and low > (1 + _MAX_CLICK_RATIO) / 2 * highest:
             cause, baseline = "inflated", highest

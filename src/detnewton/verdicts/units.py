@@ -14,7 +14,8 @@ from detnewton.optimizer.snapshot_sums import ColumnSums
 
 _TYPICAL, _PEAK, _DEVIATION = range(3)
 """The measures: the geometric mean of the nonzero magnitudes, the largest magnitude, and the standard deviation."""
-_LOG_LIMITS = np.log([[16.0], [200.0], [5.0]])
+_LOG_LIMITS = np.log([[16.0], [200.0], [45.0]])
+"""A daily sum that is reset at midnight divides its deviation by up to 41."""
 _LOG_OFFSET_LIMIT = np.log(2000.0)
 """A change of the peak beyond this counts even if the deviation stays."""
 _MIN_SAMPLE_COUNT = 16

@@ -10,9 +10,17 @@ from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import add_verdicts
 from detnewton.nodes.coordinator.window import WindowListing
-from detnewton.verdicts.ledger import UnfitSnapshotsError
+from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest, compute_snapshot_key
 
 logger = logging.getLogger(__name__)
+
+
+def build_damage_error(listing: WindowListing, causes: dict[str, str]) -> UnfitSnapshotsError:
+    """`causes` are those of the older snapshots of `listing` that cannot be loaded."""
+    settings, catalogs = listing.spec.settings, {item.catalog.snapshot: item.catalog for item in listing.snapshots}
+    digest = compute_settings_digest(settings)
+    keys = {name: compute_snapshot_key(catalogs[name], settings) for name in causes}
+    return UnfitSnapshotsError({name: Verdict(key, causes[name], settings_digest=digest) for name, key in keys.items()})
 
 
 async def skip_unfit_snapshots(
@@ -32,8 +40,10 @@ async def skip_unfit_snapshots(
     older = [item.identity for item in listing.snapshots[1:] if item.catalog.snapshot not in error.verdicts]
     successor = replace(
         retrain,
+        snapshot_key=compute_snapshot_key(listing.snapshots[0].catalog, listing.spec.settings),
         spec=replace(listing.spec, window_digest=compute_snapshots_digest(older) if older else ""),
         verdicts=retrain.verdicts | error.verdicts,
+        skipped_snapshots=retrain.skipped_snapshots | {name: item.cause for name, item in error.verdicts.items()},
         failed_check=retrain.failed_check or error.failed_check,
     )
     await replace_retrain(term, record, successor)

@@ -1,0 +1,152 @@
+"""Verdicts on a running cluster. `DETNEWTON_TEST_SEEDS=N` runs the property test with N seeds."""
+
+import os
+
+import numpy as np
+import pytest
+
+from detnewton.data.manifest import build_manifest, write_manifest
+from detnewton.formats.settings import DataSettings
+from tests.support.commands import run_command
+from tests.support.reference import compute_model_gap
+from tests.support.shards import build_columns, write_columns
+
+ROW_COUNT = 3000
+DEFECTS = {
+    "lost clicks": lambda columns: {"label": columns["label"] * (np.arange(ROW_COUNT) % 5 == 0)},
+    "unrelated labels": lambda columns: {"label": np.roll(columns["label"], 1)},
+    "other units": lambda columns: {"x1": 1e6 * columns["x1"]},
+    "null cell": lambda columns: {"x2": [None, *columns["x2"][1:].tolist()]},
+    "truncated file": lambda columns: {},
+}
+
+
+class Hours:
+    """The snapshots in a data root. Each has two files."""
+
+    def __init__(self, root):
+        self.root, self.defects, self._write_count = root, {}, 0
+
+    def list_paths(self, *snapshots):
+        return [self.root / snapshot / f"part-{index}.parquet" for snapshot in snapshots for index in range(2)]
+
+    def write_hour(self, number, defect=None, feature_count=4):
+        snapshot = f"hour-{number}"
+        (self.root / snapshot / "_manifest.json").unlink(missing_ok=True)
+        for path in self.list_paths(snapshot):
+            self._write_count += 1
+            columns = build_columns(ROW_COUNT, 5, self._write_count)
+            columns = {name: columns[name] for name in (*list(columns)[:feature_count], "label")}
+            write_columns(path, columns | (DEFECTS[defect](columns) if defect else {}))
+        if defect == "truncated file":
+            os.truncate(path, 1000)
+        (self.root / snapshot / "_SUCCESS").touch()
+        self.defects[snapshot] = defect
+
+    def add_manifest(self, snapshot):
+        directory = str(self.root / snapshot)
+        write_manifest(directory, DataSettings(), build_manifest(directory, DataSettings()))
+
+
+@pytest.fixture
+def hours(tmp_path):
+    hours = Hours(tmp_path / "data")
+    for number in range(3):
+        hours.write_hour(number)
+    return hours
+
+
+def run_retrain(client, number, **settings):
+    return client.wait_for_retrain(client.submit_retrain(f"hour-{number}", **settings), timeout_seconds=90)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("DETNEWTON_TEST_SEEDS", "2"))))
+def test_every_published_model_is_the_optimum_of_the_fit_hours(start_cluster, hours, seed):
+    generator = np.random.default_rng(seed)
+    window = int(generator.integers(2, 8))
+    cluster = start_cluster(hours.root, "--workers=2", f"--window={window}", replica_count=1)
+
+    def draw_defect():
+        return str(generator.choice(list(DEFECTS))) if generator.random() < 0.4 else None
+
+    def check_retrain(number, **settings):
+        status, snapshot = run_retrain(cluster.client, number, **settings), f"hour-{number}"
+        if hours.defects[snapshot]:
+            assert status.state in ("rejected", "failed"), hours.defects[snapshot]
+            return
+        assert status.state == "published", status.reason
+        model = cluster.client.get_model()
+        assert (model.snapshot, model.coverage, model.missing_shards) == (snapshot, 1, [])
+        assert not any(hours.defects[name] for name in model.older_snapshots)
+        assert compute_model_gap(model, hours.list_paths(snapshot, *model.older_snapshots)) <= 1e-8
+        for name in hours.defects.keys() & {f"hour-{number - age}" for age in range(1, window)}:
+            assert name in (status.skipped_snapshots if hours.defects[name] else model.older_snapshots)
+
+    check_retrain(2)
+    for number in range(3, 16):
+        if generator.random() < 0.5:  # An earlier hour arrives late, or is rewritten.
+            hours.write_hour(max(0, number - generator.integers(1, window + 1)), draw_defect())
+        other = f"hour-{number - generator.integers(1, 3)}"
+        if generator.random() < 0.2 and hours.defects.get(other, "truncated file") != "truncated file":
+            hours.add_manifest(other)
+        if generator.random() < 0.85:
+            hours.write_hour(number, draw_defect())
+            for repetition in range(generator.choice(3, p=[0.2, 0.6, 0.2])):
+                check_retrain(number, l2=1e-5 if repetition and generator.random() < 0.5 else 1e-6)
+    cluster.stop()
+    audit = run_command("audit", "--state-directory", cluster.state_directory)
+    assert audit.returncode == 0, audit.stderr
+
+
+def test_a_verdict_outlasts_the_leader_the_settings_and_a_manifest_until_an_override(start_cluster, hours):
+    cluster = start_cluster(hours.root, "--workers=1", "--window=3")
+    client = cluster.client
+    run_retrain(client, 2)
+    hours.write_hour(3, "lost clicks")
+    rejected = run_retrain(client, 3, features=["x*"] * 2000)  # Too long for the retrain's record.
+    assert rejected.state == "rejected"
+    cluster.kill_node(cluster.get_leader())
+    hours.add_manifest("hour-3")
+    hours.write_hour(4)
+    assert "clicks are missing" in run_retrain(client, 4, l2=1e-4).skipped_snapshots["hour-3"]
+    assert client.get_model().older_snapshots == ["hour-2", "hour-1"]
+    client.override_gate(rejected.id)
+    hours.write_hour(5)
+    assert run_retrain(client, 5).state == "published"
+    assert client.get_model().older_snapshots == ["hour-4", "hour-3"]
+
+
+def test_an_override_of_new_units_leaves_the_old_ones_out(start_cluster, hours):
+    client = start_cluster(hours.root, "--workers=1", "--window=4", replica_count=1).client
+    run_retrain(client, 2)
+    for number in (3, 4):
+        hours.write_hour(number, "other units")
+    rejected = run_retrain(client, 3)
+    assert "column 'x1' has other units" in rejected.reason
+    assert run_retrain(client, 3).id == rejected.id
+    client.override_gate(rejected.id)
+    assert compute_model_gap(client.get_model(), hours.list_paths("hour-3")) <= 1e-8
+    assert sorted(run_retrain(client, 4).skipped_snapshots) == ["hour-1", "hour-2"]
+    assert compute_model_gap(client.get_model(), hours.list_paths("hour-3", "hour-4")) <= 1e-8
+
+
+def test_hours_without_a_new_column_are_skipped_unless_it_may_be_missing(start_cluster, hours):
+    client = start_cluster(hours.root, "--workers=1", "--window=4", replica_count=1).client
+    run_retrain(client, 2)
+    for number in (3, 4):
+        hours.write_hour(number, feature_count=5)
+        assert "lacks the feature 'x4'" in run_retrain(client, number).skipped_snapshots["hour-2"]
+    assert compute_model_gap(client.get_model(), hours.list_paths("hour-3", "hour-4")) <= 1e-8
+    assert run_retrain(client, 4, missing="indicator").skipped_snapshots == {}
+    model = client.get_model()
+    assert (len(model.older_snapshots), model.feature_names[-1]) == (3, "x4=missing")
+    assert model.coefficients[-1] != 0
+
+
+def test_many_damaged_hours_do_not_stop_the_next_one(start_cluster, hours):
+    for number in range(3, 24):
+        hours.write_hour(number, "truncated file" if number < 23 else None)
+    cluster = start_cluster(hours.root, "--workers=2", "--window=24", replica_count=1)
+    status = run_retrain(cluster.client, 23)
+    assert (status.state, len(status.skipped_snapshots)) == ("published", 20)
+    assert cluster.client.get_model().older_snapshots == ["hour-2", "hour-1", "hour-0"]
