@@ -50,7 +50,7 @@ class UnfitSnapshotsError(DetnewtonError):
 
 def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
     """The key changes with the files' identities. It ignores the manifest, unless nothing else describes the files."""
-    content = sorted(catalog.site_digests.items()) if any(shard.files for shard in catalog.shards) else catalog.digest
+    content = sorted(catalog.site_digests.items()) or catalog.digest
     return compute_digest(encode_value((catalog.snapshot, content, settings.label, settings.weight)))[:16]
 
 
