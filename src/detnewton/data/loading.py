@@ -36,7 +36,7 @@ from detnewton.numerics.row_block import InvalidValueError, RowBlockBuilder, has
 from detnewton.numerics.sampling import sample_rows
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 
 _TASK_CELL_COUNT = 2**23
 _BATCH_CELL_COUNT = 2**19
@@ -109,8 +109,10 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
-    The newest snapshot must have exactly these features. In an older one, a missing feature is 0 and other columns are
-    ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
+    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent
+    one is missing in every row if the settings allow that; otherwise `SplitRows.absent_column` reports it.
+
+    The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
 
     def __init__(
@@ -211,6 +213,8 @@ class SplitReader:
         builder = RowBlockBuilder(chunk.first_row, feature_count, labels, weights, offsets, is_held_out, memory)
         list(map_in_threads(store_columns, tasks, min(thread_count, task_count)))
         rows = SplitRows([builder], feature_count)
+        if not self._settings.missing:
+            rows.absent_column = min((i for reader, _ in segments for i in reader.plan.absent_indexes), default=None)
         role_hashes = np.array([hash_values(values, chunk.first_row) for values in (labels, weights, offsets)])
         return rows, ChunkSummary(
             column_hashes=builder.get_column_hashes().tobytes() + role_hashes.tobytes(),
@@ -282,7 +286,8 @@ class _FileReader:
         with translate_read_errors(self.context):
             arrays = cells.read_values(span, [name for name in names if name in self.plan.indexes])
             for name in names:
-                yield next(arrays) if name in self.plan.indexes else np.zeros(span.row_count, np.float32)
+                absent_value = name in self.plan.indicator_names
+                yield next(arrays) if name in self.plan.indexes else np.full(span.row_count, absent_value, np.float32)
 
     def check_features(self, span: RowSpan, names: list[str]) -> None:
         for name, values in zip(names, self.read_features(span, names), strict=True):
@@ -296,6 +301,8 @@ class _ColumnPlan:
     indexes: dict[str, int]
     """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
+    indicator_names: set[str]
+    """The features that are 1 where their column is absent."""
     wide_column_count: int
     mismatch: str | None
     """How the file's own features differ from the requested ones."""
@@ -345,4 +352,6 @@ def _plan_columns(
     except InputError as error:
         mismatch = str(error)
     wide_column_count = sum(types[name] not in _EXACT_TYPES for name in inputs)
-    return _ColumnPlan(list(inputs), indexes, absent_indexes, wide_column_count, mismatch)
+    encoded_features = encoding.list_features() if encoding else []
+    indicator_names = {feature.name for feature in encoded_features if feature.kind is FeatureKind.MISSING}
+    return _ColumnPlan(list(inputs), indexes, absent_indexes, indicator_names, wide_column_count, mismatch)
