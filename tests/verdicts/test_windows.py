@@ -1,5 +1,6 @@
 """Verdicts on a running cluster. `DETNEWTON_TEST_SEEDS=N` runs the property test with N seeds."""
 
+import json
 import os
 
 import numpy as np
@@ -150,3 +151,5 @@ def test_many_damaged_hours_do_not_stop_the_next_one(start_cluster, hours):
     status = run_retrain(cluster.client, 23)
     assert (status.state, len(status.skipped_snapshots)) == ("published", 20)
     assert cluster.client.get_model().older_snapshots == ["hour-2", "hour-1", "hour-0"]
+    lines = (cluster.state_directory / "nodes.log").read_text().splitlines()
+    assert len({json.loads(line)["retrain"] for line in lines if "snapshot skipped" in line}) <= 3

@@ -65,6 +65,10 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     scores: dict[int, ScoreSums]
     columns: dict[int, ColumnSums]
 
+    def count_bytes(self) -> int:
+        arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
+        return sum(array.nbytes for array in arrays)
+
     def is_well_formed(self, query: SnapshotQuery, feature_count: int, scored_point_count: int) -> bool:
         scores, columns = self.scores.values(), self.columns.values()
         arrays = [(item.statistics, scored_point_count * SNAPSHOT_BINS.statistic_count) for item in scores]

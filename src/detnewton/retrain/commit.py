@@ -4,7 +4,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
 
-import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
@@ -15,11 +14,20 @@ from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs, get_part_key
 from detnewton.optimizer.update import Update, apply_round
 from detnewton.retrain.coverage import Coverage
-from detnewton.retrain.gate import evaluate_gate
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.judge import judge_round
+from detnewton.verdicts.totals import SnapshotTotals, SplitReport, sum_snapshots
+
+
+def _remove_snapshot_sums(inputs: RoundInputs) -> RoundInputs:
+    """The step does not depend on them, and in a model's first window they are most of a contribution."""
+    responses = [
+        replace(item, contribution=replace(item.contribution, snapshot_sums=None)) for item in inputs.responses
+    ]
+    return replace(inputs, responses=responses)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -36,7 +44,10 @@ class ClosedRound:
     """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
     def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[Commit, Parent]:
-        """`published` is this retrain's model if the round is its renewal. Raise InputError as `apply_round` does."""
+        """`published` is this retrain's model if the round is its renewal.
+
+        Raise `InputError` as `apply_round` does, and `UnfitSnapshotsError` as `judge_round` does.
+        """
         parent, collector = self.round.parent, self.round.collector
         update = apply_round(self.round.state, parent.reference, self.inputs)
         table_blobs = [table.encode_blob() for table in self.table.tables]
@@ -61,7 +72,7 @@ class ClosedRound:
             parent_checkpoint_digest=parent.checkpoint_digest,
             checkpoint_digest=result.checkpoint_digest,
             request=replace(collector.request, columns=b""),
-            inputs=self.inputs,
+            inputs=_remove_snapshot_sums(self.inputs),
             response_tags=[collector.tags[get_part_key(response)] for response in self.inputs.responses],
             step=update.step,
             model=model,
@@ -91,19 +102,30 @@ class ClosedRound:
         return commit, result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
+        assert checkpoint.review is not None
+        review, violations, report = judge_round(
+            checkpoint.review, self.round.state, self.inputs.responses, update, self._sum_snapshots
+        )
+        checkpoint = replace(checkpoint, review=review)
         if update.gap_bound is None:
             if update.failure is None:
                 return checkpoint, None
             return checkpoint, Outcome(state=RetrainState.FAILED, reason=update.failure, shard_errors=self.shard_errors)
-        included_splits = np.flatnonzero(self.round.is_included).tolist()
-        report, baseline = evaluate_gate(
-            self.table, included_splits, update, checkpoint.gate_baseline, self.has_shared_files()
-        )
         state, reason = RetrainState.PUBLISHED, f"converged in {update.state.round_count} rounds"
-        if report and report.violations and update.state.settings.gate:
-            state, reason = RetrainState.REJECTED, "; ".join(report.violations)
+        if violations:
+            state, reason = RetrainState.REJECTED, "; ".join(violations)
         outcome = Outcome(state=state, reason=reason, gate=report, shard_errors=self.shard_errors)
-        return replace(checkpoint, gate_baseline=baseline), outcome
+        return checkpoint, outcome
+
+    def _sum_snapshots(self) -> dict[int, SnapshotTotals]:
+        table = self.table
+        columns = table.ages[table.shard_indices].tolist(), table.byte_counts.tolist(), self.round.is_included.tolist()
+        reports = (
+            SplitReport(age, item.site or item.split.file.site, byte_count, item.summary if is_included else None)
+            for item, age, byte_count, is_included in zip(table.records, *columns, strict=True)
+            if item.split
+        )
+        return sum_snapshots(reports, self.has_shared_files())
 
     def _build_model(self, update: Update, version: int) -> Model:
         checkpoint, table = self.round.parent.checkpoint, self.table

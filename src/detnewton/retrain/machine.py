@@ -18,7 +18,6 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.gate_baseline import decode_baseline
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import SplitSize
@@ -39,6 +38,7 @@ from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.review import ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 2e-5
@@ -58,6 +58,7 @@ class RetrainStart:
     epoch: int
     age_seconds: float = 0.0
     attempt: int = 1
+    review_context: ReviewContext = field(default_factory=ReviewContext)
     published_model: Model | None = None
     initial_model: Model | None = None
     """Overrides `published_model` as the warm start."""
@@ -84,7 +85,8 @@ class RetrainMachine:
         self._timing = timing
         self._planner = planner
         self._deadline = now - start.age_seconds + timing.deadline_seconds
-        self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        parent = _load_parent(start.checkpoint, start.reference_blob)
+        self._parent = parent if parent and parent.checkpoint.review else None
         self.assignment = Assignment(
             retrain_id=start.retrain_id,
             epoch=start.epoch,
@@ -255,14 +257,15 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
-        previous, baseline = _load_parent(start.previous_checkpoint, start.reference_blob), None
-        with suppress(msgspec.DecodeError):
-            baseline = decode_baseline(start.previous_checkpoint or b"")
+        previous, names = _load_parent(start.previous_checkpoint, start.reference_blob), sorted(feature_names)
+        review = start_review(
+            start.window.catalogs, settings, names, encoding, start.previous_checkpoint, start.review_context
+        )
         models = start.initial_model or (start.published_model if settings.warm_start else None), start.published_model
         initial_model, published_model = (m.change_encoding(encoding) if m and encoding else m for m in models)
         state = create_state(
             settings,
-            sorted(feature_names),
+            names,
             initial_model=initial_model,
             published_model=published_model,
             previous=previous.checkpoint.optimizer if previous else None,
@@ -271,8 +274,8 @@ class RetrainMachine:
             retrain_id=start.retrain_id,
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
-            optimizer=state,
-            gate_baseline=baseline,
+            optimizer=msgspec.structs.replace(state, snapshot_query=review.build_query(settings)),
+            review=review,
             attempt=start.attempt,
             encoding=encoding,
         )

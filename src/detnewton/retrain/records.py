@@ -12,7 +12,6 @@ import numpy as np
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
-from detnewton.formats.gate_baseline import GateBaseline
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
@@ -25,6 +24,7 @@ from detnewton.optimizer.task import RoundTask
 from detnewton.retrain.messages import RoundRequest, RoundTag
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.review import Review
 
 T = TypeVar("T")
 
@@ -50,7 +50,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     split_errors: dict[int, str] = {}
     """The cause for each split whose content was refused."""
     worker_count: int = 0
-    gate_baseline: GateBaseline | None
+    review: Review | None = None
+    """None in release 0.2.0. Such a retrain starts again, because its rounds have no sums for each snapshot."""
     attempt: int = 1
     """Through the request digest, it separates the tags of attempts."""
     encoding: Encoding | None = None

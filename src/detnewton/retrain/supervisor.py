@@ -100,7 +100,9 @@ class Supervisor:
         is_due = is_doubtful & is_unknown & (now >= self._measurement_times + _MEASUREMENT_RETRY_SECONDS)
         self._unmeasured_splits += np.flatnonzero(is_due).tolist()
         self._measurement_times[is_due] = math.inf
-        if self.exclusion.invalid_splits:
+        # A damaged older snapshot waits for the other older ones to load, so that one restart skips all damaged ones.
+        is_loading = ((statuses == SplitStatus.EXPECTED) & np.isnan(table.training_weights))[table.offsets[1] :].any()
+        if (invalid := self.exclusion.invalid_splits) and not (is_loading and max(invalid) >= table.offsets[1]):
             self.exclusion.check_invalid_splits(coverage, is_unknown & np.isinf(self._measurement_times))
         share = coverage.compute_share(self.is_included & ~is_open)
         self.quorum_time = min(self.quorum_time, now) if share >= table.settings.minimum_coverage else math.inf

@@ -17,12 +17,15 @@ from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
 from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.reselection import build_damage_error, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.storage.archive.entry import Channel
+from detnewton.verdicts.ledger import UnfitSnapshotsError
+from detnewton.verdicts.review import ReviewContext
 
 YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
@@ -96,10 +99,14 @@ class RetrainRunner:
                     decision = self._driver.take_decision()
                 if isinstance(decision, Finish) and self.is_renewing:
                     return
-                if isinstance(decision, Finish):
-                    await self._save_outcome(decision.outcome, files)
-                elif decision is not None and await self._commit_round(decision, files):
-                    decision = None
+                try:
+                    if isinstance(decision, Finish):
+                        await self._save_outcome(decision.outcome, files)
+                    elif decision is not None and await self._commit_round(decision, files):
+                        decision = None
+                except UnfitSnapshotsError as error:
+                    assert files.listing is not None
+                    await skip_unfit_snapshots(term, record, retrain, files.listing, error)
 
     async def _run_machine(self, retrain: RetrainInput, files: FileWatcher) -> None:
         """It writes nothing, so it may be cancelled."""
@@ -115,6 +122,7 @@ class RetrainRunner:
             table_digests = []
             with suppress(DetnewtonError, msgspec.DecodeError):
                 table_digests = decode_stored(resume.checkpoint or b"", Checkpoint).table_digests
+            sites = sorted({*self._config.snapshots.site_roots, *(relay.site for relay in self._config.relays)})
             start = RetrainStart(
                 retrain_id=record.id,
                 spec=retrain.spec,
@@ -122,6 +130,7 @@ class RetrainRunner:
                 epoch=term.epoch,
                 age_seconds=max(0.0, time.time() - record.submitted_at),
                 attempt=record.attempt,
+                review_context=ReviewContext(configured_sites=sites, failed_check=retrain.failed_check),
                 initial_model=retrain.initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
                 **msgspec.structs.asdict(resume),
@@ -162,6 +171,8 @@ class RetrainRunner:
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
         files.request_check()  # A file that is being replaced looks invalid.
         if await self._confirm_files(files, []):
+            if outcome.damaged_snapshots and files.listing:
+                raise build_damage_error(files.listing, outcome.damaged_snapshots)
             async with self._term.lock_queue() as queue:
                 if self._term.is_active(self.record):
                     queue.finish(self.record.id, outcome, time.time())

@@ -58,7 +58,8 @@ class _Batch:
 
     def add_answer(self, answer: WorkerAnswer, now: float) -> None:
         self.answers.append(answer)
-        self._byte_count += _count_bytes(answer.contribution)
+        sums = answer.contribution.snapshot_sums
+        self._byte_count += _count_bytes(answer.contribution) + (sums.count_bytes() if sums else 0)
         quiet_seconds = delay_seconds = _BATCH_DELAY_SECONDS
         if self._is_sum:
             elapsed_seconds = now - self._start_time
