@@ -34,5 +34,5 @@ def update_newest_verdict(control: ControlState, finished: RetrainRecord) -> Non
         # Before the first publication, the older snapshots are the baseline. They may be wrong, and must age out.
         is_replaced = bool(model.publication_revision or model.label)
         add_verdicts(control, finished.model, {snapshot: Verdict(key, "; ".join(causes), is_replaced)})
-    elif finished.publish and finished.is_input_error and finished.shard_errors and key:
+    elif finished.publish and finished.is_input_error and key:
         add_verdicts(control, finished.model, {snapshot: Verdict(key, finished.reason, True, finished.settings_digest)})
