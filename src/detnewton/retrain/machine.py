@@ -38,7 +38,7 @@ from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
-from detnewton.verdicts.review import ReviewContext, start_review
+from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 2e-5
@@ -85,8 +85,10 @@ class RetrainMachine:
         self._timing = timing
         self._planner = planner
         self._deadline = now - start.age_seconds + timing.deadline_seconds
-        parent = _load_parent(start.checkpoint, start.reference_blob)
-        self._parent = parent if parent and parent.checkpoint.review else None
+        self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        if self._parent and (old := self._parent.checkpoint).review is None:  # Its next round is a starting round.
+            reviewed = msgspec.structs.replace(old, review=self._start_review(old.feature_names, old.encoding))
+            self._parent = msgspec.structs.replace(self._parent, checkpoint=reviewed)
         self.assignment = Assignment(
             retrain_id=start.retrain_id,
             epoch=start.epoch,
@@ -257,15 +259,12 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
-        previous, names = _load_parent(start.previous_checkpoint, start.reference_blob), sorted(feature_names)
-        review = start_review(
-            start.window.catalogs, settings, names, encoding, start.previous_checkpoint, start.review_context
-        )
+        previous = _load_parent(start.previous_checkpoint, start.reference_blob)
         models = start.initial_model or (start.published_model if settings.warm_start else None), start.published_model
         initial_model, published_model = (m.change_encoding(encoding) if m and encoding else m for m in models)
         state = create_state(
             settings,
-            names,
+            sorted(feature_names),
             initial_model=initial_model,
             published_model=published_model,
             previous=previous.checkpoint.optimizer if previous else None,
@@ -274,12 +273,18 @@ class RetrainMachine:
             retrain_id=start.retrain_id,
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
-            optimizer=msgspec.structs.replace(state, snapshot_query=review.build_query(settings)),
-            review=review,
+            optimizer=state,
+            review=self._start_review(feature_names, encoding),
             attempt=start.attempt,
             encoding=encoding,
         )
         return Parent.load(encode_value(checkpoint), start.reference_blob)
+
+    def _start_review(self, feature_names: list[str], encoding: Encoding | None) -> Review:
+        start, names = self._start, sorted(feature_names)
+        return start_review(
+            start.window.catalogs, start.spec.settings, names, encoding, start.previous_checkpoint, start.review_context
+        )
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""

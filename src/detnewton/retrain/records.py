@@ -51,7 +51,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The cause for each split whose content was refused."""
     worker_count: int = 0
     review: Review | None = None
-    """None in release 0.2.0. Such a retrain starts again, because its rounds have no sums for each snapshot."""
+    """None in release 0.2.0."""
     attempt: int = 1
     """Through the request digest, it separates the tags of attempts."""
     encoding: Encoding | None = None
@@ -100,20 +100,24 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
 
     def derive_state(self, result: Checkpoint) -> OptimizerState:
         """Return the optimizer's state for a round whose objective has the splits of `result`."""
-        old = self.checkpoint
-        if result.layout_id != old.layout_id and old.optimizer.frame is not None:
-            return restart_optimizer(old.optimizer, "the files have changed")
+        old, state = self.checkpoint, self.checkpoint.optimizer
+        if result.review and not state.snapshot_query:
+            state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
+        if result.layout_id != old.layout_id and state.frame is not None:
+            return restart_optimizer(state, "the files have changed")
 
         def list_added(before: Checkpoint, after: Checkpoint) -> list[int]:
             readmitted = set(before.excluded_splits).difference(after.excluded_splits)
             return sorted(readmitted | set(after.included_splits).difference(before.included_splits))
 
-        return change_splits(old.optimizer, list_added(old, result), list_added(result, old))
+        return change_splits(state, list_added(old, result), list_added(result, old))
 
     def build_request(
         self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int, layout_id: str
     ) -> RoundRequest:
-        encoded_task = encode_value(task)
+        # A struct's map header counts its unset fields too, and widens at 16, which would change the earlier rounds.
+        fields = msgspec.structs.asdict(task)
+        encoded_task = encode_value({name: value for name, value in fields.items() if value is not msgspec.UNSET})
         digest = compute_digest(encode_value((self.checkpoint_digest + layout_id, reopen_count, encoded_task)))
         return RoundRequest(
             tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),
