@@ -175,7 +175,7 @@ def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation
 
 def test_sites_that_share_their_files_are_not_compared_with_the_last_hour():
     simulation, workers = Simulation(), [WorkerSpec("east", "east"), WorkerSpec("west", "west")]
-    simulation.list_files = lambda spec: (simulation._entries, False)
+    simulation.list_files = lambda spec, age: (list(simulation._site_files[age, "site-0"].values()), False)
     for hour, click_rates in enumerate([(0.3, 0.05), (0.05, 0.3)]):
         hours = [generate_hour(hour, shard_count=1, feature_count=5, click_rate=rate) for rate in click_rates]
         files = {f"part-{index}": next(iter(shards.values())) for index, shards in enumerate(hours)}

@@ -27,7 +27,7 @@ def _remove_snapshot_sums(inputs: RoundInputs) -> RoundInputs:
     responses = [
         replace(item, contribution=replace(item.contribution, snapshot_sums=None)) for item in inputs.responses
     ]
-    return replace(inputs, responses=parts)
+    return replace(inputs, responses=responses)
 
 
 @dataclass(frozen=True, kw_only=True)
