@@ -16,9 +16,9 @@ from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import SplitRows
 
 SNAPSHOT_BINS = MarginBins(64, 1.0, 12.0)
-_SCORED_ROW_COUNT = 65_536
-"""Of one snapshot in one part, if the snapshots are equally large."""
-_MIN_SCORED_SLICE_ROW_COUNT = 256
+_SCORED_ROW_COUNT = 2**17
+"""Of one snapshot on all workers together, if the snapshots are equally large."""
+_MIN_SCORED_SLICE_ROW_COUNT = 64
 _SAMPLED_CELL_COUNT = 2**15
 """Of one chunk of rows, for the magnitudes."""
 _COLUMN_VECTOR_COUNT = 8
@@ -112,10 +112,11 @@ def _encode_columns(parts: list[_ColumnPart]) -> ColumnSums:
 class SnapshotAccumulator:
     """Builds one part's `SnapshotSums`. Any thread may add rows, in any order of the splits."""
 
-    def __init__(self, query: SnapshotQuery | None, worker_row_count: int) -> None:
+    def __init__(self, query: SnapshotQuery | None, window_row_count: int) -> None:
+        """`window_row_count` is an estimate."""
         query = query or SnapshotQuery(1, [], [])
         self._score_ages, self._column_ages = set(query.score_ages), set(query.column_ages)
-        self._stride = math.ceil(worker_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
+        self._stride = math.ceil(window_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
         self._scored_rows: list[tuple[int, tuple[int, int], np.ndarray]] = []
         self._column_parts: list[tuple[int, int, _ColumnPart]] = []
 

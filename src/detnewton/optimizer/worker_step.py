@@ -83,7 +83,8 @@ class WorkerStep:
             source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
             if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
-        snapshots = SnapshotAccumulator(task.snapshot_query or None, row_count)
+        window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
+        snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_key, self._hessian_source = (
