@@ -69,7 +69,7 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     standard_errors: bool = False
     gate: bool = True
     gate_min_click_ratio: Annotated[float, Meta(ge=0, le=1)] = 0.6
-    """The gate rejects an hour whose click rate, overall or in a site, is below this share of the last one's."""
+    """An hour is unfit if its click rate, overall or in a site, is below this share of the lowest accepted one."""
     gate_max_loss_increase: Annotated[float, Meta(ge=0, le=100)] = 0.01
     """The gate rejects a model whose log-loss exceeds the current model's by this share, beyond sampling noise."""
 
