@@ -1,5 +1,7 @@
 # The release gate
 
+The checks of click rates and entropy described here have since become [verdicts](verdicts.md) on each snapshot.
+
 ## Held-out rows are opt-in
 
 The default model must be the optimum of all rows, so that it can be compared with any other solver. Withholding 1% by

@@ -98,7 +98,7 @@ class Observation:
             required = min(baseline, max(expected, _MIN_EXPECTED_INFORMATION_RATIO * baseline))
         low, high = self.information.bounds
         value = (math.sqrt(low) + math.sqrt(high)) ** 2 / 4 if low else 0.0
-        if value < _MIN_INFORMATION_RATIO * required and high < (1 + _MIN_INFORMATION_RATIO) / 2 * required:
+        if high < _MIN_INFORMATION_RATIO * required:
             change = f"normalized entropy rose from {1 - baseline:.4f} to {1 - value:.4f}"
             message, measure = f"{change}: the features barely predict the clicks", GateMeasure.NORMALIZED_ENTROPY
             yield FailedCheck(measure=measure, value=1 - value, baseline=1 - baseline, message=message)
