@@ -1,7 +1,6 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
 import math
-import uuid
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -63,31 +62,23 @@ class ManifestFile:
 
 def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
     """Return the snapshot's `_manifest.json`, or None if there is no such file."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
     with translate_read_errors(f"manifest {path}"):
-        if not filesystem.get_file_info(path).is_file:
+        if (file := store.find_file(path)) is None:
             return None
-        with filesystem.open_input_stream(path) as source:
+        with file.open_input() as source:
             return ManifestFile(path, source.read())
-
-
-def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
-    file = read_manifest_file(snapshot_uri)
-    return None if file is None else file.decode_entries(settings)
 
 
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
     """Atomically write `_manifest.json` into the existing snapshot directory."""
-    filesystem, directory = resolve_uri(snapshot_uri)
+    store, directory = resolve_uri(snapshot_uri)
     path = f"{directory}/{MANIFEST_FILE_NAME}"
-    temporary_path = f"{path}.{uuid.uuid4().hex}"
     lines = [msgspec.Raw(b"\n" + msgspec.json.encode(entry)) for entry in entries]
     content = msgspec.json.encode(_StoredManifest(_FORMAT_VERSION, lines, settings.weight))
     try:
-        with filesystem.open_output_stream(temporary_path) as sink:
-            sink.write(content + b"\n")
-        filesystem.move(temporary_path, path)
+        store.write_file(path, content + b"\n")
     except OSError as error:
         raise DataUnavailableError(f"cannot write {path}: {error}") from error
 

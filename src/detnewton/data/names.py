@@ -1,7 +1,10 @@
 """Rules for the names of snapshots, shards and data files. This module does not import pyarrow."""
 
 import enum
+import heapq
 import re
+from collections.abc import Iterable
+from typing import AnyStr
 
 from detnewton.errors import InputError
 
@@ -23,9 +26,7 @@ _FORMATS = {
     **dict.fromkeys(("csv", "tsv", "txt"), FileFormat.CSV),
 }
 _CODECS = {"gz": "gzip", "gzip": "gzip", "bz2": "bz2", "zst": "zstd", "zstd": "zstd", "lz4": "lz4"}
-_DATA_FILE_NAME = re.compile(
-    rf"(.+?)\.({'|'.join(_FORMATS)})(?:\.(?:{'|'.join(_CODECS)}|snappy|br|xz|zip))?", re.IGNORECASE
-)
+_COMPRESSION_SUFFIXES = {*_CODECS, "snappy", "br", "xz", "zip"}
 # Hive, Trino and Spark write Parquet files with no format suffix, such as 000000_0 and part-00000-UUID.c000.
 _SUFFIXLESS_PARQUET_NAME = re.compile(r"(\d+_\d+|part-)[^.]*(\.c\d+)?")
 _AUXILIARY_FILE_NAME = re.compile(
@@ -34,6 +35,7 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|log|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
+_SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
 
 
@@ -52,9 +54,22 @@ def validate_name(kind: str, name: str) -> None:
 
 def parse_file_name(name: str) -> tuple[str, FileFormat | None]:
     """Return the name without its format suffix, which is the shard's name, and the format if it is a data file."""
-    if match := _DATA_FILE_NAME.fullmatch(name):
-        return match[1], _FORMATS[match[2].casefold()]
+    stem, _, suffix = name.rpartition(".")
+    if suffix.casefold() in _COMPRESSION_SUFFIXES:
+        stem, _, suffix = stem.rpartition(".")
+    if stem and (file_format := _FORMATS.get(suffix.casefold())) is not None:
+        return stem, file_format
     return name, FileFormat.PARQUET if _SUFFIXLESS_PARQUET_NAME.fullmatch(name) else None
+
+
+def get_format(name: str) -> FileFormat:
+    return parse_file_name(name)[1] or FileFormat.UNKNOWN
+
+
+def sort_names(names: list[AnyStr]) -> Iterable[AnyStr]:
+    """One sort would hold the GIL throughout, so this merges runs that take about 10 ms each."""
+    starts = range(0, len(names), _SORT_RUN_LENGTH)
+    return heapq.merge(*(sorted(names[start : start + _SORT_RUN_LENGTH]) for start in starts))
 
 
 def get_codec(name: str) -> str | None:
