@@ -145,13 +145,3 @@ async def test_deleted_file_blocks_only_a_model_that_includes_it(leader, tmp_pat
         (tmp_path / "hour-2/a.parquet").write_text("other rows")
         watcher.request_check()
         await assert_unconfirmed(watcher, lambda entry: entry.shard == "a")
-
-
-async def test_new_verdict_replaces_an_older_snapshot(leader, monkeypatch):
-    async with leader.watch_files() as watcher:
-        assert not await watcher.reselect_window()
-        causes = {"hour-1": "rejected"}
-        finder = Mock(return_value=lambda catalog: causes.get(catalog.snapshot))
-        monkeypatch.setattr(file_watcher, "create_skip_cause_finder", finder)
-        assert await watcher.reselect_window()
-        assert watcher.changed_input.skipped_snapshots == causes

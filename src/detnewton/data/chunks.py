@@ -88,10 +88,8 @@ class Segment:
         with translate_read_errors(self.context):
             arrays = cells.read_values(self.span, [name for name in names if name in self.plan.indexes])
             for name in names:
-                absent_value = name in self.plan.indicator_names
-                values = (
-                    next(arrays) if name in self.plan.indexes else np.full(len(self.rows), absent_value, np.float32)
-                )
+                fill_value = name in self.plan.indicator_names
+                values = next(arrays) if name in self.plan.indexes else np.full(len(self.rows), fill_value, np.float32)
                 if is_checked:
                     cells.check_finite(values, name, self.span)
                 yield values

@@ -127,15 +127,6 @@ class FileWatcher:
             await self._results.get_next_change().wait()
         return False
 
-    async def reselect_window(self) -> bool:
-        """Apply a new verdict, without listing cached snapshots. Return whether `changed_input` is set."""
-        with suppress(DetnewtonError):  # The check below reports the error, and is repeated.
-            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
-            self._compare_input(listed)
-        self.request_check()
-        self._results.notify_waiters()
-        return self.changed_input is not None
-
     def measure_split(self, snapshot: str, split: Split) -> SplitSize:
         """Read the size of a split that no worker has loaded. This blocks."""
         return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.spec.settings)
