@@ -31,7 +31,7 @@ from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 
 _PACKED_ROW_COUNT = 32_768
 _PACKED_COLUMN_COUNT = 2**14
@@ -79,8 +79,10 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
 class SplitReader:
     """Reads one split, with its columns in the order of `feature_names`.
 
-    The newest snapshot must have exactly these features. In an older one, a missing feature is 0 and other columns are
-    ignored. The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
+    The newest snapshot must have exactly these features. In an older one, other columns are ignored, and an absent
+    one is missing in every row if the settings allow that; otherwise `SplitRows.absent_column` reports it.
+
+    The methods raise `InputError` for invalid content, and `DataUnavailableError` for a cause that may pass.
     """
 
     def __init__(
@@ -241,6 +243,7 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,
         input_names=list(inputs),
@@ -251,4 +254,6 @@ def _plan_columns(
         row_byte_count=count_row_bytes(len(feature_names) + len(wide_names)),
         buffer_row_byte_count=buffer_row_byte_count,
         mismatch=mismatch,
+        indicator_names={feature.name for feature in encoded_features if feature.kind is FeatureKind.MISSING},
+        allows_missing=settings.missing is not None,
     )

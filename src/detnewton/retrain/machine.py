@@ -18,7 +18,6 @@ import numpy as np
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.codec import compute_digest, encode_value
-from detnewton.formats.gate_baseline import decode_baseline
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import SplitSize
@@ -39,6 +38,7 @@ from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
 _STEP_SECONDS_PER_WORKER = 2e-5
@@ -58,6 +58,7 @@ class RetrainStart:
     epoch: int
     age_seconds: float = 0.0
     attempt: int = 1
+    review_context: ReviewContext = field(default_factory=ReviewContext)
     published_model: Model | None = None
     initial_model: Model | None = None
     """Overrides `published_model` as the warm start."""
@@ -85,6 +86,9 @@ class RetrainMachine:
         self._planner = planner
         self._deadline = now - start.age_seconds + timing.deadline_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        if self._parent and (old := self._parent.checkpoint).review is None:  # Its next round is a starting round.
+            reviewed = msgspec.structs.replace(old, review=self._start_review(old.feature_names, old.encoding))
+            self._parent = msgspec.structs.replace(self._parent, checkpoint=reviewed)
         self.assignment = Assignment(
             retrain_id=start.retrain_id,
             epoch=start.epoch,
@@ -255,9 +259,7 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
-        previous, baseline = _load_parent(start.previous_checkpoint, start.reference_blob), None
-        with suppress(msgspec.DecodeError):
-            baseline = decode_baseline(start.previous_checkpoint or b"")
+        previous = _load_parent(start.previous_checkpoint, start.reference_blob)
         models = start.initial_model or (start.published_model if settings.warm_start else None), start.published_model
         initial_model, published_model = (m.change_encoding(encoding) if m and encoding else m for m in models)
         state = create_state(
@@ -272,11 +274,17 @@ class RetrainMachine:
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
-            gate_baseline=baseline,
+            review=self._start_review(feature_names, encoding),
             attempt=start.attempt,
             encoding=encoding,
         )
         return Parent.load(encode_value(checkpoint), start.reference_blob)
+
+    def _start_review(self, feature_names: list[str], encoding: Encoding | None) -> Review:
+        start, names = self._start, sorted(feature_names)
+        return start_review(
+            start.window.catalogs, start.spec.settings, names, encoding, start.previous_checkpoint, start.review_context
+        )
 
     def _open_round(self, supervisor: Supervisor, now: float) -> None:
         """Open the next round, or the present one again. Workers repeat what is unchanged from their caches."""

@@ -21,8 +21,9 @@ from detnewton.nodes.coordinator.records import (
     compute_content_digest,
     encode_stored,
 )
-from detnewton.nodes.coordinator.refusals import update_refusals
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.verdicts import update_newest_verdict
+from detnewton.verdicts.ledger import compute_settings_digest
 
 # One transaction can supersede every unfinished publishing retrain of a model. These limits keep it within etcd's 128
 # operations and 1.5 MiB. Retrains with priority are counted apart, so that a sweep cannot use up their limit.
@@ -150,6 +151,8 @@ class RetrainQueue:
             label=spec.settings.label,
             allows_older=retrain.allows_older,
             skipped_snapshots=retrain.skipped_snapshots,
+            snapshot_key=retrain.snapshot_key,
+            settings_digest=compute_settings_digest(spec.settings),
             is_resubmitted=previous is not None,
             submitted_revision=self.control.revision + 1,
             is_automatic_follow_up=retrain.is_automatic_follow_up,
@@ -304,7 +307,7 @@ class RetrainQueue:
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.models.setdefault(finished.model, ModelRecord())
-        update_refusals(model, finished)
+        update_newest_verdict(self.control, finished)
         # The partial model or its replacement is in service, so a failed automatic follow-up needs no operator.
         is_ignored = finished.is_automatic_follow_up and finished.state == RetrainState.FAILED
         if finished.publish and finished.is_finished and not is_ignored:
@@ -322,6 +325,7 @@ class RetrainQueue:
             self._store_outcome(apply_publication(source, version))
         model = self.control.models.setdefault(source.model, ModelRecord())
         model.label = source.get_label() or model.label
+        model.verdicts.pop(source.snapshot, None)
         self._record_publication(source.model, now)
         for record in self.list_queued(source.model):
             if is_older(record.snapshot, source.snapshot) and not record.allows_older:
