@@ -23,6 +23,7 @@ from detnewton.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.storage.archive.entry import Channel
+from detnewton.storage.consensus.store import LocalReader
 
 YIELD_SECONDS = 15.0
 """A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
@@ -77,7 +78,7 @@ class RetrainRunner:
         A write must not be cancelled, so each is made here, and everything that waits can be interrupted.
         """
         term, record = self._term, self.record
-        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(term.store, record.id)
+        retrain = term.queue.submitted_inputs.get(record.id) or await read_input(LocalReader(term.store), record.id)
         if retrain is None:
             raise DetnewtonError(f"the store has no input for retrain {record.id}")
         files = self._files = FileWatcher(term, self._config.snapshots, retrain)
