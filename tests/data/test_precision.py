@@ -6,6 +6,7 @@ import pytest
 from detnewton import Model
 from tests.retrain.datasets import generate_rows
 from tests.support.commands import run_command
+from tests.support.loading import load_shard
 from tests.support.reference import compute_model_gap
 from tests.support.shards import write_columns
 
@@ -21,3 +22,10 @@ def test_collinear_float64_columns_reach_the_optimum(tmp_path, deviation):
     result = run_command("train", tmp_path / "data", "--l2", "1e-6", "--output", tmp_path / "model.json")
     assert result.returncode == 0, result.stderr
     assert compute_model_gap(Model.load(tmp_path / "model.json"), paths) <= 1e-8
+
+
+def test_large_row_group_keeps_the_rounding_errors_of_small_values(tmp_path):
+    values = np.random.default_rng(0).standard_normal(220_000)
+    flags = {f"flag{index}": values > 0 for index in range(20)}
+    write_columns(tmp_path / "shard.parquet", {"x": values, **flags, "label": values > 1})
+    np.testing.assert_allclose(load_shard(tmp_path).features[:, 0], values, rtol=1e-14)

@@ -3,23 +3,23 @@
 import bisect
 import io
 import itertools
-import math
 import threading
 from collections.abc import Iterator, Sequence
 from typing import Protocol
 from weakref import WeakValueDictionary
 
-import numpy as np
 import pyarrow as pa
 
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
+from detnewton.numerics.buffers import allocate_buffer
 
 ByteRange = tuple[int, int]
 """The offset of the first byte, and the offset after the last."""
 
 READ_AHEAD_BYTES = 128 * 2**20
 _READ_AHEAD_REQUEST_COUNT = 32
-_REQUEST_BYTES = 32 * 2**20
+_REQUEST_BYTES = 32 * 10**6
+"""A range is divided into requests of at least this size."""
 _GAP_SHARE = 0.1
 """Of the needed bytes: how many unneeded ones are received to save requests."""
 _SMALL_GAP_BYTES = 2**16
@@ -38,7 +38,7 @@ class _Download:
 
     def __init__(self, file: RemoteFile, start: int, stop: int) -> None:
         self._start = self._position = start
-        self._buffer = np.empty(stop - start, np.uint8).data  # NumPy asks for huge pages, which halves the CPU time.
+        self._buffer = allocate_buffer(stop - start).data
         self._condition = threading.Condition()
         self.failure: str | None = None
         threading.Thread(target=self._receive_blocks, args=(file, start, stop), daemon=True).start()
@@ -97,7 +97,7 @@ def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
     bounds.sort()
     requests: list[ByteRange] = []
     for start, stop in zip(bounds[::2], bounds[1::2], strict=True):
-        count = math.ceil((stop - start) / _REQUEST_BYTES)
+        count = max((stop - start) // _REQUEST_BYTES, 1)
         requests += itertools.pairwise([start + (stop - start) * index // count for index in range(count + 1)])
     return requests
 

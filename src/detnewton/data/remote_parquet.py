@@ -2,14 +2,15 @@
 
 import itertools
 from collections import deque
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from functools import lru_cache, partial
 
 import pyarrow as pa
-import pyarrow.parquet as pq
 
 from detnewton.data.data_file import DataFile
 from detnewton.data.downloads import ByteRange, ReadAhead, download_range
+from detnewton.data.parquet_pages import ParquetLayout
+from detnewton.numerics.parquet.fields import Job
 
 _TRAILER_BYTES = 8
 """The footer's length and the magic number."""
@@ -39,15 +40,16 @@ def _read_footer(file: DataFile) -> bytes:
 
 
 def plan_inputs(
-    file: DataFile, tail: bytes, metadata: pq.FileMetaData, spans: Collection[list[int]], columns: Iterable[int]
+    layout: ParquetLayout, spans: Collection[list[int]], names: list[str]
 ) -> list[tuple[Callable[[], pa.NativeFile], int]]:
-    """Return, for the row groups of each span, a function that opens an input of `columns`, and its buffer bytes."""
+    """Return, for the row groups of each span, a function that opens an input of `names`, and its buffer bytes."""
+    file, tail = layout.file, layout.tail
     if file.is_local:
         return [(file.open_input, 0)] * len(spans)
     if len(tail) == file.size:
         return [(partial(pa.BufferReader, tail), file.size)] * len(spans)
-    columns = list(columns)
-    span_ranges = [_list_chunk_ranges(metadata, row_groups, columns) or [(0, 0)] for row_groups in spans]
+    columns = [index for name in names for index in layout.leaf_indexes.get(name, [])]
+    span_ranges = [_list_chunk_ranges(layout, row_groups, columns) if columns else [(0, 0)] for row_groups in spans]
     read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
     return [
         (partial(read_ahead.open_input, ranges[0][0]), read_ahead.count_buffer_bytes(ranges[0][0], ranges[-1][1]))
@@ -55,11 +57,8 @@ def plan_inputs(
     ]
 
 
-def _list_chunk_ranges(metadata: pq.FileMetaData, row_groups: list[int], columns: list[int]) -> list[ByteRange]:
+def _list_chunk_ranges(layout: ParquetLayout, row_groups: list[int], columns: list[int]) -> list[ByteRange]:
     """Return the ranges that Arrow reads for the leaf `columns` of `row_groups`, in sorted order."""
-    ranges = []
-    for row_group in map(metadata.row_group, row_groups):
-        for chunk in map(row_group.column, columns):
-            start = min(chunk.data_page_offset, chunk.dictionary_page_offset or chunk.data_page_offset)
-            ranges.append((start, start + chunk.total_compressed_size))
-    return sorted(ranges)
+    jobs = layout.get_jobs()[row_groups][:, columns]
+    starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
+    return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))

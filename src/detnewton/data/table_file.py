@@ -8,6 +8,8 @@ from functools import cached_property, partial
 
 import pyarrow as pa
 
+from detnewton.data.parquet_pages import SpanPages
+
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 
@@ -20,6 +22,10 @@ class RowSpan:
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
     has_decimal_comma: bool = False
+    pages: SpanPages | None = None
+    """Of a Parquet file."""
+    retain_rows: Callable[[range], object] = len
+    """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
 

@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from detnewton.data.csv_table import open_csv, restore_text_table
 from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.data.names import FileFormat
+from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import SPAN_ROW_COUNT, RowSpan, TableFile, merge_batches
@@ -153,6 +154,7 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
         leaf_indexes.setdefault(column_path[0], []).append(index)
+    layout = ParquetLayout(file, tail, metadata, leaf_indexes, count_bytes)
 
     def read_columns(
         open_input: Callable[[], pa.NativeFile], row_groups: list[int], row_count: int, names: list[str]
@@ -174,11 +176,11 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
         spans = {
             span: groups for span, groups in _merge_row_groups(metadata) if span.start in rows or rows.start in span
         }
-        columns = (index for name in names for index in leaf_indexes.get(name, []))
-        inputs = plan_inputs(file, tail, metadata, spans.values(), columns)
+        inputs = plan_inputs(layout, spans.values(), names)
         for (span, row_groups), (open_input, buffer_byte_count) in zip(spans.items(), inputs, strict=True):
             read = partial(read_columns, open_input, row_groups, len(span))
-            yield RowSpan(span.start, len(span), read, buffer_byte_count=buffer_byte_count)
+            pages = SpanPages(layout, row_groups, span.start, open_input)
+            yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=buffer_byte_count)
 
     def select_rows(rows: range) -> TableFile:
         return TableFile(file.path, schema, partial(read_spans, rows))

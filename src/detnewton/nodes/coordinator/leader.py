@@ -2,9 +2,11 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 
 import msgspec
 
@@ -16,8 +18,10 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.nodes.coordinator.driver import MachineDriver
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers, read_expected_workers
+from detnewton.nodes.coordinator.follow_up import list_partial_retrains, submit_follow_up
 from detnewton.nodes.coordinator.operations import resolve_waiting_retrains
 from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.return_watch import wait_for_return
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.coordinator.schedule import run_schedules
 from detnewton.nodes.coordinator.stored_state import read_queue
@@ -49,6 +53,7 @@ logger = logging.getLogger(__name__)
 
 HEALTH_POLL_SECONDS = 0.2
 CAMPAIGN_BACKOFF_SECONDS = 0.5
+RETURN_WATCH_SECONDS = 30.0
 COMMIT_PROBLEM_SECONDS = 30.0
 
 
@@ -210,14 +215,39 @@ class Leader:
                 continue
             self._clear_commit_problem()
             self.hub.set_preload(Preload([snapshot], self._config.training.get_data_settings()) if snapshot else None)
-            await changed.wait()
+            if retrain_id := await run_until_first_exit(
+                self._find_returned_data(term, planner), _wait_for_change(changed)
+            ):
+                await submit_follow_up(term, retrain_id)
+
+    async def _find_returned_data(self, term: LeaderTerm, planner: Planner) -> str | None:
+        """Return the id of a partial retrain whose data has returned. The models take turns."""
+        while partials := await list_partial_retrains(term, self._config.timing.deadline_seconds):
+            for partial in partials:
+                seconds = min(partial.deadline - time.time(), RETURN_WATCH_SECONDS if partials[1:] else math.inf)
+                with suppress(TimeoutError), self._use_driver(planner) as driver:
+                    async with asyncio.timeout(seconds):
+                        with suppress(DetnewtonError):
+                            if await wait_for_return(term, self._config, driver, partial):
+                                return partial.record.id
+                        await asyncio.sleep(seconds)
+        return await asyncio.Future[str]()
+
+    @contextmanager
+    def _use_driver(self, planner: Planner) -> Iterator[MachineDriver]:
+        self._driver = MachineDriver(self.hub, planner, self._config.timing, self._metrics.record_rejection)
+        try:
+            yield self._driver
+        finally:
+            self._driver = None
+            self.hub.set_assignment(None)
 
     async def _run_retrain(self, term: LeaderTerm, record: RetrainRecord, planner: Planner) -> None:
         logger.info("retrain started", extra={"retrain": record.id, "snapshot": record.snapshot})
         try:
-            self._driver = MachineDriver(self.hub, planner, self._config.timing, self._metrics.record_rejection)
-            self._runner = RetrainRunner(term, self._config, record, self._driver, self._handle_commit)
-            await self._runner.run()
+            with self._use_driver(planner) as driver:
+                self._runner = RetrainRunner(term, self._config, record, driver, self._handle_commit)
+                await self._runner.run()
         except UNAVAILABLE_ERRORS:
             raise
         except Exception as error:
@@ -225,8 +255,7 @@ class Leader:
         finally:
             if self._runner and self.expected_workers:
                 self.expected_workers.record_retrain_end(self._runner.get_progress())
-            self._runner = self._driver = None
-            self.hub.set_assignment(None)
+            self._runner = None
 
     def _handle_commit(self, commit: Commit) -> None:
         """The reference that a retrain leaves goes out at once, so that the next one need not wait for it."""
@@ -236,6 +265,10 @@ class Leader:
 
     def _clear_commit_problem(self) -> None:
         self._commit_problem = ""
+
+
+async def _wait_for_change(changed: asyncio.Event) -> None:
+    await changed.wait()
 
 
 async def _fail_retrain(term: LeaderTerm, record: RetrainRecord, error: Exception) -> None:

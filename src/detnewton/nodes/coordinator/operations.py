@@ -12,7 +12,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import PublishedModel, require_revision
+from detnewton.nodes.coordinator.admission import describe_published_model, require_revision
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
@@ -83,14 +83,8 @@ async def _enqueue_retrain(
     retrain_id = retrain.spec.compute_id()
     head_version, expired = await term.read_head_version(), await _read_expired_record(term, retrain_id)
     before_submit()
-    published = None
-    if (entry := term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)) is not None:
-        model, is_republished = entry.decode_model(), entry.source_version is not None
-        published = PublishedModel(
-            retrain_id=entry.retrain_id, snapshot=model.snapshot, label=model.label, is_republished=is_republished
-        )
-    previous = term.queue.get_active()
-    term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
+    published, previous = describe_published_model(term.log, retrain.spec.model), term.queue.get_active()
+    retrain_id = term.queue.submit(retrain, time.time(), head_version, waiting_reason, published, expired)
     if (active := term.queue.get_active()) is not None and active is not previous and active.id == retrain_id:
         term.on_listed(active)
     return retrain_id

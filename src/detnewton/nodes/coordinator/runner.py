@@ -19,14 +19,13 @@ from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.store import LocalReader
 
-YIELD_SECONDS = 15.0
-"""A retrain that stays delayed this long lets a queued one run first. The time doubles with each attempt."""
 RENEWAL_YIELD_SECONDS = 1.0
 """A queued retrain waits at most this long after a publication for the renewal of the reference."""
 
@@ -49,7 +48,7 @@ class RetrainRunner:
         self._publication: tuple[int, float] | None = None
         """The published version and its monotonic time, once only the renewal remains."""
         self._error: Exception | None = None
-        self._delayed_since: float | None = None
+        self._yield_timer = YieldTimer(record, config.timing, self._find_delay)
         self._is_confirming = False
 
     @property
@@ -90,9 +89,7 @@ class RetrainRunner:
                 if files.changed_input is not None and not self.is_renewing:
                     await operations.replace_retrain(term, record, files.changed_input)
                     return
-                if self._is_yield_due():
-                    await self._yield_to_successor()
-                    continue
+                await self._yield_timer.yield_if_due(term)
                 if decision is None and await wait_for_event(self._driver.has_decision, TIMER_SECONDS):
                     decision = self._driver.take_decision()
                 if isinstance(decision, Finish) and self.is_renewing:
@@ -143,7 +140,9 @@ class RetrainRunner:
         return self._term.queue.get_active() is None or time.monotonic() - published_at < RENEWAL_YIELD_SECONDS
 
     async def _wait_for_interruption(self) -> None:
-        while self._is_current() and self._error is None and not self._is_yield_due():
+        while self._is_current() and self._error is None:
+            if self._yield_timer.check_due(self._term.queue, time.monotonic()):
+                return
             if self._files and self._files.changed_input and not self.is_renewing:
                 return
             await asyncio.sleep(TIMER_SECONDS)
@@ -216,17 +215,3 @@ class RetrainRunner:
     def _is_stalled(self) -> bool:
         progress = self._driver.progress
         return self._find_delay() is not None or bool(progress and progress.shard_errors)
-
-    def _is_yield_due(self) -> bool:
-        if not self._term.queue.has_successor() or self._find_delay() is None:
-            self._delayed_since = None
-            return False
-        self._delayed_since = self._delayed_since or time.monotonic()
-        return time.monotonic() - self._delayed_since >= YIELD_SECONDS * (1 << min(self.record.attempt - 1, 6))
-
-    async def _yield_to_successor(self) -> None:
-        async with self._term.lock_queue() as queue:
-            if self._term.is_active(self.record):
-                reason = f"queued again after a delay: {self._find_delay()}"
-                queue.requeue_active(reason, await self._term.read_head_version())
-                await self._term.save_changes()

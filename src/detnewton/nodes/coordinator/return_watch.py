@@ -1,0 +1,42 @@
+"""While the queue is empty, watches for the return of data that a published retrain left out."""
+
+import time
+
+from detnewton.concurrency.tasks import run_until_first_exit, wait_for_event
+from detnewton.config.deployment import DeploymentConfig
+from detnewton.nodes.coordinator.driver import MachineDriver
+from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
+from detnewton.nodes.coordinator.follow_up import PartialRetrain
+from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.retrain.instructions import Finish
+from detnewton.retrain.machine import RetrainStart
+from detnewton.retrain.probe import RETURNED, ReturnProbe
+from detnewton.storage.archive.entry import Channel
+
+
+async def wait_for_return(
+    term: LeaderTerm, config: DeploymentConfig, driver: MachineDriver, partial: PartialRetrain
+) -> bool:
+    """Return True once more of the data is readable, or the files have changed. It writes nothing."""
+    files = FileWatcher(term, config.snapshots, partial.retrain)
+    published = term.log.get_channel(Channel.PUBLISHED, partial.record.model)
+    if (window := await files.wait_for_window()) is None or published is None:
+        return True
+
+    async def wait_for_evidence() -> bool:
+        while files.changed_input is None:
+            if await wait_for_event(driver.has_decision, POLL_SECONDS):
+                return driver.take_decision() == Finish(RETURNED)
+        return True
+
+    start = RetrainStart(
+        retrain_id=partial.record.id,
+        spec=partial.retrain.spec,
+        window=window,
+        epoch=term.epoch,
+        age_seconds=time.time() - partial.record.submitted_at,
+        attempt=0,
+        published_model=published.decode_model(),
+    )
+    probe = driver.run(ReturnProbe, start, files.measure_split)
+    return bool(await run_until_first_exit(wait_for_evidence(), probe, files.run(lambda: True)))
