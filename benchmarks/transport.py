@@ -35,8 +35,16 @@ from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
 from detnewton.nodes.transport.uplink import Uplink
 from detnewton.optimizer.task import Contribution, RoundTask, count_hessian_values
-from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission
-from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Allocation, Inventory, WorkerProgress
+from detnewton.retrain.messages import Assignment, Part, RoundRequest, RoundTag, Submission
+from detnewton.scheduler.messages import (
+    PROGRESS_INTERVAL_SECONDS,
+    Allocation,
+    Holding,
+    Inventory,
+    Role,
+    Task,
+    WorkerProgress,
+)
 from detnewton.security.authority import create_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
@@ -55,13 +63,15 @@ class SimulatedWorker:
 
     def handle_assignment(self, assignment):
         if assignment:
-            self.uplink.send_message(Inventory(retrain_id="", worker=self._name, files=None))
+            self.uplink.send_message(
+                Inventory(retrain_id="", assignment_number=0, worker=self._name, holdings=[Holding()])
+            )
 
     def handle_allocation(self, _allocation):
         self._report_progress()
 
     def _report_progress(self):
-        self.uplink.send_message(WorkerProgress(retrain_id="", epoch=1, worker=self._name))
+        self.uplink.send_message(WorkerProgress(retrain_id="", request_digest="", worker=self._name))
 
     def handle_request(self, request, _reference_blob):
         if request:
@@ -69,7 +79,12 @@ class SimulatedWorker:
             contribution = Contribution(
                 self._name, 1, np.ones(request.dimension), np.ones(0), np.ones(3), steps, steps[:140]
             )
-            submission = Submission(tag=request.tag, contributions=[contribution], hessian=self._hessian)
+            submission = Submission(
+                tag=request.tag,
+                contributions=[contribution],
+                parts=[Part(list(range(SPLITS_PER_WORKER)))],
+                hessian=self._hessian,
+            )
             delay = self._options.compute_seconds * self._generator.lognormvariate(0, 0.1)
             for report_delay in np.arange(
                 self._generator.uniform(0, PROGRESS_INTERVAL_SECONDS), delay, PROGRESS_INTERVAL_SECONDS
@@ -138,15 +153,13 @@ class Gatherer:
         return result
 
 
-def send_allocations(hub, feature_count):
-    names = [f"x{index:03}" for index in range(feature_count)]
+def send_allocations(hub):
     split = Split(FileEntry(0, "region=east", f"region=east/part-00000-{'0' * 36}.c000.snappy.parquet", 1, True))
     for index, worker in enumerate(hub.get_workers()):
-        splits = dict.fromkeys(range(index * SPLITS_PER_WORKER, (index + 1) * SPLITS_PER_WORKER), split)
+        indices = range(index * SPLITS_PER_WORKER, (index + 1) * SPLITS_PER_WORKER)
+        tasks = [Task(split_index, 1, Role.PRIMARY, 0, split_index, split) for split_index in indices]
         hub.send_allocation(
-            Allocation(
-                retrain_id="", epoch=1, worker=worker.identity.name, number=1, feature_names=names, splits=splits
-            )
+            Allocation(worker=worker.identity.name, number=1, layout_id="", request_digest="", tasks=tasks)
         )
 
 

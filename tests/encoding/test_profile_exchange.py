@@ -1,16 +1,23 @@
 """The leader's side of profiling, on a virtual clock."""
 
+import itertools
+
+import numpy as np
 import pytest
 
+from detnewton.formats.catalog import Catalog, Window
+from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.objective.profile import SplitProfile
-from detnewton.retrain.instructions import Allocate
-from detnewton.retrain.machine import RetrainMachine
-from detnewton.retrain.messages import WorkerIdentity
-from detnewton.scheduler.messages import Inventory, SplitFailure, WorkerProgress
+from detnewton.optimizer.task import Contribution
+from detnewton.retrain.instructions import Allocate, Broadcast, Measure
+from detnewton.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.retrain.messages import Columns, Part, Submission, WorkerIdentity
+from detnewton.scheduler.messages import Holding, Inventory, Role, SplitFailure, WorkerProgress
+from detnewton.scheduler.planning import Planner
 
-FILES = [FileEntry(0, f"s{index:02d}", f"s{index:02d}.csv", 1000, False) for index in range(20)]
+FILES = [FileEntry(0, f"s{index:02d}", f"s{index:02d}.csv", 10**8, False) for index in range(20)]
 SHARDS = [file.shard for file in FILES]
 POOL = [WorkerIdentity(f"w{index}", "default") for index in range(4)]
 SHARD_WORKERS = [WorkerIdentity(shard, "default", shard) for shard in SHARDS]
@@ -22,42 +29,50 @@ class Exchange:
     def __init__(self, workers, **settings):
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(**settings))
         shards = [ShardExpectation(age=0, shard=file.shard, files=[file]) for file in FILES]
-        self.now, self.requests, self.allocation = 0.0, {}, None
-        self.machine = RetrainMachine(
-            spec,
-            TimingSettings(),
-            retrain_id="id",
-            snapshots=["hour"],
-            shards=shards,
-            site_files={"": FILES},
-            listing_digests={"": "digest"},
-            epoch=1,
-            now=0.0,
+        catalog = Catalog(snapshot="hour", shards=shards, digest="digest", site_digests={"": "digest"})
+        start = RetrainStart(
+            retrain_id="id", spec=spec, window=Window(catalogs=[catalog], feature_names=["c"]), epoch=1
         )
+        self.machine = RetrainMachine(start, TimingSettings(), Planner(), len(workers), 0.0)
+        self.now, self.tasks, self.request, self._part_numbers = 0.0, {}, None, itertools.count()
         for worker in workers:
-            self.machine.connect_worker(worker, 0.0)
-            inventory = Inventory(retrain_id="id", worker=worker.name, files=None, feature_names=["c"], marked_ages=[0])
-            self.machine.handle_message(inventory, 0.0)
+            holding = Holding([file for file in FILES if file.shard == worker.shard] or None, True, worker.name)
+            self.machine.members.connect_worker(worker, 0.0)
+            inventory = Inventory(retrain_id="id", assignment_number=1, worker=worker.name, holdings=[holding])
+            self.machine.members.handle_message(inventory, 0.0)
 
     def run_until_allocated(self, timeout_seconds, silent_workers=()):
         """Return the vocabulary, or None if round 1 has not opened within `timeout_seconds`."""
         end_time = self.now + timeout_seconds
-        while self.allocation is None and self.now < end_time:
+        while self.now < end_time:
             self.now += 0.05
             while instruction := self.machine.poll(self.now):
-                for allocation in instruction.allocations if isinstance(instruction, Allocate) else ():
-                    self.requests[allocation.worker] = allocation.profiled_splits
-                    self.allocation = allocation if allocation.splits else self.allocation
-            unmeasured = self.machine.list_unmeasured_splits(self.now)
-            self.machine.set_split_sizes(dict.fromkeys(unmeasured, SplitSize(100, 100.0)))
-            for worker in sorted(self.requests.keys() - silent_workers):
-                splits = self.requests.pop(worker)
-                self.send_report(worker, profiles={index: build_profile(split) for index, split in splits.items()})
-        encoding = self.allocation and self.allocation.encoding
-        return encoding and list(encoding.columns[0].categories)
+                match instruction:
+                    case Allocate(allocations):
+                        self.tasks |= {allocation.worker: allocation.tasks for allocation in allocations}
+                    case Broadcast(request):
+                        self.request = request
+                    case Measure(splits):
+                        self.machine.set_split_sizes(dict.fromkeys(splits, SplitSize(100, 100.0)))
+            if self.request.tag.round_number == 1:
+                encoding = decode_value(self.request.columns, Columns).encoding
+                return encoding and list(encoding.columns[0].categories)
+            for worker in sorted(self.tasks.keys() - silent_workers):
+                self.send_profiles(worker, self.tasks.pop(worker))
+        return None
+
+    def send_profiles(self, worker, tasks):
+        for task in (task for task in tasks if task.role in (Role.PRIMARY, Role.BACKUP)):
+            part = Part([task.index], task.role is Role.BACKUP, profiles={task.index: build_profile(task.split)})
+            contribution = Contribution(worker, next(self._part_numbers), *[np.zeros(0)] * 5, is_supplement=True)
+            submission = Submission(tag=self.request.tag, contributions=[contribution], parts=[part])
+            self.machine.members.handle_message(submission, self.now)
 
     def send_report(self, worker, **fields):
-        self.machine.handle_message(WorkerProgress(retrain_id="id", epoch=1, worker=worker, **fields), self.now)
+        report = WorkerProgress(
+            retrain_id="id", request_digest=self.request.tag.request_digest, worker=worker, **fields
+        )
+        self.machine.members.handle_message(report, self.now)
 
 
 def build_profile(split):
@@ -68,14 +83,13 @@ def build_profile(split):
 def test_without_the_options_nothing_is_profiled():
     exchange = Exchange(POOL)
     assert exchange.run_until_allocated(0.05) is None
-    assert (exchange.allocation.number, exchange.allocation.profiled_splits) == (1, {})
+    assert exchange.request.tag.round_number == 1
 
 
 def test_repeated_profile_counts_once():
     exchange = Exchange(SHARD_WORKERS, categorical=("c",))
     exchange.run_until_allocated(1, silent_workers=SHARDS)
-    ((index, split),) = exchange.requests["s00"].items()
-    exchange.send_report("s00", profiles={index: build_profile(split)})
+    exchange.send_profiles("s00", exchange.tasks["s00"])
     assert exchange.run_until_allocated(0.2) == SHARDS
 
 
@@ -84,10 +98,10 @@ def test_peers_profile_the_splits_of_a_failed_worker(fault):
     exchange = Exchange(POOL, categorical=("c",))
     assert exchange.run_until_allocated(0.3, silent_workers={"w0"}) is None
     if fault == "disconnected":
-        exchange.machine.disconnect_worker("w0", exchange.now)
+        exchange.machine.members.disconnect_worker("w0")
     elif fault == "unavailable":
-        failure = SplitFailure(message="timeout", is_input_error=False)
-        exchange.send_report("w0", failures=dict.fromkeys(exchange.requests["w0"], failure))
+        failure = SplitFailure(message="timeout", is_input_error=False, attempt=1)
+        exchange.send_report("w0", failures={task.index: failure for task in exchange.tasks["w0"]})
     assert exchange.run_until_allocated(1, silent_workers={"w0"}) == SHARDS
 
 
@@ -98,10 +112,9 @@ def test_slow_shard_is_awaited_for_a_bounded_time(delay_seconds, expected):
     assert exchange.run_until_allocated(0.2) == expected
 
 
-def test_no_encoding_is_chosen_below_the_minimum_coverage_and_lost_reports_are_requested_again():
+def test_no_encoding_is_chosen_below_the_minimum_coverage():
     exchange = Exchange(SHARD_WORKERS, categorical=("c",))
     assert exchange.run_until_allocated(200, silent_workers=SHARDS[:3]) is None
     progress = exchange.machine.get_progress(exchange.now)
     assert (progress.state, "17 of 20 splits" in progress.reason) == ("delayed", True)
-    exchange.requests.clear()
     assert exchange.run_until_allocated(6) == SHARDS

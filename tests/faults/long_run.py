@@ -13,7 +13,7 @@ from pathlib import Path
 
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
-from tests.faults.harness.schedule import add_moves, draw_episodes, prolong_faults
+from tests.faults.harness.schedule import add_backups, draw_episodes, prolong_faults
 from tests.faults.harness.trial import run_trial
 
 
@@ -32,7 +32,7 @@ def parse_arguments():
 def run_cluster(directory, seed, replica_count, has_pool, part_index, part_count):
     episodes = draw_episodes(seed, replica_count, part_index, part_count)
     schedule_seed = f"{seed}/{replica_count}/{part_index}"
-    episodes = prolong_faults(add_moves(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
+    episodes = prolong_faults(add_backups(episodes, schedule_seed) if has_pool else episodes, schedule_seed)
     options = {"replica_count": replica_count, "seed": seed * 100 + part_index, "has_pool": has_pool}
 
     async def run_episodes(trial):

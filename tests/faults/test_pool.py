@@ -1,47 +1,108 @@
-"""Moves of splits between the workers of a pool. Every trial is also checked against all promises."""
+"""Backups and repeated parts in a pool. Every trial is also checked against all promises."""
 
+import asyncio
 import contextlib
 
 import pytest
 
 from tests.faults.harness import faults, scenarios
 from tests.faults.harness.cluster import POOL, RESTRICTED_READERS
+from tests.faults.harness.history import ACCEPTED, ANSWERED_ROLE
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import MoveStage, Stage
+from tests.faults.harness.stages import BackupStage, Stage
 from tests.faults.harness.trial import run_passing_trial
 from tests.faults.harness.waiting import wait_until
+from tests.faults.harness.worker_links import MessageFault
 
 
 def run_complete_trial(directory, scenario):
-    """Run a trial in which splits move, and every published model has all rows."""
+    """Run a trial in which backups start, and every published model has all rows."""
     result = run_passing_trial(directory, scenario, has_pool=True)
     counts = result.findings.counts
-    assert counts["moved splits"] > 0
+    assert counts["splits with backups"] > 0
     assert counts["published models"] > 0 == counts["published models with missing shards"]
     return result
 
 
-def test_old_and_new_owners_both_answer_in_either_order(tmp_path):
+def test_primary_and_backup_both_answer_in_either_order(tmp_path):
     async def answer_in_both_orders(trial):
-        for is_old_owner_first in (True, False):
-            rejection_count = trial.history.rejection_counts["stale_allocation"]
-            retrain_id = await scenarios.answer_from_old_and_new_owners(trial, is_old_owner_first)
+        for is_primary_first, second_reply in ((True, "duplicate_shard"), (False, ACCEPTED)):
+            retrain_id, replies = await scenarios.answer_from_primary_and_backup(trial, is_primary_first)
             await trial.clients.wait_for_retrain(retrain_id)
-            assert trial.history.rejection_counts["stale_allocation"] > rejection_count
+            assert replies == [ACCEPTED, second_reply]
 
     run_complete_trial(tmp_path, answer_in_both_orders)
 
 
-@pytest.mark.parametrize("stage", MoveStage, ids=lambda stage: stage.name.lower())
-def test_leader_fails_in_the_middle_of_a_move(tmp_path, stage):
-    """The old owner never learns of the move. One leader is killed, and the next is paused and returns."""
+def test_part_that_is_repeated_over_the_second_path_counts_once(tmp_path):
+    async def block_first_path(trial):
+        history, worker = trial.history, POOL[1]
 
-    async def fail_leaders_during_moves(trial):
+        def is_on_first_path(node, message):
+            if node != worker or message["type"] != "Submission":
+                return False
+            return message["link"] is history.submissions[node, tuple(message["tag"])][0]["link"]
+
+        async with contextlib.AsyncExitStack() as stack:
+            with trial.cluster.worker_links.hold_messages(is_on_first_path):
+                retrain_id = await stack.enter_async_context(scenarios.keep_first_round_open(trial))
+                replies = history.get_replies(await scenarios.wait_for_first_part(trial, worker, retrain_id))
+                await wait_until(lambda: ACCEPTED in replies, "the repeated part is accepted")
+                replies.clear()
+            await wait_until(lambda: "duplicate_worker" in replies, "the original part is rejected")
+        await trial.clients.wait_for_retrain(retrain_id)
+
+    run_passing_trial(tmp_path, block_first_path, has_pool=True)
+
+
+def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
+    """The old process's part is accepted before the restart, and then, in another retrain, just after it."""
+    worker = POOL[2]
+
+    async def restart_after_acceptance(trial):
+        async with scenarios.keep_first_round_open(trial) as retrain_id:
+            part = await scenarios.wait_for_first_part(trial, worker, retrain_id)
+            await wait_until(lambda: ACCEPTED in trial.history.get_replies(part), "the part is accepted")
+            allocations = trial.history.allocations[worker, trial.history.layout_ids[tuple(part["tag"])]]
+            async with faults.kill_node(trial.cluster, worker):
+                allocation_count = len(allocations)
+            await wait_until(lambda: len(allocations) > allocation_count, "the new process has an allocation")
+            answered = {index for index, _, role, *_ in allocations[-1]["tasks"] if role == ANSWERED_ROLE}
+            assert answered >= set(part["parts"][0][0])
+        await trial.clients.wait_for_retrain(retrain_id)
+
+    async def restart_before_acceptance(trial):
+        cluster, counts = trial.cluster, trial.history.rejection_counts
+        async with contextlib.AsyncExitStack() as stack, contextlib.AsyncExitStack() as first_process:
+            stack.enter_context(cluster.worker_links.hold_messages(lambda _, message: scenarios.is_backup(message)))
+            await first_process.enter_async_context(faults.withhold_submissions(cluster, worker))
+            retrain_id = await stack.enter_async_context(scenarios.keep_first_round_open(trial))
+            await scenarios.wait_for_first_part(trial, worker, retrain_id)
+            async with faults.kill_node(cluster, worker):
+                await asyncio.sleep(0.2)  # The proxy closes the connection, so only a replay delivers the part.
+                await first_process.aclose()
+                await stack.enter_async_context(faults.disturb_submissions(cluster, MessageFault.REPLAY, 1.0))
+                rejection_count = counts["stale_allocation"]
+            await wait_until(lambda: counts["stale_allocation"] > rejection_count, "the second step is rejected")
+        await trial.clients.wait_for_retrain(retrain_id)
+
+    async def restart_twice(trial):
+        await restart_after_acceptance(trial)
+        await restart_before_acceptance(trial)
+
+    run_passing_trial(tmp_path, restart_twice, has_pool=True)
+
+
+@pytest.mark.parametrize("stage", BackupStage, ids=lambda stage: stage.name.lower())
+def test_leader_fails_while_backups_run(tmp_path, stage):
+    """The primary never learns of the backups. One leader is killed, and the next is paused and returns."""
+
+    async def fail_leaders_during_backups(trial):
         cluster = trial.cluster
         trial.start_retrains()
         for inject_fault in (faults.kill_node, faults.pause_node):
             await trial.wait_for_retrains()
-            async with faults.withhold_moves(cluster, POOL[2]), contextlib.AsyncExitStack() as stack:
+            async with faults.withhold_allocations(cluster, POOL[2]), contextlib.AsyncExitStack() as stack:
                 async with faults.withhold_submissions(cluster, POOL[2]):
                     async with trial.stop_leader_at(stage) as leader:
                         await stack.enter_async_context(inject_fault(cluster, leader))
@@ -49,16 +110,16 @@ def test_leader_fails_in_the_middle_of_a_move(tmp_path, stage):
                 await trial.wait_for_versions(2)
             await trial.wait_until_healthy()
 
-    assert run_complete_trial(tmp_path, fail_leaders_during_moves).findings.counts["leader changes"] >= 2
+    assert run_complete_trial(tmp_path, fail_leaders_during_backups).findings.counts["leader changes"] >= 2
 
 
 def test_paused_worker_returns_with_a_stale_allocation(tmp_path):
-    """Its splits move after round 1. It returns in a later round, and answers it for the splits that it had."""
+    """Its splits get other primaries. It returns in a later round, and answers it for the splits that it had."""
 
     async def pause_and_resume_owner(trial):
         cluster, history = trial.cluster, trial.history
         async with contextlib.AsyncExitStack() as stack:
-            await stack.enter_async_context(faults.withhold_moves(cluster, POOL[2]))
+            await stack.enter_async_context(faults.withhold_allocations(cluster, POOL[2]))
             retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
             async with contextlib.AsyncExitStack() as pause:
                 async with trial.stop_leader_at(Stage.ROUND_CLOSED):

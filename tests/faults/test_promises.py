@@ -14,7 +14,7 @@ from tests.support.commands import run_command
 
 def test_p1_round_combines_only_its_own_contributions_once_each(tmp_path):
     result = run_passing_trial(tmp_path, scenarios.repeat_submissions)
-    assert {"duplicate_shard", "wrong_round", "wrong_retrain", "wrong_epoch"} <= set(result.history.rejection_counts)
+    assert {"duplicate_worker", "wrong_round", "wrong_retrain", "wrong_epoch"} <= set(result.history.rejection_counts)
     assert result.findings.counts["leader changes"] >= 1
 
 

@@ -64,7 +64,7 @@ class ReplyFaults:
         if self.record_path:
             record = msgspec.structs.asdict(tag) | {
                 "time": time.time(),
-                "allocation_number": contribution.part_number,
+                "part_number": contribution.part_number,
                 "worker": contribution.worker,
                 "contribution_digest": compute_digest(encode_value(contribution)),
                 "delays": delays,

@@ -24,8 +24,8 @@ from detnewton.nodes.transport.uplink import Uplink
 from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
-from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission
-from detnewton.scheduler.messages import Allocation, Inventory, WorkerProgress
+from detnewton.retrain.messages import Assignment, Part, RoundRequest, RoundTag, Submission
+from detnewton.scheduler.messages import Allocation, Holding, Inventory, Role, Task, WorkerProgress
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
@@ -44,7 +44,12 @@ def build_allocation(worker, split_indices, number=1, epoch=1):
         )
         for index in split_indices
     }
-    return Allocation(retrain_id="retrain", epoch=epoch, worker=worker, number=number, feature_names=[], splits=splits)
+    tasks = [Task(index, number, Role.PRIMARY, 0, index, split) for index, split in splits.items()]
+    return Allocation(worker=worker, number=number, layout_id=f"layout-{epoch}", request_digest="digest", tasks=tasks)
+
+
+def build_inventory(worker, files=None, **fields):
+    return Inventory(retrain_id="retrain", assignment_number=0, worker=worker, holdings=[Holding(files)], **fields)
 
 
 def build_request(
@@ -73,8 +78,8 @@ def build_request(
     )
 
 
-def build_contribution(worker, allocation_number=1, value_count=3):
-    return Contribution(worker, allocation_number, np.ones(value_count), *[np.ones(1)] * 4)
+def build_contribution(worker, part_number=1, value_count=3):
+    return Contribution(worker, part_number, np.ones(value_count), *[np.ones(1)] * 4)
 
 
 class RecordingReplica:
@@ -123,7 +128,7 @@ class ScriptedWorker:
         self.assignment, self.allocation, self.request = assignment, None, None
         self.assignments.append(assignment)
         if assignment:
-            self.uplink.send_message(Inventory(retrain_id="retrain", worker=self.worker, files=None))
+            self.uplink.send_message(build_inventory(self.worker))
 
     def handle_allocation(self, allocation):
         self.allocation = allocation
@@ -141,12 +146,16 @@ class ScriptedWorker:
         self.acknowledgements.append(acknowledgement)
 
     def report_progress(self, **fields):
-        self.uplink.send_message(WorkerProgress(retrain_id="retrain", epoch=1, worker=self.worker, **fields))
+        self.uplink.send_message(
+            WorkerProgress(retrain_id="retrain", request_digest="digest", worker=self.worker, **fields)
+        )
 
     def submit(self, hessian=None, tag=None, is_repeat=False):
+        part = Part([task.index for task in self.allocation.tasks] if self.allocation else [])
         contributions = [build_contribution(self.worker, self.allocation.number if self.allocation else 0)]
         self.uplink.send_message(
-            Submission(tag=tag or self.request.tag, contributions=contributions, hessian=hessian), is_repeat
+            Submission(tag=tag or self.request.tag, contributions=contributions, parts=[part], hessian=hessian),
+            is_repeat,
         )
 
     async def wait_for_request(self, request):

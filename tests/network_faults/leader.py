@@ -2,12 +2,14 @@
 
 import time
 
-from detnewton.config.coordinator import SnapshotSettings
+from detnewton.data.listing import DataLocation, compute_site_digests, list_snapshot_files
+from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
-from detnewton.nodes.coordinator.runner import convert_listing
-from detnewton.nodes.coordinator.window import list_window
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound
-from detnewton.retrain.machine import RetrainMachine
+from detnewton.formats.splits import ShardExpectation
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Measure, Reply
+from detnewton.retrain.machine import RetrainMachine, RetrainStart
+from detnewton.retrain.messages import Rejection
+from detnewton.scheduler.planning import Planner
 from tests.network_faults.harness import RecordingReplica
 from tests.support.waiting import wait_until_async
 
@@ -18,29 +20,29 @@ class InMemoryLeader(RecordingReplica):
     def handle_connect(self, worker):
         super().handle_connect(worker)
         if self.machine:
-            self.machine.connect_worker(worker.identity, time.monotonic())
+            self.machine.members.connect_worker(worker.identity, time.monotonic())
 
     def handle_disconnect(self, worker):
         super().handle_disconnect(worker)
         if self.machine:
-            self.machine.disconnect_worker(worker.identity.name, time.monotonic())
+            self.machine.members.disconnect_worker(worker.identity.name)
 
     async def run_retrain(self, snapshot_directory, after_broadcast=None, **settings):
         """Return the commits of a retrain in which every round needs every split."""
         settings = TrainingSettings(l2=1e-3, gate=False, minimum_coverage=1.0, **settings)
         spec = RetrainSpec(snapshot=snapshot_directory.name, manifest=[], settings=settings)
-        listing = list_window(SnapshotSettings(root=str(snapshot_directory.parent), trust_listing=True), spec)
-        machine = self.machine = RetrainMachine(
-            listing.spec,
-            TimingSettings(),
-            retrain_id="retrain",
-            **convert_listing(listing),
-            epoch=1,
-            now=time.monotonic(),
+        files = list_snapshot_files(DataLocation(str(snapshot_directory.parent)), spec.snapshot)
+        shards = [ShardExpectation(age=0, shard=entry.shard, files=[entry]) for entry in files]
+        catalog = Catalog(
+            snapshot=spec.snapshot, shards=shards, digest="digest", site_digests=compute_site_digests(files)
         )
-        self.handle = lambda message: machine.handle_message(message, time.monotonic())
+        start = RetrainStart(
+            retrain_id="retrain", spec=spec, window=Window(catalogs=[catalog], feature_names=None), epoch=1
+        )
+        machine = self.machine = RetrainMachine(start, TimingSettings(), Planner(), len(files), time.monotonic())
+        self.handle = lambda message: machine.members.handle_message(message, time.monotonic()) or []
         for worker in self.hub.get_workers():
-            machine.connect_worker(worker.identity, time.monotonic())
+            machine.members.connect_worker(worker.identity, time.monotonic())
         self.hub.set_assignment(machine.assignment)
         commits = []
         while not (commits and commits[-1].outcome):
@@ -52,9 +54,12 @@ class InMemoryLeader(RecordingReplica):
                 self.hub.set_request(instruction.request, instruction.reference_blob)
                 if after_broadcast:
                     await after_broadcast(instruction.request)
-            else:
+            elif isinstance(instruction, Reply):
+                for reply in instruction.replies:
+                    (self.hub.send_rejection if isinstance(reply, Rejection) else self.hub.send_acknowledgement)(reply)
+            elif not isinstance(instruction, Measure):
                 assert isinstance(instruction, CloseRound), instruction
                 commits.append(machine.build_commit(len(commits) + 1))
-                machine.confirm_commit(time.monotonic())
+                machine.confirm_commit()
         self.hub.set_assignment(None)
         return commits

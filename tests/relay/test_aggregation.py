@@ -3,33 +3,34 @@ import random
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from detnewton.nodes.relay.aggregation import RoundAggregator, WorkerAnswer, combine_answers
-from detnewton.retrain.messages import Rejection, RejectionReason
+from detnewton.retrain.messages import Part, Rejection, RejectionReason
 from tests.network_faults.harness import build_contribution, build_request
 
 REQUEST = build_request(dimension=2, is_pooled=True)
 
 
-def get_splits(worker):
-    """Workers whose names have the same first letter are each other's standbys."""
-    return frozenset([ord(worker[0])])
-
-
 def build_answer(worker, value=1.0, site="east"):
     hessian = None if value is None else np.full(3, value, np.float32)
-    return WorkerAnswer(build_contribution(worker), hessian, site, get_splits(worker))
+    return WorkerAnswer(build_contribution(worker), hessian, site, Part([ord(worker[0])]))
+
+
+def build_supplement(worker, part_number=2, is_backup=False):
+    contribution = replace(build_contribution(worker, part_number), is_supplement=True)
+    return build_answer(worker)._replace(contribution=contribution, part=Part([0], is_backup))
 
 
 def create_aggregator(awaited_workers=(), request=REQUEST):
     aggregator = RoundAggregator(request, now=0)
     for worker in awaited_workers:
-        aggregator.set_awaited_splits(worker, "east", get_splits(worker))
+        aggregator.set_awaited(worker, "east", True)
     return aggregator
 
 
 def reject_answer(aggregator, worker, reason):
-    aggregator.handle_rejection(Rejection(reason=reason, worker=worker, tag=REQUEST.tag), now=0)
+    aggregator.handle_rejection(Rejection(reason=reason, worker=worker, tag=REQUEST.tag, part_number=1), now=0)
 
 
 def take_workers(aggregator, now=100):
@@ -43,13 +44,13 @@ def test_sum_is_float64_and_independent_of_arrival_order():
 
 
 def test_flush_is_immediate_once_every_allocation_is_answered():
-    aggregator = create_aggregator(["a", "a-standby", "b", "c"])
+    aggregator = create_aggregator("abc")
     assert aggregator.get_flush_time() == math.inf
     aggregator.add_answer(build_answer("a"), now=3)
     aggregator.add_answer(build_answer("b"), now=3)
     assert 3 < aggregator.get_flush_time() <= 3.25
     assert take_workers(aggregator, now=3) == []
-    aggregator.set_awaited_splits("c", "east", frozenset())
+    aggregator.set_awaited("c", "east", False)
     assert take_workers(aggregator, now=3) == [["a", "b"]]
 
 
@@ -66,19 +67,20 @@ def test_hessian_waits_only_for_workers_that_owe_one():
 def test_each_site_has_its_own_sum():
     aggregator = create_aggregator()
     for worker, site in zip("abc", ["east", "west", "east"], strict=True):
+        aggregator.set_awaited(worker, site, True)
         aggregator.add_answer(build_answer(worker, site=site), now=0)
     assert take_workers(aggregator) == [["a", "c"], ["b"]]
 
 
-def test_repeated_answer_and_answer_for_an_old_allocation_enter_no_sum():
-    aggregator = create_aggregator()
-    for answer in (build_answer("a"), build_answer("a"), build_answer("b"), build_answer("c")._replace(splits=None)):
+def test_repeated_part_supplement_and_backup_enter_no_sum():
+    aggregator = create_aggregator("abcd")
+    for answer in (*map(build_answer, "aab"), build_supplement("c"), build_supplement("d", is_backup=True)):
         aggregator.add_answer(answer, now=0)
-    assert take_workers(aggregator) == [["a", "b"], ["a"], ["c"]]
+    assert take_workers(aggregator) == [["a", "b"], ["a"], ["c"], ["d"]]
 
 
 def test_steady_arrivals_do_not_postpone_the_flush_indefinitely():
-    aggregator = create_aggregator(["straggler"])
+    aggregator = create_aggregator(["straggler", *(chr(1000 + index) for index in range(100))])
     for index in range(100):
         aggregator.add_answer(build_answer(chr(1000 + index)), now=3 + 0.05 * index)
     assert 3 < aggregator.get_flush_time() < 4
@@ -105,21 +107,9 @@ def test_oversized_contribution_enters_no_batch():
     assert create_aggregator("a", build_request()).add_answer(answer, now=0) is RejectionReason.OVERSIZED
 
 
-def test_standby_is_forwarded_only_in_place_of_a_rejected_primary():
-    aggregator = create_aggregator("ab")
-    for worker in ("a", "a-standby", "b", "b-standby"):
-        aggregator.add_answer(build_answer(worker), now=0)
-    assert take_workers(aggregator) == [["a", "b"]]
-
-    reject_answer(aggregator, "a", RejectionReason.NON_FINITE)
-    reject_answer(aggregator, "b", RejectionReason.DUPLICATE_SHARD)
-
-    assert take_workers(aggregator) == [["a-standby"]]
-
-
 @pytest.mark.parametrize("seed", range(20))
-def test_no_sum_holds_a_split_twice_under_arbitrary_rejections(seed):
-    generator, aggregator = random.Random(seed), create_aggregator()
+def test_no_sum_holds_a_part_twice_under_arbitrary_rejections(seed):
+    generator, aggregator = random.Random(seed), create_aggregator(a + b for a in "abc" for b in "012")
     reasons = [RejectionReason.OVERLAPPING_SUM, RejectionReason.DUPLICATE_SHARD, RejectionReason.NOT_ANNOUNCED]
     for _ in range(500):
         worker = generator.choice("abc") + generator.choice("012")
@@ -129,4 +119,4 @@ def test_no_sum_holds_a_split_twice_under_arbitrary_rejections(seed):
             reject_answer(aggregator, worker, generator.choice(reasons))
         if generator.random() < 0.2:
             for workers in take_workers(aggregator):
-                assert len(workers) == len(set(map(get_splits, workers)))
+                assert len(workers) == len(set(workers))

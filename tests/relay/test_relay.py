@@ -8,9 +8,9 @@ import pytest
 
 from detnewton.formats.settings import Curvature
 from detnewton.retrain.messages import Rejection, RejectionReason, Submission
-from detnewton.scheduler.messages import Inventory, WorkerProgress
 from detnewton.retrain.replay import verify_record
-from tests.network_faults.harness import build_allocation, build_assignment, build_request
+from detnewton.scheduler.messages import Inventory, WorkerProgress
+from tests.network_faults.harness import build_allocation, build_assignment, build_inventory, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy
 from tests.support.reference import compute_model_gap
@@ -66,7 +66,7 @@ async def test_overlapping_sum_is_formed_again_without_the_rejected_worker(netwo
         reasons = {"a": "overlapping_sum", "b": "duplicate_shard", "c": "overlapping_sum"}
         names = [entry.worker for entry in submission.contributions]
         return [
-            Rejection(reason=RejectionReason(reasons[name]), worker=name, tag=submission.tag)
+            Rejection(reason=RejectionReason(reasons[name]), worker=name, tag=submission.tag, part_number=1)
             for name in names
             if "b" in names
         ]
@@ -182,10 +182,7 @@ async def test_allocation_follows_its_worker_to_another_relay(network):
 async def test_inventory_and_allocation_of_50000_files_pass(network):
     replica, [worker] = await start_site(network, build_request(), "a")
     allocation = build_allocation("a", range(50_000), number=2)
-    splits = list(allocation.splits.values())
-    inventory = Inventory(
-        retrain_id="retrain", worker="a", files=[split.file for split in splits], cached_splits=splits
-    )
+    inventory = build_inventory("a", [task.split.file for task in allocation.tasks], cached_keys=list(range(50_000)))
 
     replica.hub.send_allocation(allocation)
     worker.uplink.send_message(inventory)

@@ -8,8 +8,8 @@ from detnewton.errors import AuditError, DetnewtonError
 from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.optimizer.task import RoundTask, Term, count_hessian_values
-from detnewton.retrain.collector import Claim, Collector
-from detnewton.retrain.messages import RejectionReason, Submission
+from detnewton.retrain.collector import Collector
+from detnewton.retrain.messages import Part, RejectionReason, Submission
 from detnewton.retrain.records import RoundRecord
 from detnewton.retrain.replay import verify_record
 from tests.retrain.datasets import create_pool, generate_large_hour
@@ -111,17 +111,16 @@ class Admission:
     def __init__(self, record):
         self.collector = Collector(record.request, decode_value(record.request.task, RoundTask))
         self.contributions = [response.contribution for response in record.inputs.responses]
-        self.claims = {
-            item.contribution.worker: Claim(item.site, item.splits, item.contribution.terms[Term.WEIGHT])
-            for item in record.inputs.responses
-        }
+        self.responses = {response.contribution.worker: response for response in record.inputs.responses}
 
-    def submit(self, *contributions, hessian=None, **tag_changes):
+    def submit(self, *contributions, hessian=None, part=None, **tag_changes):
         tag = replace(self.collector.request.tag, **tag_changes)
-        submission = Submission(tag=tag, contributions=list(contributions), hessian=hessian)
-        return [
-            item.reason for item in self.collector.add_submission(submission, lambda item: self.claims[item.worker])
-        ]
+        parts = [part or Part(self.responses[item.worker].splits) for item in contributions]
+        submission = Submission(tag=tag, contributions=list(contributions), parts=parts, hessian=hessian)
+        return list(filter(None, self.collector.add_submission(submission, self._find_claim)))
+
+    def _find_claim(self, worker, _part):
+        return self.responses[worker].site, self.responses[worker].contribution.terms[Term.WEIGHT]
 
 
 @pytest.mark.parametrize(
@@ -152,9 +151,15 @@ def test_invalid_and_repeated_contributions_do_not_count(history):
     hessian = np.zeros(count_hessian_values(admission.collector.request.dimension))
     assert admission.submit(item, hessian=hessian) == [RejectionReason.MALFORMED]
     assert admission.submit(item, item) == [RejectionReason.DUPLICATE_WORKER]
-    admission.claims[other.worker].splits.append(admission.claims[item.worker].splits[0])
-    assert admission.submit(other) == [RejectionReason.DUPLICATE_SHARD]
-    admission.claims[other.worker].splits.pop()
+    counted_splits, other_splits = (admission.responses[entry.worker].splits for entry in (item, other))
+    assert admission.submit(other, part=Part(other_splits + counted_splits[:1])) == [RejectionReason.STALE_ALLOCATION]
+    second_step = replace(item, part_number=item.part_number + 1)
+    assert admission.submit(second_step, part=Part(other_splits)) == [RejectionReason.STALE_ALLOCATION]
+    backup = Part(counted_splits[:1], is_backup=True)
+    assert admission.submit(other, part=backup) == [RejectionReason.MALFORMED]
+    assert admission.submit(replace(other, is_supplement=True), part=backup) == [RejectionReason.DUPLICATE_SHARD]
+    assert [response.splits for response in admission.collector.select_parts()[0]] == [counted_splits]
+    assert admission.submit(other) == [RejectionReason.ROUND_CLOSED]
 
 
 def test_a_hessian_sum_is_counted_whole_and_for_one_site(history):
@@ -165,7 +170,7 @@ def test_a_hessian_sum_is_counted_whole_and_for_one_site(history):
     assert admission.submit(first, foreign, hessian=2 * hessian) == [RejectionReason.OVERLAPPING_SUM] * 2
     assert admission.submit(first, hessian=hessian) == []
     reasons = admission.submit(second, first, hessian=2 * hessian)
-    assert reasons == [RejectionReason.DUPLICATE_WORKER, RejectionReason.OVERLAPPING_SUM]
+    assert reasons == [RejectionReason.OVERLAPPING_SUM, RejectionReason.DUPLICATE_WORKER]
     assert admission.submit(second, hessian=hessian) == []
-    (total,) = admission.collector.hessian_sums.values()
+    (total,) = admission.collector.select_parts()[1].values()
     assert (total.dtype, set(total)) == (np.float64, {2.0})

@@ -7,7 +7,7 @@ from aiohttp import web
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.nodes.transport.frames import CONNECT_PATH, WorkerJoined, WorkerLeft, compute_upstream_limit
-from detnewton.retrain.messages import Rejection, RejectionReason, Submission, WorkerIdentity
+from detnewton.retrain.messages import Part, Rejection, RejectionReason, Submission, WorkerIdentity
 from detnewton.scheduler.messages import WorkerProgress
 from detnewton.security.authority import issue_credentials
 from detnewton.security.credentials import load_relay_credentials, read_token
@@ -35,7 +35,9 @@ async def receive_rejections(websocket):
 
 def encode_submission(*workers, hessian=None):
     contributions = [build_contribution(worker) for worker in workers]
-    return encode_value(Submission(tag=TAG, contributions=contributions, hessian=hessian))
+    return encode_value(
+        Submission(tag=TAG, contributions=contributions, parts=[Part([0])] * len(workers), hessian=hessian)
+    )
 
 
 async def test_other_tokens_cannot_connect(network, caplog):
@@ -95,7 +97,7 @@ async def test_oversized_frame_closes_the_connection(network):
 async def test_worker_cannot_name_another_worker(network):
     replica = await network.start_replica()
     websocket = await open_websocket(network, replica, network.issue_worker_token("w", "s"))
-    progress = WorkerProgress(retrain_id="retrain", epoch=1, worker="other")
+    progress = WorkerProgress(retrain_id="retrain", request_digest="digest", worker="other")
     for data in (encode_submission("other"), encode_value(progress)):
         await websocket.send_bytes(data)
         assert [reason for _, reason in await receive_rejections(websocket)] == [RejectionReason.UNAUTHORIZED]

@@ -11,8 +11,17 @@ from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split
 from detnewton.optimizer.task import RoundTask, Term
-from detnewton.retrain.messages import Assignment, RoundRequest, RoundTag, Submission, WorkerMessage
-from detnewton.scheduler.messages import Allocation, Inventory, WorkerProgress
+from detnewton.retrain.messages import (
+    Acknowledgement,
+    Assignment,
+    Columns,
+    Rejection,
+    RoundRequest,
+    RoundTag,
+    Submission,
+    WorkerMessage,
+)
+from detnewton.scheduler.messages import Allocation, Inventory, Role, Task, WorkerProgress, compute_split_key
 from tests.support.waiting import wait_until_async
 
 
@@ -21,66 +30,107 @@ class ScriptedLeader:
         self.worker = worker
         self.messages = []
         self._numbers = itertools.count(1)
-        worker.uplink.send_message = lambda message: self.messages.append(
-            decode_value(encode_value(message), WorkerMessage)
-        )
+        worker.uplink.send_message = self._receive_message
+        self.is_acknowledging = True
+        self.repeats = []
+
+    def _receive_message(self, message, is_repeat=False):
+        (self.repeats if is_repeat else self.messages).append(decode_value(encode_value(message), WorkerMessage))
+        if isinstance(message, Submission) and self.is_acknowledging:
+            number = message.contributions[0].part_number
+            self.worker.handle_acknowledgement(Acknowledgement(worker="worker", tag=message.tag, part_number=number))
 
     def get_messages(self, message_type):
         return [message for message in self.messages if isinstance(message, message_type)]
 
-    def collect_reports(self, field):
-        return {key: value for m in self.get_messages(WorkerProgress) for key, value in getattr(m, field).items()}
+    def collect_failures(self):
+        return {index: item for report in self.get_messages(WorkerProgress) for index, item in report.failures.items()}
+
+    def get_completed_share(self):
+        """Return the share of the allocated bytes that the last report declares as evaluated."""
+        reports, byte_count = self.get_messages(WorkerProgress), sum(task.split.byte_count for task in self.tasks)
+        return reports[-1].completed_byte_count / byte_count if reports else 0.0
+
+    async def wait_for_splits(self, count):
+        """Wait until `count` of the allocated splits, which have about one size, are evaluated."""
+        await wait_until_async(lambda: round(self.get_completed_share() * len(self.tasks)) == count)
 
     async def assign_window(self, *snapshots, **fields):
         """Return the inventory."""
-        defaults = {"retrain_id": f"retrain-{next(self._numbers)}", "epoch": 1, "data_settings": DataSettings()}
-        self.assignment = Assignment(snapshots=list(snapshots), **defaults | fields)
+        number = next(self._numbers)
+        defaults = {
+            "retrain_id": f"retrain-{number}",
+            "epoch": 1,
+            "data_settings": DataSettings(),
+            "needs_feature_names": True,
+        }
+        self.assignment = Assignment(snapshots=list(snapshots), number=number, **defaults | fields)
         self.messages.clear()
+        self.tasks, self.request = [], None
         self.worker.handle_assignment(self.assignment)
         self.inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
+        self.feature_names = sorted(self.inventory.feature_names or ())
         return self.inventory
 
-    def allocate_files(self, indexes=None):
+    def allocate_files(self, indexes=None, **options):
         """Allocate whole files, by their index in the inventory."""
-        files = dict(enumerate(self.inventory.files))
-        return self.allocate_splits({index: Split(files[index]) for index in (files if indexes is None else indexes)})
+        files = [(age, file) for age, holding in enumerate(self.inventory.holdings) for file in holding.files]
+        splits = {index: Split(files[index][1]) for index in (range(len(files)) if indexes is None else indexes)}
+        self.allocate_splits(splits, ages=[age for age, _ in files], **options)
 
-    def allocate_splits(self, splits):
-        self.allocation = Allocation(
-            retrain_id=self.assignment.retrain_id,
-            epoch=self.assignment.epoch,
-            worker="worker",
-            number=next(self._numbers),
-            feature_names=sorted(self.inventory.feature_names),
-            splits=splits,
+    def allocate_splits(self, splits, ages=None, roles=None, retried_splits=()):
+        """A split keeps its attempt unless it is in `retried_splits`. `ages` and `roles` are by split index."""
+        number = next(self._numbers)
+        attempts = {task.index: task.attempt for task in self.tasks if task.index not in retried_splits}
+        self.tasks = []
+        for index, split in splits.items():
+            age, role = ages[index] if ages else 0, (roles or {}).get(index, Role.PRIMARY)
+            key = compute_split_key(self.assignment.snapshots[age], split)
+            self.tasks.append(Task(index, attempts.get(index, number), role, age, key, split))
+        digest = self.request.tag.request_digest if self.request else ""
+        self.worker.handle_allocation(
+            Allocation(worker="worker", number=number, layout_id="layout", request_digest=digest, tasks=self.tasks)
         )
-        self.worker.handle_allocation(self.allocation)
-        return self.allocation.number
 
-    def send_request(self):
+    def send_request(self, task=None):
         """Ask for the sums at a new point."""
         number = next(self._numbers)
-        self.point = np.random.default_rng(number).normal(size=len(self.inventory.feature_names) + 1) / 4
-        task = encode_value(RoundTask(kind=RoundKind.GRADIENT, candidates=[self.point]))
-        tag = RoundTag(self.assignment.retrain_id, number, self.assignment.epoch, f"digest-{number}")
-        self.request = RoundRequest(tag=tag, dimension=len(self.point), reference_digest=None, task=task)
+        self.point = np.random.default_rng(number).normal(size=len(self.feature_names) + 1) / 4
+        self.request = RoundRequest(
+            tag=RoundTag(self.assignment.retrain_id, number, self.assignment.epoch, f"digest-{number}"),
+            dimension=len(self.point),
+            reference_digest=None,
+            task=task or encode_value(RoundTask(kind=RoundKind.GRADIENT, candidates=[self.point])),
+            layout_id="layout",
+            columns=encode_value(Columns(tuple(self.feature_names))),
+        )
         self.worker.handle_request(self.request, None)
 
     def get_answers(self):
-        return [m.contributions[0] for m in self.get_messages(Submission) if m.tag == self.request.tag]
+        return [message for message in self.get_messages(Submission) if message.tag == self.request.tag]
 
-    async def check_answer(self, paths, decays=None, answer_count=1):
-        """Wait for the answer, and check that it covers each row of `paths` once, under the newest allocation."""
-        await wait_until_async(lambda: len(self.get_answers()) >= answer_count)
-        answers, expected = self.get_answers(), np.zeros(2)
+    def list_answered_splits(self):
+        return sorted(index for answer in self.get_answers() for index in answer.parts[0].splits)
+
+    def reject_answer(self, answer, reason):
+        self.messages.remove(answer)
+        number = answer.contributions[0].part_number
+        self.worker.handle_rejection(Rejection(reason=reason, worker="worker", tag=answer.tag, part_number=number))
+
+    async def check_answer(self, paths, decays=None, part_count=1):
+        """Wait for the parts, and check that they cover each row of `paths` once, under the newest allocation."""
+        await wait_until_async(lambda: len(self.get_answers()) >= part_count)
+        parts, expected = [answer.contributions[0] for answer in self.get_answers()], np.zeros(2)
         for path, decay in zip(paths, decays or [1] * len(paths), strict=True):
             table = pq.read_table(path).to_pandas()
-            features = table.reindex(columns=self.allocation.feature_names, fill_value=0).to_numpy(np.float64)
+            features = table.reindex(columns=self.feature_names, fill_value=0).to_numpy(np.float64)
             margins = features @ self.point[:-1] + self.point[-1]
             expected += decay * np.array([len(table), (np.logaddexp(0, margins) - table["label"] * margins).sum()])
-        assert (len(answers), answers[-1].part_number) == (answer_count, self.allocation.number)
-        assert_allclose(answers[-1].terms[[Term.WEIGHT, Term.LOSS]], expected, rtol=1e-11)
-        assert self.allocation.splits.keys() <= self.collect_reports("loaded").keys()
+        assert sorted(part.is_supplement for part in parts) == [False] + [True] * (part_count - 1)
+        assert self.list_answered_splits() == sorted(task.index for task in self.tasks if task.role != Role.COVERED)
+        assert_allclose(sum(part.terms[[Term.WEIGHT, Term.LOSS]] for part in parts), expected, rtol=1e-11)
+        summaries = {index for message in self.get_messages(Submission) for index in message.parts[0].summaries}
+        assert summaries >= set(self.list_answered_splits())
 
     async def run_round(self, paths, decays=None):
         self.send_request()

@@ -10,7 +10,7 @@ import pytest
 from detnewton.data.cache import SplitCache
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.tile_memory import TileMemory
-from detnewton.scheduler.messages import WorkerProgress
+from detnewton.retrain.messages import Submission
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
@@ -39,8 +39,10 @@ async def test_window_reads_only_its_new_snapshot(start_worker, tmp_path, reads)
         await run_retrain(leader, snapshots, window, [1, 0.5, 0.25], half_life=1)
 
     assert list(reads.counts.values()) == [1] * 5
-    assert sorted(split.file.age for split in leader.inventory.cached_splits) == [1, 2]
-    assert leader.get_messages(WorkerProgress)[-1].read_byte_count == pytest.approx(paths[4].stat().st_size, abs=16)
+    assert sorted(leader.inventory.cached_keys) == sorted(task.key for task in leader.tasks if task.age > 0)
+    assert leader.get_messages(Submission)[-1].parts[0].read_byte_count == pytest.approx(
+        paths[4].stat().st_size, abs=16
+    )
 
 
 async def test_older_snapshot_may_have_other_columns_but_the_newest_may_not(start_worker, tmp_path):
@@ -51,11 +53,12 @@ async def test_older_snapshot_may_have_other_columns_but_the_newest_may_not(star
     await run_retrain(leader, ["new", "old"], [new_path, old_path])
     feature_names = leader.inventory.feature_names
 
-    inventory = await leader.assign_window("old")
-    leader.inventory = type(inventory)(retrain_id="", worker="", files=inventory.files, feature_names=feature_names)
+    await leader.assign_window("old")
+    leader.feature_names = feature_names
     leader.allocate_files()
+    leader.send_request()
 
-    assert (await wait_until_async(lambda: leader.collect_reports("failures")))[0].is_input_error
+    assert (await wait_until_async(lambda: leader.collect_failures()))[0].is_input_error
 
 
 async def test_file_is_read_again_only_if_it_or_the_settings_change(start_worker, tmp_path, reads):
@@ -75,7 +78,7 @@ async def test_snapshot_that_left_the_window_gives_up_its_memory_below_the_limit
     leader = start_worker()
     for hour in (0, 1, 0):
         await run_retrain(leader, [f"hour-{hour}"], paths[hour])
-    assert not leader.inventory.cached_splits and reads.counts.total() == 18
+    assert not leader.inventory.cached_keys and reads.counts.total() == 18
 
 
 @pytest.mark.parametrize(("file_count", "row_count"), [(40, 3000), (1, 120_000)])
@@ -113,9 +116,10 @@ async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_p
     leader.send_request()
 
     failures = await wait_until_async(
-        lambda: [failure for failure in leader.collect_reports("failures").values() if failure.is_input_error]
+        lambda: [failure for failure in leader.collect_failures().values() if failure.is_input_error]
     )
-    assert "its rows changed" in failures[0].message and not leader.get_answers()
+    assert "its rows changed" in failures[0].message
+    assert leader.collect_failures().keys().isdisjoint(leader.list_answered_splits())
 
 
 @pytest.mark.parametrize(("memory_limit", "has_headroom"), [(10**9, True), (19 * 10**6, False)])

@@ -9,12 +9,12 @@ from msgspec import structs
 
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.listing import DataLocation, compute_listing_digest, list_snapshot_files
+from detnewton.data.listing import DataLocation, compute_listing_digest, compute_site_digests, list_snapshot_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
-from detnewton.retrain.messages import Rejection, RejectionReason, Submission
-from detnewton.scheduler.messages import Inventory, WorkerProgress
+from detnewton.retrain.messages import RejectionReason, Submission
+from detnewton.scheduler.messages import Inventory, Role, WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
@@ -30,11 +30,11 @@ def list_files(root):
 
 
 async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
-    leader, entries = start_worker(), list(list_files(tmp_path))
-    digest = compute_listing_digest(entries)
+    leader, files = start_worker(), list_snapshot_files(DataLocation(str(tmp_path)), "hour-0")
+    digests = compute_site_digests(files)
 
-    assert (await leader.assign_window("hour-0", listing_digests={"": digest})).files is None
-    assert (await leader.assign_window("hour-0", listing_digests={"site": "other", "": digest})).files == entries
+    for site_digests, expected_files in ((digests, None), (digests | {"site": "other"}, list(files))):
+        assert (await leader.assign_window("hour-0", site_digests=[site_digests])).holdings[0].files == expected_files
 
 
 async def test_pool_worker_sends_the_fingerprints_of_its_own_shards_before_it_answers(start_worker, tmp_path, paths):
@@ -53,16 +53,16 @@ async def test_pool_worker_sends_the_fingerprints_of_its_own_shards_before_it_an
 async def test_inventory_follows_late_files_and_the_marker(start_worker, tmp_path):
     leader = start_worker("shard-0")
     inventory = await leader.assign_window("hour-0")
-    assert (inventory.files, inventory.is_input_error) == ([], False) and "hour-0" in inventory.error
+    assert (inventory.holdings[0].files, inventory.is_input_error) == ([], False) and "hour-0" in inventory.error
 
     write_shards(tmp_path / "staging", shard_count=2)
     (tmp_path / "staging").rename(tmp_path / "hour-0")
-    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].files)
+    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].holdings[0].files)
     (tmp_path / "hour-0" / "_SUCCESS").touch()
-    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].marked_ages == [0])
+    await wait_until_async(lambda: leader.get_messages(Inventory)[-1].holdings[0].is_marked)
 
     inventory = leader.get_messages(Inventory)[-1]
-    assert ([entry.path for entry in inventory.files], inventory.error) == (["shard-0.parquet"], "")
+    assert ([entry.path for entry in inventory.holdings[0].files], inventory.error) == (["shard-0.parquet"], "")
 
 
 async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(start_worker, tmp_path, paths):
@@ -80,7 +80,7 @@ async def test_invalid_input_is_reported_and_the_next_snapshot_is_served(start_w
 
 async def test_parts_of_a_file_cover_its_rows_once(start_worker, paths):
     leader = start_worker()
-    entry = (await leader.assign_window("hour-0")).files[0]
+    entry = (await leader.assign_window("hour-0")).holdings[0].files[0]
     leader.allocate_splits({part: Split(entry, part, 7) for part in range(7)})
     await leader.run_round(paths[:1])
 
@@ -93,31 +93,31 @@ async def test_empty_file_needs_no_matching_features(start_worker, tmp_path, pat
     await leader.run_round(paths)
 
 
-async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_has_moved(start_worker, paths, reads):
+async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_is_covered(start_worker, paths, reads):
     reads.stall_file("hour-0/shard-0")
     reads.stall_file("hour-0/shard-1")
     leader = start_worker()
     await leader.assign_window("hour-0")
     leader.allocate_files([2, 0, 1])
     leader.send_request()
-    await wait_until_async(lambda: [m for m in leader.get_messages(WorkerProgress) if m.busy_seconds > 0.5])
-    assert leader.get_messages(WorkerProgress)[-1].completed_share == pytest.approx(1 / 3, abs=0.02)
+    await wait_until_async(lambda: [m for m in leader.get_messages(WorkerProgress) if m.elapsed_seconds > 0.5])
+    assert leader.get_completed_share() == pytest.approx(1 / 3, abs=0.02)
     assert not leader.get_answers()
 
-    leader.allocate_files([2, 3])
+    leader.allocate_files([2, 0, 1, 3], roles=dict.fromkeys([0, 1], Role.COVERED))
 
     await leader.check_answer(paths[2:])
     assert set(reads.counts.values()) == {1}
-    assert leader.get_messages(WorkerProgress)[-1].completed_share == 1
+    await wait_until_async(lambda: leader.get_completed_share() == 1)
 
 
-async def test_split_that_moves_after_its_evaluation_leaves_the_sums(start_worker, paths, reads):
+async def test_split_that_is_excluded_after_its_evaluation_leaves_the_sums(start_worker, paths, reads):
     gate = reads.stall_file("hour-0/shard-1")
     leader = start_worker()
     await leader.assign_window("hour-0")
     leader.allocate_files([0, 1, 2])
     leader.send_request()
-    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 2)
+    await leader.wait_for_splits(2)
 
     leader.allocate_files([1, 2, 3])
     gate.set()
@@ -126,35 +126,67 @@ async def test_split_that_moves_after_its_evaluation_leaves_the_sums(start_worke
     assert set(reads.counts.values()) == {1}
 
 
-async def test_unavailable_split_is_reported_with_its_size_and_retried(start_worker, paths, reads):
+async def test_unavailable_split_is_reported_with_its_size_and_read_again_in_each_attempt(start_worker, paths, reads):
     reads.errors["hour-0/shard-1"] = DataUnavailableError(OSError(errno.EIO, "I/O error"))
     leader = start_worker()
     await leader.assign_window("hour-0")
-    leader.allocate_files()
     leader.send_request()
-    await wait_until_async(lambda: reads.counts["hour-0/shard-1"] > 3)
-    [failures] = [message.failures for message in leader.get_messages(WorkerProgress) if message.failures]
+    for _ in range(3):
+        leader.allocate_files(retried_splits=[1])
+        await wait_until_async(
+            lambda: leader.tasks[1].attempt in [f.attempt for f in leader.collect_failures().values()]
+        )
+    failures = leader.collect_failures()
     assert (list(failures), failures[1].is_input_error, failures[1].size) == ([1], False, SplitSize(100, 100))
-    assert not leader.get_answers()
+    assert reads.counts["hour-0/shard-1"] >= 3
+    assert await wait_until_async(leader.list_answered_splits) == [0, 2, 3]
 
     reads.errors.clear()
+    leader.allocate_files(retried_splits=[1])
 
-    await leader.check_answer(paths)
+    await leader.check_answer(paths, part_count=2)
 
 
-async def test_invalid_split_holds_up_the_answer_only_while_it_is_allocated(start_worker, paths, reads):
+async def test_invalid_split_does_not_delay_the_others(start_worker, paths, reads):
     write_columns(paths[3], build_columns(70, feature_count=4))
     leader = start_worker()
     await leader.assign_window("hour-0")
     leader.allocate_files()
     leader.send_request()
-    failure = (await wait_until_async(lambda: leader.collect_reports("failures")))[3]
+    failure = (await wait_until_async(leader.collect_failures))[3]
     assert failure.is_input_error and failure.size.row_count == 70
     assert "shard-3.parquet" in failure.message and "missing ['x4']" in failure.message
+    await wait_until_async(leader.get_answers)
 
     leader.allocate_files([0, 1, 2])
 
     await leader.check_answer(paths[:3])
+
+
+async def test_each_backup_is_a_part_of_its_own_and_ends_with_its_request(start_worker, paths):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files([0, 1])
+    await leader.run_round(paths[:2])
+
+    leader.allocate_files(roles=dict.fromkeys([2, 3], Role.BACKUP))
+
+    await leader.check_answer(paths, part_count=3)
+    assert all(answer.parts[0].is_backup and answer.parts[0].is_kept for answer in leader.get_answers()[1:])
+    leader.send_request()
+    assert await wait_until_async(leader.list_answered_splits) == [0, 1]
+
+
+async def test_unacknowledged_part_is_repeated_over_the_second_path(start_worker, paths):
+    leader = start_worker()
+    leader.is_acknowledging = False
+    await leader.assign_window("hour-0", report_seconds=0.02)
+    leader.allocate_files()
+    await leader.run_round(paths)
+
+    await wait_until_async(lambda: len(leader.repeats) >= 2)
+
+    assert len({answer.contributions[0].part_number for answer in leader.get_answers() + leader.repeats}) == 1
 
 
 async def test_only_the_newest_request_is_answered(start_worker, paths, reads):
@@ -163,7 +195,7 @@ async def test_only_the_newest_request_is_answered(start_worker, paths, reads):
     await leader.assign_window("hour-0")
     leader.allocate_files()
     leader.send_request()
-    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 3)
+    await leader.wait_for_splits(3)
 
     leader.send_request()
     gate.set()
@@ -172,19 +204,18 @@ async def test_only_the_newest_request_is_answered(start_worker, paths, reads):
     assert len(leader.get_messages(Submission)) == 1
 
 
-async def test_answer_is_repeated_under_a_new_allocation_only_if_it_was_stale(start_worker, paths):
+async def test_splits_of_a_part_are_evaluated_again_only_if_it_was_stale(start_worker, paths):
     leader = start_worker()
     await leader.assign_window("hour-0")
-    leader.allocate_files([0, 1])
-    await leader.run_round(paths[:2])
+    leader.allocate_files([0, 1, 2])
+    await leader.run_round(paths[:3])
     leader.allocate_files([1, 2])
-    await wait_until_async(lambda: 2 in leader.collect_reports("loaded"))
-    assert len(leader.get_answers()) == 1
+    await wait_until_async(lambda: leader.get_completed_share() == 1)
+    [answer] = leader.get_answers()
 
-    reason = RejectionReason.STALE_ALLOCATION
-    leader.worker.handle_rejection(Rejection(reason=reason, worker="worker", tag=leader.request.tag))
+    leader.reject_answer(answer, RejectionReason.STALE_ALLOCATION)
 
-    await leader.check_answer(paths[1:3], answer_count=2)
+    await leader.check_answer(paths[1:3])
 
 
 async def test_everything_is_repeated_for_a_leader_that_forgot_the_worker(start_worker, paths):
@@ -192,10 +223,9 @@ async def test_everything_is_repeated_for_a_leader_that_forgot_the_worker(start_
     await leader.assign_window("hour-0")
     leader.allocate_files()
     await leader.run_round(paths)
-    leader.messages.clear()
+    [answer] = leader.messages[:] = leader.get_answers()
 
-    reason = RejectionReason.NOT_ANNOUNCED
-    leader.worker.handle_rejection(Rejection(reason=reason, worker="worker", tag=leader.request.tag))
+    leader.reject_answer(answer, RejectionReason.NOT_ANNOUNCED)
 
     await leader.check_answer(paths)
     assert isinstance(leader.messages[0], Inventory) and isinstance(leader.messages[-1], Submission)
@@ -207,7 +237,7 @@ async def test_loading_continues_through_a_change_of_leader_and_a_storage_outage
     await leader.assign_window("hour-0", retrain_id="retrain")
     leader.allocate_files()
     leader.send_request()
-    await wait_until_async(lambda: len(leader.collect_reports("loaded")) == 3)
+    await leader.wait_for_splits(3)
     leader.worker.handle_assignment(None)
     await leader.assign_window("hour-0", retrain_id="retrain", epoch=2)
     leader.allocate_files()
@@ -215,7 +245,7 @@ async def test_loading_continues_through_a_change_of_leader_and_a_storage_outage
     await leader.run_round(paths)
 
     (tmp_path / "hour-0").rename(tmp_path / "offline")
-    assert len((await leader.assign_window("hour-0", retrain_id="retrain", epoch=3)).cached_splits) == 4
+    assert len((await leader.assign_window("hour-0", retrain_id="retrain", epoch=3)).cached_keys) == 4
     leader.allocate_files()
 
     await leader.run_round(sorted((tmp_path / "offline").iterdir()))
@@ -226,9 +256,7 @@ async def test_worker_survives_an_undecodable_request(start_worker, paths, caplo
     leader = start_worker()
     await leader.assign_window("hour-0")
     leader.allocate_files()
-    leader.send_request()
-    request = leader.request
-    leader.worker.handle_request(type(request)(tag=request.tag, dimension=6, reference_digest=None, task=b"\xc1"), None)
+    leader.send_request(task=b"\xc1")
     await wait_until_async(lambda: "cannot evaluate the request" in caplog.messages)
     await leader.run_round(paths)
 
@@ -247,7 +275,7 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     leader.worker.handle_assignment(None)
     await wait_until_async(lambda: reads.counts["hour-2/shard-0"])
 
-    assert len((await leader.assign_window("hour-2")).cached_splits) == 1
+    assert len((await leader.assign_window("hour-2")).cached_keys) == 1
     leader.allocate_files()
     await leader.run_round(new_paths)
     assert set(reads.counts.values()) == {1}
@@ -261,7 +289,7 @@ async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(st
         await leader.assign_window("hour-0")
         leader.allocate_files()
         leader.send_request()
-        await wait_until_async(lambda leader=leader: len(leader.collect_reports("loaded")) == 7)
+        await leader.wait_for_splits(7)
         gate.set()
         await leader.check_answer(paths)
         answers.append([array.tobytes() for array in leader.get_answers()[0].get_arrays()])
@@ -270,7 +298,7 @@ async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(st
 
 @pytest.mark.parametrize("memory_limit", [10**6, 10**9])
 @pytest.mark.parametrize("seed", range(3))
-async def test_answer_covers_the_newest_allocation_under_random_moves_and_failures(
+async def test_answer_covers_the_newest_allocation_under_random_changes_and_failures(
     start_worker, tmp_path, reads, seed, memory_limit
 ):
     paths = [
@@ -290,4 +318,11 @@ async def test_answer_covers_the_newest_allocation_under_random_moves_and_failur
             if answer_count:
                 leader.send_request()
         reads.errors.clear()
-        await leader.check_answer([paths[index] for index in indexes])
+        # A part may have been sent without the failed split, which then follows in a supplement.
+        async with asyncio.timeout(10):
+            while leader.list_answered_splits() != sorted(indexes):
+                attempts = {(index, failure.attempt) for index, failure in leader.collect_failures().items()}
+                if failed := [task.index for task in leader.tasks if (task.index, task.attempt) in attempts]:
+                    leader.allocate_files(indexes, retried_splits=failed)
+                await asyncio.sleep(0.005)
+        await leader.check_answer([paths[index] for index in indexes], part_count=min(len(leader.get_answers()), 2))

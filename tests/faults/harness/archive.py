@@ -17,11 +17,8 @@ class StoredRound:
     parent_reference: dict | None
     result: dict
     result_reference: dict | None
-
-    @property
-    def splits(self):
-        """The split table: each is [[age, shard, path, byte_count, is_splittable], part, part_count], or None."""
-        return [record[1] for record in decode_plain(zlib.decompress(self.result["split_table"]))["splits"]]
+    splits: list[tuple[int, list | None]]
+    """By index: the age, and [[0, shard, path, byte_count, ...], part, part_count, packed_files] or None."""
 
 
 class Archive:
@@ -48,15 +45,18 @@ class Archive:
         record = self._read_blob(record_digest)
         parent, result = (self._read_blob(record[key]) for key in ("parent_checkpoint_digest", "checkpoint_digest"))
         references = [self._read_blob(item["optimizer"]["reference_digest"]) for item in (parent, result)]
-        return StoredRound(record, parent, references[0], result, references[1])
+        tables = [decode_plain(zlib.decompress(self._read_bytes(digest))) for digest in result["table_digests"]]
+        splits = [(age, item[1]) for age, table in enumerate(tables) for item in table["splits"]]
+        return StoredRound(record, parent, references[0], result, references[1], splits)
 
     def read_rounds(self):
         digests = (entries[0]["record_digest"] for entries in self.read_entries().values())
         return [self.read_round(digest) for digest in digests if digest]
 
     def _read_blob(self, digest):
-        if digest is None:
-            return None
+        return None if digest is None else decode_plain(self._read_bytes(digest))
+
+    def _read_bytes(self, digest):
         if not (copies := self.find_copies(digest)):
             raise LookupError(f"no replica has the blob {digest}")
-        return decode_plain(copies[0])
+        return copies[0]

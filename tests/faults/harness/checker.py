@@ -6,8 +6,11 @@ import json
 import math
 from collections import Counter, defaultdict
 
+import msgspec
+import xxhash
+
 from tests.faults.harness.archive import Archive
-from tests.faults.harness.history import Kind
+from tests.faults.harness.history import BACKUP_ROLE, Kind
 from tests.faults.harness.recomputation import compute_errors
 from tests.faults.harness.training_data import compute_gap, find_window
 
@@ -163,17 +166,18 @@ def _check_admission(stored, history, findings):
         stored.record["request"],
         stored.record["inputs"]["responses"],
     )
-    tag, label, table = tuple(request["tag"]), f"version {summary['version']}", stored.splits
+    tag, label = tuple(request["tag"]), f"version {summary['version']}"
     is_own_tag = tag[:3] == (summary["retrain_id"], summary["round_number"], summary["epoch"])
     findings.require(is_own_tag, "P1", f"{label} has the request of another round")
     counted = {
         "splits": [index for _, indices, _ in responses for index in indices],
-        "workers": [contribution[0] for _, _, contribution in responses],
+        "parts": [(worker, part_number) for _, _, (worker, part_number, *_) in responses],
+        "steps of": [worker for _, _, (worker, *_, steps, _, is_supplement) in responses if steps or not is_supplement],
     }
     for name, keys in counted.items():
         repeated = [key for key, count in Counter(keys).items() if count > 1]
         findings.require(not repeated, "P1", f"{label} counts the {name} {repeated} more than once")
-    findings.counts["moved splits"] += summary["moved_split_count"]
+    findings.counts["splits with backups"] += summary["moved_split_count"]
     findings.counts["reopened rounds"] += summary["reopen_count"] > 0
     for _, indices, contribution in responses:
         findings.counts["contributions"] += 1
@@ -181,8 +185,26 @@ def _check_admission(stored, history, findings):
         findings.require(sent, "P1", f"{label} counts a contribution that {worker} did not send with the tag {tag}")
         is_answer = history.requests[worker, tag] == {request["task"]}
         findings.require(is_answer, "P1", f"{worker} did not receive exactly the request of {label}")
-        is_allocated = all(item["splits"] == {index: table[index] for index in indices} for item in sent)
-        findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
+        is_unchanged = all(sorted(item["parts"][0][0]) == indices for item in sent)
+        findings.require(is_unchanged, "P1", f"{label} counts a part of {worker} for other splits than it covers")
+        for item in sent[:1]:
+            is_backup = item["parts"][0][1]
+            findings.counts["backups"] += is_backup
+            tasks = (task for task in item["tasks"] if (task.role == BACKUP_ROLE) == is_backup)
+            is_allocated = {task.split_index for task in tasks if _matches_table(task, stored)} >= set(indices)
+            findings.require(is_allocated, "P1", f"{label} counts {worker} for splits that are not its allocation's")
+
+
+def _matches_table(task, stored):
+    """Return whether the worker was told to read the rows that the stored table has at the task's index."""
+
+    def compute_key(file, part, part_count, packed_files):
+        files = [item[2:4] for item in (file, *packed_files)]
+        snapshot = stored.result["snapshots"][age]
+        return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode((snapshot, files, part, part_count)))
+
+    age, split = stored.splits[task.split_index]
+    return task.age == age and task.key == compute_key(*split) == compute_key(*(task.split or split))
 
 
 def _find_submissions(history, tag, contribution):
@@ -215,7 +237,11 @@ def _check_coverage(stored, window, findings):
     """The rows are counted from the files, so two splits that share a row are detected whatever their indices."""
     summary, table = stored.record["summary"], stored.splits
     splits = (table[index] for _, indices, _ in stored.record["inputs"]["responses"] for index in indices)
-    row_counts = window.count_rows((file[0], file[1], part, part_count) for file, part, part_count, *_ in splits)
+    row_counts = window.count_rows(
+        (age, file[1], part, part_count)
+        for age, (first_file, part, part_count, packed_files) in splits
+        for file in (first_file, *packed_files)
+    )
     coverage, label = window.compute_coverage(row_counts), f"version {summary['version']}"
     findings.require(all(counts.max() <= 1 for counts in row_counts.values()), "P1", f"{label} counts a row twice")
     shards = sorted(name for name, counts in row_counts.items() if counts.all())

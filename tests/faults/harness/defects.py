@@ -9,7 +9,7 @@ from detnewton.retrain import commit
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.messages import RejectionReason
-from detnewton.retrain.round import Round
+from detnewton.scheduler.scheduler import Scheduler
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
 
@@ -26,34 +26,27 @@ def remove_fence():
 
 def remove_duplicate_check():
     """Each submission is checked as if it were the round's first."""
-    add_submission = Collector.add_submission
+    check_part = Collector._check_part
 
-    def add_submission_again(self, *arguments):
-        workers, splits = self.workers, self.covered_splits
-        self.workers, self.covered_splits = set(), set()
-        rejections = add_submission(self, *arguments)
-        self.workers |= workers
-        self.covered_splits |= splits
-        return rejections
+    def check_part_alone(self, *arguments):
+        with patch.multiple(self, tags={}, covered_splits=set(), _primary_splits=set(), _stepping_workers=set()):
+            return check_part(self, *arguments)
 
-    Collector.add_submission = add_submission_again
+    def is_allocated(_self, worker, splits, is_backup):
+        return set(splits) <= set(worker.attempted_backups if is_backup else worker.primaries)
+
+    Collector._check_part, Scheduler.is_allocated = check_part_alone, is_allocated
 
 
-def count_moved_split_twice():
-    """Each worker still counts once, but the old owner of a split counts beside the new one."""
-    find_claim, check_contribution = Round._find_claim, Collector._check_contribution
+def count_redundant_backups():
+    """Each part still counts once, but a backup counts beside the primary part that has its split."""
+    select_parts = Collector.select_parts
 
-    def find_claim_of_any_allocation(self, contribution):
-        if (worker := self._readers.workers_by_name.get(contribution.worker)) is None:
-            return find_claim(self, contribution)
-        with patch.object(worker, "splits", [index for splits in worker.allocations for index in splits]):
-            return find_claim(self, contribution)
+    def select_all_parts(self):
+        with patch.object(self, "_primary_splits", set()):
+            return select_parts(self)
 
-    def check_contribution_alone(self, *arguments):
-        with patch.object(self, "covered_splits", set()):
-            return check_contribution(self, *arguments)
-
-    Round._find_claim, Collector._check_contribution = find_claim_of_any_allocation, check_contribution_alone
+    Collector.select_parts = select_all_parts
 
 
 def remove_tag_check():
@@ -61,11 +54,11 @@ def remove_tag_check():
     add_submission = Collector.add_submission
 
     def add_retagged_submission(self, submission, *arguments):
-        rejections = add_submission(self, replace(submission, tag=self.request.tag), *arguments)
+        reasons = add_submission(self, replace(submission, tag=self.request.tag), *arguments)
         if submission.tag == self.request.tag:
-            return rejections
+            return reasons
         # Another round's layout may differ, and a worker is dropped after a malformed contribution.
-        return [replace(item, tag=submission.tag, reason=RejectionReason.WRONG_ROUND) for item in rejections]
+        return [reason and RejectionReason.WRONG_ROUND for reason in reasons]
 
     Collector.add_submission = add_retagged_submission
 

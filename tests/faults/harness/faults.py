@@ -137,17 +137,17 @@ async def disturb_submissions(cluster, fault, probability):
 
 @asynccontextmanager
 async def withhold_submissions(cluster, name):
-    """The worker lists, loads and reports its progress, but its answers do not arrive. In a pool, its splits move."""
+    """The worker lists, loads and reports its progress, but its answers do not arrive. In a pool, it gets backups."""
     with cluster.worker_links.hold_messages(lambda node, message: node == name and message["type"] == "Submission"):
         yield
 
 
 @asynccontextmanager
-async def withhold_moves(cluster, name):
+async def withhold_allocations(cluster, name):
     """The worker receives its first allocation and every request, but no later allocation of the same assignment."""
 
-    def is_move(node, message):
+    def is_later_allocation(node, message):
         return node == name and message["type"] == "Allocation" and message["number"] > 1
 
-    with cluster.worker_links.hold_messages(is_move):
+    with cluster.worker_links.hold_messages(is_later_allocation):
         yield

@@ -1,9 +1,21 @@
 """What the clients and the workers sent and received during one run."""
 
 import enum
-import itertools
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import NamedTuple
+
+ANSWERED_ROLE, BACKUP_ROLE = 2, 3
+ACCEPTED = "accepted"
+
+
+class Task(NamedTuple):
+    split_index: int
+    attempt: int
+    role: int
+    age: int
+    key: int
+    split: list | None
 
 
 class Kind(enum.StrEnum):
@@ -39,11 +51,15 @@ class History:
     requested_settings: dict[str, dict] = field(default_factory=dict)
     """The body of each submitted retrain, by snapshot."""
     submissions: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
-    """By (sending node, tag), as sent: before any message fault. A worker's has its allocation as `splits`."""
+    """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
-    allocations: dict[tuple, dict] = field(default_factory=dict)
-    """The splits last received, by (receiving worker, retrain id, epoch, allocation number)."""
+    layout_ids: dict[tuple, str] = field(default_factory=dict)
+    """By tag."""
+    allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
+    """In the order of arrival, by (receiving worker, layout id)."""
+    replies: dict[tuple, list[str]] = field(default_factory=lambda: defaultdict(list))
+    """`ACCEPTED` or the reason of a rejection, by (receiving worker, tag, part number)."""
     rejection_counts: Counter = field(default_factory=Counter)
     disturbance_counts: Counter = field(default_factory=Counter)
     """How many submissions each message fault affected."""
@@ -57,27 +73,32 @@ class History:
             self.bodies[operation.version].add(body)
 
     def record_submission(self, node_name, message):
-        retrain_id, _, epoch, _ = tag = tuple(message["tag"])
-        splits = self.allocations.get((node_name, retrain_id, epoch, message["contributions"][0][1]), {})
-        self.submissions[node_name, tag].append(message | {"splits": splits})
+        tag = tuple(message["tag"])
+        self.submissions[node_name, tag].append(message | {"tasks": self.list_tasks(node_name, tag)})
 
-    def find_overlapping_answers(self):
-        """Return (tag, worker, worker) for each pair of answers to one request whose allocations share a split."""
-        answers = defaultdict(dict)
-        for (node_name, tag), messages in self.submissions.items():
-            answers[tag][node_name] = {index for message in messages for index in message["splits"]}
-        return [
-            (tag, first, second)
-            for tag, splits in answers.items()
-            for first, second in itertools.permutations(splits, 2)
-            if splits[first] & splits[second]
-        ]
+    def list_tasks(self, worker, tag):
+        """Return the tasks that `worker` has received for the request of `tag`, and its earlier primaries."""
+        allocations = self.allocations[worker, self.layout_ids.get(tag)]
+        current = [Task(*task) for item in allocations if item["request_digest"] == tag[3] for task in item["tasks"]]
+        previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
+        return current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
+
+    def list_submissions(self, node_name, retrain_id):
+        groups = (items for (node, tag), items in self.submissions.items() if (node, tag[0]) == (node_name, retrain_id))
+        return [message for messages in groups for message in messages]
+
+    def get_replies(self, submission):
+        [(worker, part_number, *_)] = submission["contributions"]
+        return self.replies[worker, tuple(submission["tag"]), part_number]
 
     def record_received(self, node_name, message):
         if message["type"] == "RoundRequest":
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
+            self.layout_ids[tuple(message["tag"])] = message["layout_id"]
         elif message["type"] == "Allocation" and message["worker"] == node_name:
-            key = (node_name, message["retrain_id"], message["epoch"], message["number"])
-            self.allocations[key] = message["splits"]
+            self.allocations[node_name, message["layout_id"]].append(message)
         elif message["type"] == "Rejection":
             self.rejection_counts[message["reason"]] += 1
+        if message["type"] in ("Acknowledgement", "Rejection") and message["worker"] == node_name and message["tag"]:
+            key = node_name, tuple(message["tag"]), message["part_number"]
+            self.replies[key].append(message.get("reason", ACCEPTED))

@@ -128,7 +128,10 @@ class _Replay:
             response
             for response in self._points.responses
             if response.group == group
-            and (self._task["kind"] in ("pooled", "renewal") or response.worker in self._task["hessian_senders"])
+            and (
+                self._task["kind"] in ("pooled", "renewal")
+                or (response.worker in self._task["hessian_senders"] and not response.is_supplement)
+            )
         ]
         if self._decision["adopts_hessians"] and senders:
             total = sum(convert_vector(sums[site]) for site in {response.site for response in senders})
@@ -191,7 +194,8 @@ class _Replay:
 
     def _average_steps(self, group, exponent):
         """Return `average` and `target`."""
-        index, responses = self._decision["candidate"], [r for r in self._points.responses if r.group == group]
+        index = self._decision["candidate"]
+        responses = [item for item in self._points.responses if item.group == group and not item.is_supplement]
         largest = max(response.steps[-1] for response in responses)
         weights = [response.weight * (exponent * (response.steps[-1] - largest)).exp() for response in responses]
         average = difference = 0

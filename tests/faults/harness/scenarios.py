@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 
 from tests.faults.harness import faults
-from tests.faults.harness.cluster import POOL
+from tests.faults.harness.cluster import POOL, RESTRICTED_READERS
 from tests.faults.harness.snapshots import SHARDS
 from tests.faults.harness.stages import ShieldedTransaction, Stage
 from tests.faults.harness.waiting import wait_until
@@ -100,26 +100,49 @@ async def stop_worker_of_11_percent(trial):
     return status
 
 
-async def answer_from_old_and_new_owners(trial, is_old_owner_first=True):
-    """A worker misses the move of its splits, and answers the same request as their new owners. Return the id."""
-    links, old_owner = trial.cluster.worker_links, POOL[2]
+def is_backup(message):
+    return message["type"] == "Submission" and message["parts"][0][1]
 
-    def is_answer_after_move(node, message):
-        return node in POOL and message["type"] == "Submission" and message["contributions"][0][1] > 1
 
-    def find_new_owner():
-        answers = trial.history.find_overlapping_answers()
-        return next((new for tag, old, new in answers if (tag[0], old) == (retrain_id, old_owner)), None)
+@contextlib.asynccontextmanager
+async def keep_first_round_open(trial):
+    """Yield the id of a new retrain, whose round 1 lacks the part of a shard's only reader during the block."""
+    [only_reader] = RESTRICTED_READERS[SHARDS[-1]]
+    async with faults.withhold_submissions(trial.cluster, only_reader):
+        yield await trial.clients.submit_retrain(minimum_coverage=1.0)
 
-    async with faults.withhold_moves(trial.cluster, old_owner), faults.withhold_submissions(trial.cluster, old_owner):
-        with links.hold_messages(is_answer_after_move):
-            retrain_id = await trial.clients.submit_retrain(minimum_coverage=1.0)
-            new_owner = await wait_until(find_new_owner, "two owners of one split answer the same request")
-            for name in (old_owner, new_owner) if is_old_owner_first else (new_owner, old_owner):
-                links.release_messages(lambda node, message, name=name: node == name and "contributions" in message)
-                await asyncio.sleep(0.1)
-        await trial.wait_for_versions()
-    return retrain_id
+
+async def wait_for_first_part(trial, worker, retrain_id):
+    return (await wait_until(lambda: trial.history.list_submissions(worker, retrain_id), f"{worker} sends a part"))[0]
+
+
+async def release_part(trial, submission):
+    """Deliver the withheld `submission` without its repeats, and return the leader's reply."""
+    trial.cluster.worker_links.release_messages(lambda _, message: message.get("parts") is submission["parts"])
+    return (await wait_until(lambda: trial.history.get_replies(submission), "the leader replies to the part"))[0]
+
+
+async def answer_from_primary_and_backup(trial, is_primary_first=False):
+    """Two parts with a common split arrive in one open round. Return the retrain id and the replies, in that order."""
+    history, primary = trial.history, POOL[2]
+
+    def is_overlapping_backup(node, message):
+        if node not in POOL or not is_backup(message):
+            return False
+        tasks = history.list_tasks(primary, tuple(message["tag"]))
+        return any([task.split_index] == message["parts"][0][0] for task in tasks)
+
+    def find_backup():
+        sent = ((node, message) for node in POOL for message in history.list_submissions(node, retrain_id))
+        return next((message for node, message in sent if is_overlapping_backup(node, message)), None)
+
+    with trial.cluster.worker_links.hold_messages(is_overlapping_backup):
+        async with faults.withhold_submissions(trial.cluster, primary), keep_first_round_open(trial) as retrain_id:
+            parts = [await wait_for_first_part(trial, primary, retrain_id)]
+            parts.append(await wait_until(find_backup, f"a backup of a split of {primary} is sent"))
+            replies = [await release_part(trial, part) for part in (parts if is_primary_first else parts[::-1])]
+    await trial.wait_for_versions()
+    return retrain_id, replies
 
 
 async def retrain_without_reader_of_8_percent(trial):

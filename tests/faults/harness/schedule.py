@@ -10,14 +10,14 @@ from functools import partial
 from tests.faults.harness import faults
 from tests.faults.harness.cluster import POOL, RELAYS, STANDBY, WORKERS
 from tests.faults.harness.snapshots import SHARDS
-from tests.faults.harness.stages import MoveStage, Stage
+from tests.faults.harness.stages import BackupStage, Stage
 from tests.faults.harness.worker_links import MessageFault
 
 PROCESS_FAULTS = {"kill": faults.kill_node, "pause": faults.pause_node}
 MEMBER_FAULTS = {"kill etcd": faults.kill_member, "pause etcd": faults.pause_member}
 PARTITIONS = {"partition": "both", "partition outbound": "outbound", "partition inbound": "inbound"}
 DISK_FAULTS = {"empty disk": faults.empty_disk, "old disk": faults.restore_old_disk}
-LINK_FAULTS = {"withhold submissions": faults.withhold_submissions, "withhold moves": faults.withhold_moves}
+LINK_FAULTS = {"withhold submissions": faults.withhold_submissions, "withhold allocations": faults.withhold_allocations}
 _PLAIN_FAULTS = (
     PROCESS_FAULTS
     | MEMBER_FAULTS
@@ -53,7 +53,7 @@ class Fault:
 
 @dataclass(frozen=True)
 class Episode:
-    stage: Stage | MoveStage
+    stage: Stage | BackupStage
     """The first fault is injected while the leader is stopped at this stage."""
     faults: list[Fault]
 
@@ -72,8 +72,8 @@ def draw_episodes(seed, replica_count, part_index=0, part_count=1):
             yield _draw_episode(generator, replica_count, generator.choice(list(Stage)), first_fault, replica_faults)
 
 
-def add_moves(episodes, seed):
-    """Adapt `episodes` to a pool: a second worker fails in each, and every third starts in the middle of a move."""
+def add_backups(episodes, seed):
+    """Adapt `episodes` to a pool: a second worker fails in each, and every third starts at the start of a backup."""
     generator = random.Random(f"moves/{seed}")
 
     def draw_fault(kind, role):
@@ -83,13 +83,13 @@ def add_moves(episodes, seed):
     for index, episode in enumerate(episodes):
         added = [draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS, "withhold submissions"]), "second worker")]
         if generator.random() < 0.5:
-            added.append(draw_fault("withhold moves", "old owner"))
+            added.append(draw_fault("withhold allocations", "old owner"))
         yield Episode(episode.stage, episode.faults[:-1] + added + episode.faults[-1:])
         if index % 2:
             first_fault = replace(
                 draw_fault(generator.choice([*PROCESS_FAULTS, *PARTITIONS]), "leader"), start_seconds=0
             )
-            yield Episode(generator.choice(list(MoveStage)), [first_fault, *added, episode.faults[-1]])
+            yield Episode(generator.choice(list(BackupStage)), [first_fault, *added, episode.faults[-1]])
 
 
 def prolong_faults(episodes, seed):
@@ -137,7 +137,7 @@ async def run_episode(trial, episode):
     """Inject and heal the episode's faults. Roles are resolved at its start."""
     cluster = trial.cluster
     async with contextlib.AsyncExitStack() as breakpoint_stack, asyncio.TaskGroup() as tasks:
-        if isinstance(episode.stage, MoveStage):
+        if isinstance(episode.stage, BackupStage):
             old_owner = random.Random(episode.faults[0].seed).choice(POOL[2:])
             await breakpoint_stack.enter_async_context(faults.withhold_submissions(cluster, old_owner))
         leader = await breakpoint_stack.enter_async_context(trial.stop_leader_at(episode.stage))

@@ -6,6 +6,7 @@ import signal
 
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.transport.hub import Hub
+from detnewton.scheduler.messages import Role
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
 
@@ -23,11 +24,11 @@ class Stage(enum.IntEnum):
     COMMIT_CONFIRMED = enum.auto()
 
 
-class MoveStage(enum.IntEnum):
-    """The stages of a move of splits between the workers of a pool."""
+class BackupStage(enum.IntEnum):
+    """The stages of the start of a backup in a pool."""
 
-    MOVE_DECIDED = len(Stage) + 1
-    MOVE_SENT = enum.auto()
+    BACKUP_DECIDED = len(Stage) + 1
+    BACKUP_SENT = enum.auto()
 
 
 class ShieldedTransaction(enum.IntEnum):
@@ -80,9 +81,9 @@ def install_breakpoints(control):
     set_request, send_allocation = Hub.set_request, Hub.send_allocation
 
     def send_allocation_with_breakpoints(hub, allocation):
-        if allocation.number > 1:
-            stop_at(MoveStage.MOVE_DECIDED)
-            stop_soon(MoveStage.MOVE_SENT)
+        if any(task.role is Role.BACKUP for task in allocation.tasks):
+            stop_at(BackupStage.BACKUP_DECIDED)
+            stop_soon(BackupStage.BACKUP_SENT)
         send_allocation(hub, allocation)
 
     def set_request_with_breakpoint(hub, request, *arguments):

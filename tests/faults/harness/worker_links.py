@@ -138,6 +138,7 @@ class _Link:
             for encoded in messages:
                 message = decode_plain(encoded)
                 if message["type"] == "Submission":
+                    message["link"] = self
                     self._history.record_submission(self.source, message)
                     deliver = partial(self._links.deliver_submission, self, encoded, message["tag"])
                     self._links.deliver_message(self.source, message, deliver)
