@@ -68,7 +68,8 @@ class _Batch:
         self._delay_deadline = min(self._delay_deadline, now + delay_seconds)
 
     def resubmit_answer(self, answer: WorkerAnswer, now: float) -> None:
-        self.add_answer(answer, now)
+        if not any(other is answer for other in self.answers):
+            self.add_answer(answer, now)
         self._delay_deadline = self._earliest_flush_time = now + _RESUBMISSION_DELAY_SECONDS
 
     def get_flush_time(self) -> float:
