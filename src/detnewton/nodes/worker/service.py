@@ -105,7 +105,10 @@ class WorkerService:
             self._call_on_loop(lambda: self._apply_event(lambda s: s.finish_part(number, result, time.monotonic())))
 
         self.handle_request(None, None)
-        listing, self._session = Listing(self._storage.location), None
+        listing, old = Listing(self._storage.location), self._session.assignment if self._session else None
+        if self._host and old and (old.retrain_id, old.snapshots) == (assignment.retrain_id, assignment.snapshots):
+            listing = self._host.listing  # A storage outage during a failover must not withdraw the cached splits.
+        self._session = None
         self._host = SplitHost(self._storage.identity, assignment, listing, self._pipeline, finish_part, self._host)
         return self._host
 
