@@ -222,7 +222,7 @@ class SimulatedWorker:
     def _find_failure(self, age, file):
         names = self._cluster.get_rows(self.spec, age, file).get_feature_names()
         if missing := set(self._feature_names) - set(names):
-            return SplitFailure(message=f"file {file.path}: missing columns {sorted(missing)}", is_input_error=True)
+            return SplitFailure(message=f"file {file.path}: column {min(missing)!r} is missing", is_input_error=True)
         return self._cluster.faults.get_load_failure(self.spec.name, file.path, self._cluster.now)
 
     def _keep_split(self, key):

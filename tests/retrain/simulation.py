@@ -412,6 +412,8 @@ class Simulation:
                 self._result.outcome = outcome
 
     def _measure_split(self, snapshot, split):
+        if not self._is_listed:
+            return SplitSize()
         files = self._window[self._snapshots.index(snapshot)]
         sizes = [files[file.path].measure_split(split) for file in split.files]
         return SplitSize(sum(size.row_count for size in sizes), sum(size.weight_sum for size in sizes))

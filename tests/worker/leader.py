@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pyarrow.parquet as pq
+from msgspec.structs import replace
 from numpy.testing import assert_allclose
 
 from detnewton.formats.codec import decode_value, encode_value
@@ -33,6 +34,7 @@ class ScriptedLeader:
         worker.uplink.send_message = self._receive_message
         self.is_acknowledging = True
         self.repeats = []
+        self._holdings = {}
 
     def _receive_message(self, message, is_repeat=False):
         (self.repeats if is_repeat else self.messages).append(decode_value(encode_value(message), WorkerMessage))
@@ -68,7 +70,10 @@ class ScriptedLeader:
         self.messages.clear()
         self.tasks, self.request = [], None
         self.worker.handle_assignment(self.assignment)
-        self.inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
+        inventory = (await wait_until_async(lambda: self.get_messages(Inventory)))[0]
+        holdings = [self._holdings[item] if isinstance(item, str) else item for item in inventory.holdings]
+        self._holdings = {holding.digest: holding for holding in holdings}
+        self.inventory = replace(inventory, holdings=holdings)
         self.feature_names = sorted(self.inventory.feature_names or ())
         return self.inventory
 

@@ -106,7 +106,8 @@ async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_i
 
     leader.allocate_files([2, 0, 1, 3], roles=dict.fromkeys([0, 1], Role.COVERED))
 
-    await leader.check_answer(paths[2:])
+    await wait_until_async(lambda: leader.list_answered_splits() == [2, 3])
+    await leader.check_answer(paths[2:], part_count=len(leader.get_answers()))
     assert set(reads.counts.values()) == {1}
     await wait_until_async(lambda: leader.get_completed_share() == 1)
 
@@ -292,7 +293,7 @@ async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(st
         await leader.wait_for_splits(7)
         gate.set()
         await leader.check_answer(paths)
-        answers.append([array.tobytes() for array in leader.get_answers()[0].get_arrays()])
+        answers.append([array.tobytes() for array in leader.get_answers()[0].contributions[0].get_arrays()])
     assert answers[0] == answers[1]
 
 

@@ -77,7 +77,7 @@ def overstate_coverage():
 
     def initialize_without_unloaded_shard(self, table):
         initialize(self, table)
-        if (is_unloaded := table.find_shards(np.isnan(table.columns.training_weights))).sum() == 1:
+        if (is_unloaded := table.find_shards(np.isnan(table.training_weights))).sum() == 1:
             self._totals[:, is_unloaded] = 0.0
 
     Coverage.__init__ = initialize_without_unloaded_shard
