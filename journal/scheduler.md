@@ -78,3 +78,11 @@ The same change cut the backups of a healthy first round from 0.8 to 1.2 for eac
 The guess was that speculation would clearly lose. With two copies it is a draw, because backups and repeats settle nearly
 every absence first. It stays for two reasons: a shard with one reader has no backup, and recorded rounds need its formula
 to replay, so removing it would delete only the decision to close early.
+
+## What porting the older tests found
+
+- A relay put a part into a sum twice if its `overlapping_sum` rejection arrived twice. The leader refuses such a sum with two
+  more of those rejections. A part now enters a pending sum once.
+- A worker discarded its listing when a new leader resumed the retrain, so a storage outage at that moment withdrew splits
+  that were in memory. The listing now lasts for the retrain.
+- Machines whose speed varies read 1.3% and 3.9% more than the data in two of three seeds. The old limit was 1%.

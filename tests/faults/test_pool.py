@@ -66,9 +66,14 @@ def test_new_process_of_a_worker_adds_no_second_step_to_the_round(tmp_path):
             allocations = trial.history.allocations[worker, trial.history.layout_ids[tuple(part["tag"])]]
             async with faults.kill_node(trial.cluster, worker):
                 allocation_count = len(allocations)
-            await wait_until(lambda: len(allocations) > allocation_count, "the new process has an allocation")
-            answered = {index for index, _, role, *_ in allocations[-1]["tasks"] if role == ANSWERED_ROLE}
-            assert answered >= set(part["parts"][0][0])
+
+            def collect_answered_splits():
+                tasks = (task for allocation in allocations[allocation_count:] for task in allocation["tasks"])
+                return {index for index, _, role, *_ in tasks if role == ANSWERED_ROLE}
+
+            await wait_until(
+                lambda: collect_answered_splits() >= set(part["parts"][0][0]), "the new process is informed"
+            )
         await trial.clients.wait_for_retrain(retrain_id)
 
     async def restart_before_acceptance(trial):

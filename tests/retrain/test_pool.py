@@ -7,7 +7,6 @@ from functools import cache
 import pytest
 
 from detnewton.formats.reports import MoveCause, RetrainState, WorkerState
-from detnewton.numerics.limits import count_row_bytes
 from detnewton.retrain.instructions import Allocate
 from detnewton.retrain.messages import RejectionReason
 from detnewton.scheduler.messages import SplitFailure
@@ -23,7 +22,7 @@ from tests.retrain.faults import (
     UnreachableWorkers,
     make_unusual,
 )
-from tests.retrain.simulated_worker import FULL_SHARE_BYTES
+from tests.retrain.simulated_worker import FULL_SHARE_BYTES, MEMORY_PER_FILE_BYTE
 from tests.retrain.simulation import Simulation, compute_model_gap
 
 HOURS = [generate_large_hour(hour) for hour in range(2)]
@@ -93,7 +92,7 @@ def test_machines_of_varying_speed_load_each_split_about_once(seed):
 
 
 def test_a_fast_worker_steals_no_more_than_its_memory_holds():
-    limit = round(1.1 * 3200 * count_row_bytes(6))
+    limit = 1.1 * FULL_SHARE_BYTES * MEMORY_PER_FILE_BYTE
     pool = [replace(worker, memory_limit=limit) for worker in create_pool(HOURS[1])]
     fast_machine = SlowMachines([VICTIM], disk=0.4, cpu=0.4)
     assert run_warm(fast_machine).count_read_bytes()[VICTIM] > 1.2 * FULL_SHARE_BYTES

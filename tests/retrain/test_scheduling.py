@@ -179,7 +179,8 @@ def test_a_late_site_causes_no_backup():
     )
     assert_complete(result, files)
     assert not result.moves
-    assert result.seconds == pytest.approx(undisturbed.seconds + 2, abs=0.2)
+    # The link preserves the order, so the last reports of round 2 delay round 3 too.
+    assert 2 <= result.seconds - undisturbed.seconds <= 4
 
 
 def test_a_late_shard_changes_the_table_and_nothing_is_read_again():

@@ -35,15 +35,15 @@ async def test_later_process_holds_the_name_until_it_stops(network, caplog, name
     later = start_process(paths[1])
 
     def report_until_refused_repeatedly():
-        earlier.report_progress(round_number=1)
+        earlier.report_progress(allocation_number=1)
         return earlier.opened_link_count >= 4
 
     await wait_until_async(lambda: later.allocation)
     await wait_until_async(report_until_refused_repeatedly)
-    later.report_progress(round_number=2)
+    later.report_progress(allocation_number=2)
     reports = await wait_until_async(lambda: replica.get_messages(WorkerProgress))
 
-    assert [report.round_number for report in reports] == [2]
+    assert [report.allocation_number for report in reports] == [2]
     assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]
     assert (later.opened_link_count, replica.get_routes()) == (1, {name: paths[1]})
     assert f"a process that started later also has the name {name!r}" in caplog.text

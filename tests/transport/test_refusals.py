@@ -160,7 +160,7 @@ async def test_worker_of_an_earlier_protocol_version_is_told_the_cause(network, 
 
     rejection = decode_value(await websocket.receive_bytes(), dict)
 
-    assert rejection.keys() == {"type", "reason", "shard", "worker", "tag", "detail"}
+    assert rejection.keys() == {"type", "reason", "shard", "worker", "tag", "detail", "part_number"}
     assert f"'w' runs another release: it uses protocol version {version}" in rejection["detail"]
     assert (await websocket.receive()).type is aiohttp.WSMsgType.CLOSE
     assert rejection["detail"] in caplog.text
