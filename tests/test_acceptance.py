@@ -54,7 +54,9 @@ def alter_entry(record, version, /, **changes):
 
 
 def get_final_version(record, snapshot):
-    return select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)[-1].answer["version"]
+    """A follow-up retrain that is superseded has no version."""
+    statuses = select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)
+    return next(status.answer["version"] for status in reversed(statuses) if status.answer["version"])
 
 
 def scale_coefficients(factor):

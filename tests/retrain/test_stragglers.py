@@ -93,7 +93,7 @@ def test_the_wait_for_a_frozen_worker_is_bounded(timing):
     assert_optimal(result, HOURS[0])
     assert result.model.missing_shards == SLOW_SHARDS
     assert result.seconds < min(timing.deadline_seconds, timing.straggler_timeout_seconds) + 15
-    assert any(f"3 shards have a slow or silent worker ({SLOW_SHARDS[0]}" in reason for _, reason in result.delays)
+    assert any(f"3 shards have only silent workers ({SLOW_SHARDS[0]}" in reason for _, reason in result.delays)
 
 
 def test_a_frozen_worker_holds_up_no_round_that_is_not_awaited(simulation):
