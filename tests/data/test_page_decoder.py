@@ -50,15 +50,19 @@ def build_table(generator, row_count):
     return pa.table(columns, pa.schema(fields))
 
 
+def list_spans(path, names):
+    return list(open_table(find_files(str(path))[0]).read_spans(names))
+
+
 def plan_jobs(path, names, rows):
-    (span,) = open_table(find_files(str(path))[0]).read_spans(names)
+    (span,) = list_spans(path, names)
     return span.pages.plan_jobs(names, rows)
 
 
 def decode_column(content, jobs):
     """Return None if the kernel refuses a chunk. It must write nothing around its target and its scratch."""
     jobs, row_counts = jobs.copy(), jobs[:, Job.STOP_ROW] - jobs[:, Job.START_ROW]
-    target, scratch = (np.full(size + 512, SENTINEL, np.uint8) for size in (8 * row_counts.sum(), 2**19))
+    target, scratch = (np.full(size + 512, SENTINEL, np.uint8) for size in (8 * row_counts.sum(), 2**21))
     jobs[:, Job.SOURCE_ADDRESS] += content.ctypes.data
     jobs[:, Job.TARGET_ADDRESS] = target.ctypes.data + 256 + 8 * (row_counts.cumsum() - row_counts)
     jobs[:, Job.ITEM_SIZE] = 8
@@ -99,6 +103,24 @@ def test_corrupt_chunk_is_refused_unless_arrow_reads_the_same_values(tmp_path, s
             reader = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
             expected = reader.read([table.column_names[index]])[0].to_numpy()
             assert_array_equal(values.astype(expected.dtype), expected)
+
+
+def test_corrupt_type_in_the_schema_is_refused(tmp_path):
+    path = tmp_path / "shard.parquet"
+    pq.write_table(pa.table({"x": np.ones(9, np.float32), "label": np.ones(9)}), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(b"\x15\x08\x25\x02\x18\x01x", b"\x15\x02\x25\x02\x18\x01x"))
+    assert pq.read_schema(path).field("x").type == pa.int32()
+    with pytest.raises(InputError, match="corrupt"):
+        load_shard(tmp_path)
+
+
+def test_wrong_count_in_a_skipped_page_does_not_shift_the_rows(tmp_path):
+    path, options = tmp_path / "shard.parquet", LAYOUTS[0] | {"use_dictionary": False}
+    pq.write_table(pa.table({"x": np.arange(150.0)}), path, write_batch_size=50, data_page_size=1, **options)
+    jobs, content = plan_jobs(path, ["x"], range(60, 90))[:, 0], np.fromfile(path, np.uint8)
+    assert_array_equal(decode_column(content, jobs), np.arange(60, 90))
+    content[content.tobytes().index(bytes([0x1C, 0x15, 2 * 50])) + 2] = 2 * 49
+    assert decode_column(content, jobs) is None
 
 
 @pytest.mark.parametrize("options", [LAYOUTS[0], LAYOUTS[-1], {"compression": {"float": "zstd"}}])

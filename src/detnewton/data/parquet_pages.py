@@ -15,8 +15,8 @@ from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, e
 
 _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
-_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(4,), (5,), (7,), (9,), (11,), (12, 3)]
-"""`codec`, `num_values`, `total_compressed_size`, `data_page_offset`, `dictionary_page_offset` and `null_count`."""
+_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (7,), (9,), (11,), (12, 3)]
+"""`type`, `codec`, `num_values`, `total_compressed_size`, the data and dictionary page offsets, and `null_count`."""
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
@@ -55,12 +55,14 @@ class ParquetLayout:
         chunks = _read_records(footer, _CHUNK_METADATA, _CHUNK_FIELDS, shape[0] * shape[1])
         if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
             return jobs
-        codecs, row_counts, sizes, data_offsets, dictionary_offsets, null_counts = chunks.T.reshape(-1, *shape)
+        chunk_types, *values = chunks.T.reshape(-1, *shape)
+        codecs, row_counts, sizes, data_offsets, dictionary_offsets, null_counts = values
         starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
         fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
         fields[Job.PHYSICAL_TYPE], fields[Job.IS_OPTIONAL] = types, repetitions == _OPTIONAL
         is_supported = ((codecs == Codec.SNAPPY) | (codecs == Codec.UNCOMPRESSED)) & (null_counts <= 0)
+        is_supported &= chunk_types == types
         fields[Job.IS_DECODED] = is_supported & (starts > 0) & (sizes > 0) & (starts + sizes <= self.file.size)
         return jobs
 

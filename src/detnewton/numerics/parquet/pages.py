@@ -63,7 +63,8 @@ def _decode_chunk(
     address, header, item_size = job[Job.SOURCE_ADDRESS.value], headers[0], job[Job.ITEM_SIZE.value]
     end, row, dictionary_count = address + job[Job.BYTE_COUNT.value], 0, 0
     start_row, stop_row = job[Job.START_ROW.value], job[Job.STOP_ROW.value]
-    while row < stop_row:
+    # No checksum covers a header, and a wrong count shifts all later rows. Only the counts' total reveals that.
+    while row < job[Job.ROW_COUNT.value]:
         header_count, body = read_records(address, end, np.int64(0), _HEADER_PATHS, stack, headers)  # type: ignore[arg-type]
         if header_count != 1 or header[_TYPE] not in (_DATA_PAGE, _DICTIONARY_PAGE, _DATA_PAGE_V2):
             return False
@@ -84,10 +85,10 @@ def _decode_chunk(
         if start < stop:
             values, page_end = _unpack_page(job, header, count, body, page)
             if values > page_end or not _decode_values(
-                job, encoding, values, page_end, start, stop, target, dictionary, dictionary_count
+                job, encoding, values, page_end, start, stop, count, target, dictionary, dictionary_count
             ):
                 return False
-    return True
+    return bool(address == end)
 
 
 @compile_kernel()
@@ -152,11 +153,12 @@ def _decode_values(
     end: int,
     start: int,
     stop: int,
+    count: int,
     target: int,
     dictionary: int,
     dictionary_count: int,
 ) -> bool:
-    """Write the page's values from index `start` to `stop` to `target`."""
+    """Write the page's values from index `start` to `stop` to `target`, and check that it has `count`."""
     physical_type, is_plain = job[Job.PHYSICAL_TYPE.value], encoding == PageEncoding.PLAIN.value
     bit_width, is_wide = 1, job[Job.ITEM_SIZE.value] == 8
     if physical_type == PhysicalType.BOOLEAN.value:
@@ -176,9 +178,9 @@ def _decode_values(
         bit_width = 32 if physical_type in (PhysicalType.INT32.value, PhysicalType.FLOAT.value) else 64
     else:
         return False
-    if (address + (stop * bit_width + 7) // 8 > end) if is_plain else (bit_width > 32 or not dictionary_count):
+    if (address + (count * bit_width + 7) // 8 != end) if is_plain else (bit_width > 32 or not dictionary_count):
         return False
-    page = physical_type, is_plain, bit_width, address, end, start
+    page = physical_type, is_plain, bit_width, address, end, start, count
     if is_wide:
         wide_entries = carray(cast_address(dictionary), dictionary_count, np.float64)
         return _fill_values(page, wide_entries, carray(cast_address(target), stop - start, np.float64))
@@ -187,13 +189,13 @@ def _decode_values(
 
 
 @compile_kernel()
-def _fill_values(page: tuple[int, bool, int, int, int, int], entries: np.ndarray, values: np.ndarray) -> bool:
-    physical_type, is_plain, bit_width, address, end, start = page
+def _fill_values(page: tuple[int, bool, int, int, int, int, int], entries: np.ndarray, values: np.ndarray) -> bool:
+    physical_type, is_plain, bit_width, address, end, start, count = page
     if is_plain and bit_width > 1:
         return _convert_plain(physical_type, address + start * bit_width // 8, values)
     position = -start
-    while position < len(values):
-        is_packed, run_count, run = True, start + len(values), address
+    while position < count - start:
+        is_packed, run_count, run = True, count, address
         if not is_plain:
             is_packed, run_count, run, address = _read_run(address, end, bit_width)
         if address > end:

@@ -1,0 +1,118 @@
+"""Changes one byte of a Parquet file, and counts the cases in which the page decoder loads what Arrow would not.
+
+Run from the repository root: python -m benchmarks.corrupt_parquet
+"""
+
+import argparse
+import itertools
+import os
+import signal
+import tempfile
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from detnewton.data.chunks import ChunkLoader
+from detnewton.data.downloads import plan_requests
+from detnewton.data.remote_parquet import _list_chunk_ranges
+from detnewton.data.snapshots import find_files
+from detnewton.data.tables import open_table
+from detnewton.errors import DetnewtonError
+from detnewton.numerics.parquet.fields import Job
+from tests.data.test_page_decoder import LAYOUTS, build_table, decode_column, plan_jobs
+from tests.support.loading import load_shard
+
+ROW_COUNT = 900
+OUTCOMES = ["refused", "intact values", "changed values, as in Arrow", "WRONG", "UNEXPECTED EXCEPTION"]
+
+
+def classify_values(values, intact_values, read_with_arrow):
+    if values is None or np.array_equal(values, intact_values):
+        return OUTCOMES[values is not None]
+    with suppress(OSError, pa.ArrowException, DetnewtonError), np.errstate(invalid="ignore"):
+        expected = read_with_arrow()
+        if np.array_equal(values.astype(expected.dtype), expected, equal_nan=expected.dtype.kind == "f"):
+            return OUTCOMES[2]
+    return OUTCOMES[3]
+
+
+def corrupt_chunks(path, table, generator, trial_count):
+    """Every other trial decodes only some rows, as a split does."""
+
+    def read_with_arrow():
+        reader = pq.ParquetFile(pa.BufferReader(content), page_checksum_verification=True)
+        values = reader.read([table.column_names[index]], use_threads=False)[0].to_numpy()
+        return values[rows] if len(values) == ROW_COUNT else values[:0]
+
+    original = np.fromfile(path, np.uint8)
+    plans = [(rows, plan_jobs(path, table.column_names, rows)) for rows in (range(ROW_COUNT), range(350, 550))]
+    for index, trial in itertools.product(range(table.num_columns), range(trial_count)):
+        rows, jobs = plans[trial % 2]
+        start, byte_count = jobs[0, index, [Job.SOURCE_ADDRESS, Job.BYTE_COUNT]]
+        content, offset = original.copy(), start + int(byte_count ** generator.random()) - 1
+        content[offset] ^= generator.integers(1, 256, dtype=np.uint8)
+        values = decode_column(content, jobs[:, index])
+        yield classify_values(values, table[index].to_numpy()[rows], read_with_arrow)
+
+
+def corrupt_footers(path, table, generator, trial_count):
+    """Each trial plans a remote read and loads the file, in a child process."""
+
+    def load_features():
+        return load_shard(path.parent, thread_count=1).features
+
+    def read_with_arrow():
+        with mock.patch.object(ChunkLoader, "_store_from_pages", return_value=set()):
+            return load_features()
+
+    def run_trial():
+        with suppress(OSError, ValueError, KeyError, pa.ArrowException, DetnewtonError):
+            for span in open_table(find_files(str(path))[0]).read_spans([]):
+                columns = list(range(span.pages.layout.metadata.num_columns))
+                plan_requests(_list_chunk_ranges(span.pages.layout, span.pages.row_groups, columns))
+        with suppress(DetnewtonError):
+            return classify_values(load_features(), intact_features, read_with_arrow)
+        return OUTCOMES[0]
+
+    original, intact_features = np.fromfile(path, np.uint8), load_features()
+    footer_size = pq.read_metadata(path).serialized_size
+    for _ in range(trial_count):
+        content = original.copy()
+        content[-9 - generator.integers(footer_size)] ^= 1 << int(generator.integers(8))
+        content.tofile(path)
+        if (pid := os.fork()) == 0:
+            try:
+                signal.alarm(10)
+                os._exit(OUTCOMES.index(run_trial()))
+            finally:
+                os._exit(len(OUTCOMES) - 1)
+        exit_code = os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+        yield OUTCOMES[exit_code] if exit_code >= 0 else f"SIGNAL {-exit_code}"
+
+
+def main():
+    cases = {"chunks": corrupt_chunks, "footers": corrupt_footers}
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", nargs="+", choices=cases, default=list(cases))
+    parser.add_argument("--trials", type=int, default=400, help="for each layout's footer, and for each of its chunks")
+    parser.add_argument("--seed", type=int, default=1)
+    arguments = parser.parse_args()
+    generator = np.random.default_rng(arguments.seed)
+    for case in arguments.cases:
+        counts = Counter()
+        for layout in LAYOUTS:
+            with tempfile.TemporaryDirectory() as directory:
+                path, table = Path(directory, "shard.parquet"), build_table(generator, ROW_COUNT)
+                options = {"write_batch_size": 300, "data_page_size": 1, "write_statistics": case == "footers"}
+                pq.write_table(table, path, store_schema=False, **options, **layout)
+                counts.update(cases[case](path, table, generator, arguments.trials))
+        print(f"{case}: {dict(counts)}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
