@@ -12,6 +12,8 @@ _EFFICIENT_BYTES = 64 * 2**20
 """A split of this size amortises its fixed costs. Smaller ones serve only the balance."""
 _MIN_SPLIT_BYTES = 64 * 2**10
 _MAX_LOAD_RATIO = 1.2
+_SIZE_TOLERANCE = 0.01
+"""Of a share. Files with equal row counts differ slightly in size, and should be divided alike."""
 _MAX_PACKED_COUNT = 256
 
 
@@ -52,6 +54,7 @@ class Division(NamedTuple):
         group_count = math.ceil(file.byte_count / (self.row_group_byte_count or _EFFICIENT_BYTES))
         if part_count > 1 and 2 * part_count > group_count:
             part_count = group_count
-        if (share_count := file.byte_count / max(self.share_byte_count, _MIN_SPLIT_BYTES)) > _MAX_LOAD_RATIO:
-            part_count = max(part_count, math.ceil(share_count - 0.01))
+        share_count = file.byte_count / max(self.share_byte_count, _MIN_SPLIT_BYTES) - _SIZE_TOLERANCE
+        if share_count > _MAX_LOAD_RATIO:
+            part_count = max(part_count, math.ceil(share_count))
         return max(part_count, 1)
