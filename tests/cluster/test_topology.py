@@ -1,5 +1,8 @@
 import os
 
+import psutil
+
+from detnewton.cluster.local import open_local_cluster
 from detnewton.cluster.topology import Topology
 
 
@@ -24,3 +27,16 @@ def test_pool_alternates_sites_and_gives_the_cores_to_the_workers_with_data(monk
         ("pool-us", "worker-1", 8),
         ("pool-eu", "worker-2", 8),
     ]
+
+
+def test_many_workers_for_each_core_get_a_lower_priority_and_longer_timeouts(tmp_path, monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0})
+    monkeypatch.setattr("detnewton.cluster.topology._PUNCTUAL_WORKERS_PER_CORE", 2)
+    with open_local_cluster(topology := Topology(pool_size=3), None) as cluster:
+        cluster.start_servers(str(tmp_path))
+        cluster.start_workers(topology.plan_pool(3, 3))
+        cluster.wait_until_ready()
+        description = cluster.publish_description()
+        assert cluster.config.timing.suspicion_factor == 1.5
+        assert psutil.Process(description.coordinators[0].pid).nice() == os.nice(0)
+        assert {psutil.Process(worker.pid).nice() for worker in description.workers} == {min(os.nice(0) + 5, 19)}

@@ -7,10 +7,13 @@ import pytest
 
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import TimingSettings
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.retrain.instructions import Broadcast
 from detnewton.retrain.records import Checkpoint, RoundRecord
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.division import Division
+from detnewton.scheduler.messages import SplitFailure, WorkerProgress
+from detnewton.scheduler.suspicion import RequestClock
+from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, SlowMachines, UnreachableWorkers
 from tests.retrain.scenarios import run_trials
@@ -60,6 +63,28 @@ def test_zipf_sized_files_leave_the_busiest_worker_near_the_mean(worker_count, f
     assert_complete(result := simulation.run_retrain(files, workers=workers), files)
     loads = sum_bytes(simulation, result, workers)
     assert loads.max() <= 1.2 * loads.mean()
+
+
+def test_five_nearly_equal_row_groups_are_read_once_by_six_workers():
+    files = [FileEntry(0, "shard", f"{index}.parquet", 160_000_000 + 1000 * index, True) for index in range(5)]
+    division = Division(sum(file.byte_count for file in files) / 6, files[-1].byte_count)
+    assert len(list(division.build_splits(files))) == 5
+
+
+def test_first_progress_report_is_not_extrapolated():
+    worker = Worker("w", "site", None, load=1000.0, has_open_primaries=True)
+    for byte_count, seconds, expected in (10, 2.0, None), (505, 2.25, pytest.approx(0.25)):
+        fields = {"completed_byte_count": byte_count, "elapsed_seconds": seconds}
+        worker.record_progress(WorkerProgress(retrain_id="", worker="w", request_digest="", **fields), seconds)
+        assert worker.estimate_remaining_seconds() == expected
+
+
+@pytest.mark.parametrize(("suspicion_factor", "is_late"), [(1, True), (5, False)])
+def test_suspicion_factor_delays_backups(suspicion_factor, is_late):
+    answered = Worker("answered", "site", None, answer_time=0.1)
+    worker = Worker("busy", "site", None, is_connected=True, has_open_primaries=True)
+    RequestClock(1.0, 0.0, suspicion_factor).classify_workers([answered, worker], 1.5)
+    assert worker.is_late == is_late
 
 
 def test_files_are_not_divided_if_that_gains_nothing():

@@ -1,8 +1,10 @@
 """A stalled path is replaced by a standby path, without a disconnection or a cleared assignment."""
 
+import asyncio
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest
 from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason, Submission
@@ -145,3 +147,17 @@ async def test_references_of_alternating_models_arrive_once_before_their_retrain
         assert worker.reference_blob == blob
     assert replica.hub.get_byte_counts()[0] // len(BLOB) == 2
     assert sum(link.channel.received_byte_count for link in worker.uplink.links) // len(BLOB) == 2
+
+
+@pytest.mark.parametrize("site", ["fallback-worker_connection"], indirect=True)
+async def test_suspicion_factor_delays_the_change_of_path(site):
+    hub, worker = site.replica.hub, site.worker
+    hub.set_assignment(replace(build_assignment(), suspicion_factor=100))
+    hub.set_request(request := build_request())
+    await worker.wait_for_request(request)
+    site.stall_path()
+    hub.set_request(build_request(2))
+    worker.submit()
+
+    await asyncio.sleep(1.5)
+    assert [link.rank for link in worker.uplink.links if link.is_subscribed] == [0]

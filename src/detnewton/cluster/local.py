@@ -1,6 +1,7 @@
 """A running local cluster."""
 
 import contextlib
+import math
 import sys
 import time
 from collections.abc import Iterator, Sequence
@@ -21,6 +22,7 @@ from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.processes import NodeGroup, open_node_groups
 from detnewton.cluster.state import StateDirectory, open_state_directory
 from detnewton.cluster.topology import Topology, build_config
+from detnewton.concurrency.resources import count_cores
 from detnewton.config.deployment import DeploymentConfig, write_config
 from detnewton.data.system_memory import find_default_memory_limit
 from detnewton.errors import DetnewtonError
@@ -28,6 +30,7 @@ from detnewton.storage.consensus.binary import find_etcd
 
 START_TIMEOUT_SECONDS = 180.0
 POLL_INTERVAL_SECONDS = 0.01
+_WEIGHT_RATIO_PER_NICENESS = 1.25
 
 
 class LocalCluster:
@@ -50,13 +53,13 @@ class LocalCluster:
         self._ports = ports
         self._workers: list[WorkerNode] = []
 
-    def start_servers(self, data_root: str) -> None:
-        """Start the replicas and the relays, without waiting for them."""
+    def start_servers(self, data_root: str, worker_count: int = 0) -> None:
+        """Start the replicas and the relays, without waiting for them. `worker_count` is for a cluster with no pool."""
         # Imported here and not above, so that the launchers have already started.
         from detnewton.security import authority, credentials
         from detnewton.security.tokens import Role
 
-        self.config = build_config(self.topology, self.state, self._ports, data_root)
+        self.config = build_config(self.topology, self.state, self._ports, data_root, worker_count)
         directory = self.state.credential_directory
         (authority.issue_credentials if authority.has_credentials(directory) else authority.create_credentials)(
             directory,
@@ -84,7 +87,8 @@ class LocalCluster:
             workers={worker.name: [worker.shard] for worker in workers if worker.shard is not None},
             pools={worker.name: worker.site for worker in workers if worker.shard is None and worker.site},
         )
-        self.worker_group.start_nodes(workers)
+        niceness = _choose_niceness(len(self._workers) + len(workers))
+        self.worker_group.start_nodes([replace(worker, niceness=niceness) for worker in workers])
         self._workers += workers
 
     def describe_exits(self) -> list[str]:
@@ -159,6 +163,11 @@ class LocalCluster:
         )
         write_description(self.state.path, description)
         return description
+
+
+def _choose_niceness(worker_count: int) -> int:
+    """Give all workers together the scheduling weight of one process for each core, so that no hub starves."""
+    return round(math.log(max(worker_count / count_cores(), 1), _WEIGHT_RATIO_PER_NICENESS))
 
 
 @contextlib.contextmanager

@@ -52,6 +52,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
     """`thread_count` and `memory_limit` replace the values in the configuration's `[worker]`."""
     worker_name: str | None = None
     """Distinguishes the workers of a pool."""
+    niceness: int = 0
 
     def build_command(self, config_path: Path) -> list[str]:
         """The command omits `worker_name`, so that each process that runs it joins a pool under a name of its own."""
@@ -70,6 +71,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         from detnewton.nodes.worker.process import run_worker
         from detnewton.security.credentials import load_worker_credentials
 
+        os.nice(self.niceness)
         snapshots = config.snapshots
         if not (self.data_directory or snapshots.has_root):
             raise InputError("the worker has no data: pass --data-directory, or set snapshots.root")

@@ -22,10 +22,12 @@ from detnewton.config.relay import RelayConfig
 from detnewton.config.security import SecurityConfig
 from detnewton.config.worker import DEFAULT_SITE
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.settings import TimingSettings, TrainingSettings
 
 REPLICA_COUNTS = (1, 3, 5, 7)
 MAX_POOL_SIZE = 10_000
+_PUNCTUAL_WORKERS_PER_CORE = 20
+"""More than these wait so long for a core that they would be suspected. See journal/pool-on-one-machine.md."""
 ADJUSTABLE_SECTIONS = (
     "consensus",
     "history",
@@ -115,8 +117,9 @@ def derive_pool_name(site: str) -> str:
 
 
 def build_config(
-    topology: Topology, state: StateDirectory, ports: PortReservations, data_root: str
+    topology: Topology, state: StateDirectory, ports: PortReservations, data_root: str, worker_count: int = 0
 ) -> DeploymentConfig:
+    load_factor = (topology.pool_size or worker_count) / count_cores() / _PUNCTUAL_WORKERS_PER_CORE
     config = DeploymentConfig(
         coordinators=_build_coordinators(topology, state, ports),
         security=SecurityConfig(directory=str(state.credential_directory), tls=topology.tls),
@@ -129,6 +132,7 @@ def build_config(
         ),
         training=topology.training,
         consensus=LOCAL_TIMEOUTS,
+        timing=TimingSettings(suspicion_factor=max(load_factor, 1.0)),
     )
     for section, values in topology.overrides.items():
         config = _override_section(config, section, values)

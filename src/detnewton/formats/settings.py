@@ -100,6 +100,8 @@ class TimingSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     """The same for data that is, in all, at most 2% of its snapshot's in its site."""
     deadline_seconds: Annotated[float, Meta(gt=0)] = 600.0
     """Retrain age after which slow shards are no longer awaited, as far as the minimum coverage allows."""
+    suspicion_factor: Annotated[float, Meta(ge=1, le=1000)] = 1.0
+    """Multiplies the report interval, and the time until a backup, a repeated part or a change of path."""
 
 
 class ManifestEntry(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

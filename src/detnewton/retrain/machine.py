@@ -98,7 +98,8 @@ class RetrainMachine:
             number=planner.start_retrain(),
             site_digests=[c.site_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
             needs_feature_names=self._parent is None and start.window.feature_names is None,
-            report_seconds=max(PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
+            report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
+            suspicion_factor=timing.suspicion_factor,
         )
         self.members = Members(self.assignment, planner, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
@@ -217,7 +218,7 @@ class RetrainMachine:
                 worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
         resumed = None if previous else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
-        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
+        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now, self._timing.suspicion_factor)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
         members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
         if self._parent is None:

@@ -40,6 +40,7 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """By age: `Catalog.site_digests`. A worker lists a snapshot for which they are empty."""
     needs_feature_names: bool = False
     report_seconds: float = PROGRESS_INTERVAL_SECONDS
+    suspicion_factor: float = 1.0
 
 
 class Columns(msgspec.Struct, frozen=True, array_like=True):

@@ -7,6 +7,7 @@ See journal/scheduler.md.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from functools import partial
 
 import numpy as np
 
@@ -27,16 +28,23 @@ _INITIAL_SHARE = 0.5
 class Scheduler:
     """For one split table. `workers` is shared with the caller, who adds to it."""
 
-    def __init__(self, table: SplitTable, workers: dict[str, Worker], report_seconds: float, now: float) -> None:
+    def __init__(
+        self,
+        table: SplitTable,
+        workers: dict[str, Worker],
+        report_seconds: float,
+        now: float,
+        suspicion_factor: float = 1.0,
+    ) -> None:
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers)
-        self.clock = RequestClock(report_seconds, now)
+        self._start_clock = partial(RequestClock, report_seconds, suspicion_factor=suspicion_factor)
+        self.clock = self._start_clock(now)
         self.uncovered_splits: set[int] = set()
         """The included splits that are in no accepted part of the open request."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
-        self._report_seconds = report_seconds
         self._queue = WorkQueue(self.readers)
         self._is_included = np.zeros(len(table), bool)
         self._primaries: dict[int, Worker] = {}
@@ -91,7 +99,7 @@ class Scheduler:
         self._queue.add_splits(orphans)
         for worker in self.workers.values():
             worker.start_request(now)
-        self.clock, self._backups, self._successors = RequestClock(self._report_seconds, now), {}, {}
+        self.clock, self._backups, self._successors = self._start_clock(now), {}, {}
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))

@@ -17,11 +17,12 @@ _STALL_FACTOR = 5
 
 
 class RequestClock:
-    def __init__(self, report_seconds: float, now: float) -> None:
+    def __init__(self, report_seconds: float, now: float, suspicion_factor: float = 1.0) -> None:
         self.start_time = now
         self.median_time = math.inf
         """When half of the responsive workers had answered."""
         self.timeout = _SILENT_REPORT_COUNT * report_seconds
+        self._backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
         self._response_times: dict[str, float] = {}
         """By site: the first sign that the request has arrived there."""
         self._check_time, self._resume_time = now, -math.inf
@@ -61,7 +62,7 @@ class RequestClock:
 
     def _judge_lateness(self, worker: Worker, median_time: float, now: float) -> None:
         duration, remaining_seconds = median_time - self.start_time, worker.estimate_remaining_seconds()
-        delay = BACKUP_DELAY_SECONDS + _BACKUP_DELAY_SHARE * duration
+        delay = self._backup_delay + _BACKUP_DELAY_SHARE * duration
         progress_time = max(worker.progress_time, self._resume_time)
         if now < median_time:
             remaining_seconds = 0.0

@@ -116,7 +116,7 @@ def _serve_snapshots(cluster: LocalCluster, data_directory: Path) -> NoReturn:
 
     topology, watcher = cluster.topology, ShardWatcher(data_directory)
     shard_sizes = {} if topology.pool_size else watcher.find_new_shards()
-    cluster.start_servers(str(data_directory.absolute()))
+    cluster.start_servers(str(data_directory.absolute()), len(shard_sizes) * (1 + topology.standbys_per_shard))
     if topology.pool_size:
         cluster.start_workers(topology.plan_pool(topology.pool_size, topology.pool_size))
     else:

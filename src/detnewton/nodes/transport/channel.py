@@ -75,6 +75,7 @@ class MessageChannel(Generic[MessageT]):
         self.received_byte_count = 0
         self.on_stall: Callable[[], None] = lambda: None
         """Called repeatedly while the peer is silent and has not confirmed a message. The connection stays open."""
+        self.get_suspicion_factor: Callable[[], float] = lambda: 1.0
         self._confirmed_byte_count = 0
         self._unconfirmed_interval_count = 0
         self._is_receipt_due = self._is_heartbeat_due = False
@@ -90,7 +91,10 @@ class MessageChannel(Generic[MessageT]):
 
     @property
     def is_stalled(self) -> bool:
-        return self._unconfirmed_interval_count >= _STALL_INTERVAL_COUNT
+        return self._unconfirmed_interval_count >= self._count_stall_intervals()
+
+    def _count_stall_intervals(self) -> int:
+        return round(_STALL_INTERVAL_COUNT * self.get_suspicion_factor())
 
     def send(self, data: bytes, key: Hashable | None = None, *, keeps_position: bool = False) -> None:
         """Queue an encoded message last. It replaces an unsent one with that `key`; in place if `keeps_position`."""
@@ -213,7 +217,7 @@ class MessageChannel(Generic[MessageT]):
         if self._confirmed_byte_count < self.sent_byte_count:
             self._start_receipt_timer()
             self._unconfirmed_interval_count += 1
-            if self._unconfirmed_interval_count % _STALL_INTERVAL_COUNT == 0:
+            if self._unconfirmed_interval_count % self._count_stall_intervals() == 0:
                 self.on_stall()
 
     async def _run_sender(self) -> None:

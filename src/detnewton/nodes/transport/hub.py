@@ -115,6 +115,7 @@ class Hub:
         self._allocations: dict[str, bytes] = {}
         self._request: bytes | None = None
         self._epoch: int | None = None
+        self._suspicion_factor = 1.0
         self._references = ReferenceCache()
         self._unsynchronized_workers: set[str] = set()
         """On a relay: new subscribers, whose request is withheld until the leader has sent their allocation."""
@@ -178,7 +179,7 @@ class Hub:
                 connection.channel.discard((Allocation, worker))
             connection.channel.send(data, Assignment)
         if assignment is not None and assignment.epoch != self._epoch:
-            self._epoch = assignment.epoch
+            self._epoch, self._suspicion_factor = assignment.epoch, assignment.suspicion_factor
             for connection in self._registry.connections:
                 self._send_epoch(connection)
         self._registry.forget_departed_workers()
@@ -385,6 +386,7 @@ class Hub:
             reference_digests=set(request.query.get("references", "").split()),
         )
         connection.channel.on_stall = lambda: self._handle_stall(connection)
+        connection.channel.get_suspicion_factor = lambda: self._suspicion_factor
         try:
             self._registry.add_connection(connection)
             if identity is not None and not self._registry.add_worker(connection, identity, join):

@@ -141,6 +141,7 @@ class Uplink:
         self._on_path_message = on_path_message
         self._probe_timer: asyncio.TimerHandle | None = None
         self._listener = listener
+        self._suspicion_factor = 1.0
         self._assignment: Assignment | None = None
         self._request: RoundRequest | None = None
         self._minimum_epoch = 0
@@ -166,6 +167,7 @@ class Uplink:
     def add_link(self, link: Link) -> None:
         self.links.append(link)
         link.channel.on_stall = lambda: self._suspect_links([link])
+        link.channel.get_suspicion_factor = lambda: self._suspicion_factor
         self._listener.handle_link_opened(link)
         # A working path is left only for one that has answered a probe.
         self._suspect_links([link] if self.active_link and _is_preferred(link, self.active_link) else [])
@@ -198,6 +200,7 @@ class Uplink:
                 case Assignment():
                     link.assignment, link.request, link.allocations = message, None, {}
                     link.epoch, link.is_awaiting_state = message.epoch, False
+                    self._suspicion_factor = message.suspicion_factor
                     if link.is_suspected and (self.active_link is None or message.epoch > self._minimum_epoch):
                         self._restore_link(link)
                 case AssignmentCleared():
