@@ -1,5 +1,6 @@
 """Retrains on MinIO behind S3's latency and bandwidth, and on a local copy: requests, bytes and the time to round 1.
 
+The nodes, the proxy and MinIO get separate cores, if there are 6 or more. The local copy is not in the page cache.
 Run from the repository root, with `minio` on PATH: python -m benchmarks.object_store
 """
 
@@ -7,6 +8,7 @@ import argparse
 import json
 import math
 import os
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -22,9 +24,12 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from benchmarks.pool_runs import evict_files
 from detnewton import Client
 from detnewton.cluster.local import open_local_cluster
 from detnewton.cluster.topology import Topology
+from detnewton.data.downloads import plan_requests
+from detnewton.data.snapshots import find_files
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import TrainingSettings
 from tests.support.object_store import ACCESS_KEY, BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
@@ -33,6 +38,7 @@ from tests.support.waiting import wait_until
 
 LATENCY_SECONDS = 0.03
 BYTES_PER_SECOND = 90e6
+NODE_CORE_COUNT = 4
 
 
 class Layout(NamedTuple):
@@ -56,6 +62,15 @@ LAYOUTS = {
     "adjacent-columns": Layout(8, 114_000, 350, 38_000, range(10)),
     "scattered-columns": Layout(8, 114_000, 350, 38_000, range(0, 350, 35)),
 }
+
+
+@contextmanager
+def use_cores(cores):
+    """Threads and processes that start in the block keep `cores`. An empty list changes nothing."""
+    previous_cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores or previous_cores)
+    yield
+    os.sched_setaffinity(0, previous_cores)
 
 
 @contextmanager
@@ -91,7 +106,7 @@ def write_snapshots(directory, port, layout, snapshots):
 
     def write_copy(key):
         (directory / key).parent.mkdir(parents=True, exist_ok=True)
-        (directory / key).hardlink_to(original) if key.endswith(".parquet") else (directory / key).touch()
+        shutil.copy(original, directory / key) if key.endswith(".parquet") else (directory / key).touch()
         with (directory / key).open("rb") as source:
             client.put_object(Bucket=BUCKET, Key=key, Body=source)
 
@@ -129,13 +144,23 @@ def run_cluster(root, layout, worker_count):
         yield run_retrain
 
 
+def time_link(uri, byte_count):
+    """Return the seconds in which 32 connections receive and discard `byte_count` bytes of each file."""
+    requests = [(file, *bounds) for file in find_files(uri) for bounds in plan_requests([(0, byte_count)])]
+    start_time = time.perf_counter()
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda item: sum(map(len, item[0].read_blocks(*item[1:]))), requests))
+    return time.perf_counter() - start_time
+
+
 def compare_stores(name, directory, proxy, arguments):
     layout, uri = LAYOUTS[name], format_uri(proxy.server_port, "data")
     original = write_snapshots(directory, proxy.upstream_port, layout, ["hour"])
     size, needed = original.stat().st_size, count_needed_bytes(original, {"label", *layout.list_features()})
     print(f"{name}: {layout.file_count} files of {size / 1e6:.2f} MB, {2 + math.floor(size / 32e6)} requests allowed")
     for worker_count in arguments.workers * arguments.repeats:
-        seconds = []
+        seconds, link_seconds = [], time_link(format_uri(proxy.server_port, "data/hour"), needed)
+        evict_files((directory / "data").rglob("*.parquet"))
         for root in str(directory / "data"), uri:
             with run_cluster(root, layout, worker_count) as run_retrain:
                 proxy.pop_requests()
@@ -147,6 +172,7 @@ def compare_stores(name, directory, proxy, arguments):
         counts = Counter(request.path for request in reads).values()
         print(
             f"  {worker_count} workers: round 1 after {seconds[0]:.2f} s locally, {seconds[1]:.2f} s on S3; "
+            f"the link takes {link_seconds:.2f} s; ratio {seconds[1] / max(seconds[0], link_seconds):.2f}; "
             f"{sum(request.operation == 'LIST' for request in requests)} listings; "
             f"requests for a file: median {np.median(list(counts)):.0f}, most {max(counts)}; "
             f"{sum(request.byte_count for request in reads) / needed / layout.file_count:.3f}x the needed bytes",
@@ -190,11 +216,15 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
+    cores = sorted(os.sched_getaffinity(0))
     for case in arguments.cases:
         with (
             tempfile.TemporaryDirectory() as directory,
+            use_cores(cores[NODE_CORE_COUNT + 1 :: 2]),
             run_minio(Path(directory)) as port,
+            use_cores(cores[NODE_CORE_COUNT::2]),
             StoreProxy(port, LATENCY_SECONDS, BYTES_PER_SECOND) as proxy,
+            use_cores(cores[:NODE_CORE_COUNT]),
         ):
             if case in other_cases:
                 other_cases[case](Path(directory), proxy)
