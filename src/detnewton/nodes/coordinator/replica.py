@@ -16,7 +16,7 @@ from detnewton.config.coordinator import CoordinatorConfig
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.expected_workers import read_expected_workers
-from detnewton.nodes.coordinator.handover import resign_when_isolated, resign_when_starved
+from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.records import KEY_PREFIX, WORKERS_KEY
 from detnewton.nodes.coordinator.stored_state import read_control
@@ -62,8 +62,6 @@ class Replica:
             tasks.create_task(self._watch_workers())
             tasks.create_task(self.leader.run(log))
             tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_worker_count))
-            if self.consensus.peer_urls:
-                tasks.create_task(resign_when_starved(self.leader, self._fetch_best_peer_worker_count))
 
     async def _watch_state(self) -> None:
         async for _ in self.consensus.store.watch_prefix(KEY_PREFIX):

@@ -74,6 +74,8 @@ class Election:
         self._entry_time = time.monotonic()
         self._changes = ChangeNotifier()
         self._resignation_time = -math.inf
+        self._grace_seconds = 0.0
+        """It grows with each term that starvation ends, so that terms get long enough if every replica is starved."""
 
     @property
     def leader(self) -> LeaderRecord | None:
@@ -190,10 +192,16 @@ class Election:
     async def _hold_leadership(self, leadership: Leadership) -> None:
         async with run_in_background(self._wait_for_successor(leadership)):
             if self._detection:
+                renewer = LeaseRenewer(
+                    self._detection.open_store, leadership.fence, self._timeouts, self._grace_seconds
+                )
                 try:
-                    await LeaseRenewer(self._detection.open_store, leadership.fence, self._timeouts).renew_until_lost()
+                    await renewer.renew_until_lost()
                 except Exception:
                     logger.exception("replica %s cannot renew its lease", self._name)
+                finally:
+                    if renewer.starved_count > 1:
+                        self._grace_seconds = 2 * (self._grace_seconds + self._timeouts.leader_lease)
                 leadership.lost.set()
             await leadership.lost.wait()
         logger.warning("replica %s has lost the leadership of epoch %d", self._name, leadership.epoch)
