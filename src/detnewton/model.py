@@ -6,6 +6,7 @@ import codecs
 import math
 import os
 from collections import Counter
+from functools import cached_property
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -18,6 +19,8 @@ from detnewton.objective.encoding import Encoding
 if TYPE_CHECKING:
     import numpy as np
     from numpy.typing import ArrayLike
+
+    from detnewton.scoring import Scorer
 
 MODEL_FORMAT_VERSION = 1
 ENCODED_FORMAT_VERSION = 2
@@ -35,7 +38,7 @@ class _FormatHeader(msgspec.Struct):
             )
 
 
-class Model(msgspec.Struct, frozen=True, kw_only=True):
+class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """The click probability is `expit(coefficients @ x + intercept + offset)`."""
 
     version: int
@@ -68,6 +71,11 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
     """The window's other snapshots, newest first."""
     encoding: Encoding | None = None
     """How raw columns become `feature_names`. None if each feature is the numeric column of that name."""
+    fill_values: dict[str, float] = {}
+    """By numeric column that had no missing cell in training: its mean, which replaces one in scoring."""
+    weight_column: str | None = None
+    negative_sampling_rate: float = 1.0
+    """Of the training files. The intercept is already corrected for it, so only evaluation uses it."""
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
@@ -86,6 +94,16 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
             raise ValueError(f"feature_names repeats {Counter(self.feature_names).most_common(1)[0][0]!r}")
         if not (math.isfinite(self.intercept) and all(map(math.isfinite, self.coefficients))):
             raise ValueError("coefficients and intercept must be finite")
+        if not 0 < self.negative_sampling_rate <= 1:
+            raise ValueError(f"negative_sampling_rate must be above 0 and at most 1, got {self.negative_sampling_rate}")
+
+    @cached_property
+    def scorer(self) -> Scorer:
+        from detnewton.scoring import Scorer
+        from detnewton.terms import build_terms
+
+        coefficients = dict(zip(self.feature_names, self.coefficients, strict=True))
+        return Scorer(coefficients, build_terms(coefficients, self.encoding, self.fill_values), self.offset_column)
 
     @classmethod
     def decode_json(cls, content: bytes | str, source: str = "the JSON text") -> Model:
@@ -126,10 +144,12 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
 
     def change_encoding(self, encoding: Encoding) -> Model:
         """Return the nearest model with the features of `encoding`, for a warm start or a comparison."""
+        from detnewton.terms import match_coefficients
+
         return msgspec.structs.replace(
             self,
             feature_names=encoding.list_feature_names(),
-            coefficients=encoding.match_coefficients(dict(zip(self.feature_names, self.coefficients, strict=True))),
+            coefficients=match_coefficients(self.scorer.feature_terms, encoding),
             standard_errors=None,
             encoding=encoding,
             format_version=ENCODED_FORMAT_VERSION,
@@ -137,15 +157,7 @@ class Model(msgspec.Struct, frozen=True, kw_only=True):
 
     def compute_margins(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:
         """Return the log-odds (row_count,). The arguments are those of `predict_proba`."""
-        from detnewton.scoring import compute_products, convert_offsets, is_table
-
-        if offsets is None and self.offset_column is not None and not is_table(rows):
-            raise InputError(f"the model was trained with offset column {self.offset_column!r}: pass offsets")
-        terms = self.list_terms()
-        margins = compute_products(terms if offsets is None else terms[: len(self.feature_names)], rows, self.encoding)
-        margins += self.intercept
-        if offsets is not None:
-            margins += convert_offsets(offsets, len(margins))
+        margins: np.ndarray = self.scorer.compute_products(rows, offsets) + self.intercept
         return margins
 
     def predict_proba(self, rows: Any, offsets: ArrayLike | None = None) -> np.ndarray:

@@ -1,20 +1,63 @@
-"""Linear scores of arrays and of tables with named columns. Only vector columns need more than NumPy."""
+"""Linear scores of arrays and of tables with named columns. Only Arrow and vector columns need more than NumPy."""
 
+import math
 import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
+from detnewton.cell_text import choose_decimal, collect_evidence, fold_name, parse_number
 from detnewton.errors import InputError
-from detnewton.objective.encoder import compute_feature, encode_categories
-from detnewton.objective.encoding import Encoding, InputColumn
+from detnewton.terms import CategoryTerm, NumericTerm, Term, sum_terms
 
 # Values converted to float64 at a time, so that the copy stays in the CPU cache.
 _BLOCK_VALUE_COUNT = 2**17
+_BLOCK_ROW_COUNT = 2**15
+_MIN_FACTORIZED_ROW_COUNT = 1000
 _ELEMENT_NAME = re.compile(r"(.+)\[(0|[1-9][0-9]*)\]", re.DOTALL)
+_NUMBER_TYPES = {float, int, bool, np.float64, np.float32, np.int64, np.int32, np.bool_}
+
+
+class Scorer:
+    """A model without its intercept, prepared once for any number of calls."""
+
+    def __init__(self, coefficients: Mapping[str, float], feature_terms: list[Term], offset_column: str | None) -> None:
+        self.feature_terms = feature_terms
+        self.terms = feature_terms if offset_column is None else [*feature_terms, NumericTerm(offset_column, 1.0)]
+        self.numeric_terms = [term for term in self.terms if isinstance(term, NumericTerm)]
+        self.category_terms = [term for term in self.terms if isinstance(term, CategoryTerm)]
+        self._offset_column = offset_column
+        self._feature_names = list(coefficients)
+        self._coefficients = np.array(list(coefficients.values()), np.float64)
+
+    def compute_products(self, rows: Any, offsets: ArrayLike | None) -> np.ndarray:
+        """A table holds the input columns, which are matched by name. An array holds the features, by position."""
+        terms = self.terms if offsets is None else self.feature_terms
+        if type(rows) is dict and math.isfinite(product := _multiply_scalars(terms, rows)):
+            products = np.array([product])
+        elif (column_names := _get_column_names(rows)) is not None:
+            products = _multiply_table(terms, rows, column_names)
+        elif offsets is None and self._offset_column is not None:
+            raise InputError(f"the model was trained with offset column {self._offset_column!r}: pass offsets")
+        else:
+            products = self._multiply_matrix(_convert_to_numbers(rows, "rows"))
+        return products if offsets is None else products + _convert_offsets(offsets, len(products))
+
+    @np.errstate(invalid="ignore", over="ignore")
+    def _multiply_matrix(self, rows: np.ndarray) -> np.ndarray:
+        matrix, feature_count = np.atleast_2d(rows), len(self._coefficients)
+        if matrix.shape[1:] != (feature_count,):
+            raise InputError(f"rows must have shape (row_count, {feature_count}), got {rows.shape}")
+        products, block_size = np.empty(len(matrix)), max(1, _BLOCK_VALUE_COUNT // max(1, feature_count))
+        for start in range(0, len(matrix), block_size):
+            block = matrix[start : start + block_size].astype(np.float64, copy=False)
+            products[start : start + block_size] = block @ self._coefficients
+        _check_finite(products, zip(self._feature_names, matrix.T, strict=True))
+        return products
 
 
 def parse_element_name(name: str) -> tuple[str, int] | None:
@@ -42,84 +85,118 @@ def _get_column_names(rows: Any) -> list[Any] | None:
     return None
 
 
+def _multiply_scalars(terms: Sequence[Term], row: dict[str, Any]) -> float:
+    """Score one row without an array for each cell. Return NaN if `row` needs parsing, has columns or is invalid."""
+    product = 0.0
+    with suppress(KeyError, TypeError, OverflowError):
+        for term in terms:
+            cell = row[term.name]
+            if isinstance(term, CategoryTerm):
+                product += term.find_coefficient(cell)
+            elif cell is not None and type(cell) not in _NUMBER_TYPES:
+                return math.nan
+            else:
+                product += term.missing_margin if cell is None or cell != cell else term.coefficient * float(cell)
+        return product
+    return math.nan
+
+
+def _multiply_table(terms: Sequence[Term], rows: Any, column_names: list[Any]) -> np.ndarray:
+    names = [term.name for term in terms]
+    columns = list(map(_convert_column, terms, _select_columns(names, rows, column_names)))
+    row_count = len(next(iter(columns), rows))
+    for name, column in zip(names, columns, strict=True):
+        if column.shape != (row_count,):
+            raise InputError(f"column {name!r} must have shape ({row_count},), got {column.shape}")
+    products = np.empty(row_count)
+    for start in range(0, row_count, _BLOCK_ROW_COUNT):
+        stop = min(start + _BLOCK_ROW_COUNT, row_count)
+        blocks = (column[start:stop] for column in columns)
+        products[start:stop] = sum_terms(zip(terms, blocks, strict=True), stop - start)
+    optional_names = (term.name for term in terms if isinstance(term, NumericTerm) and term.allows_missing)
+    _check_finite(products, zip(names, columns, strict=True), optional_names)
+    return products
+
+
+def _select_columns(names: list[str], rows: Any, column_names: list[Any]) -> list[Any]:
+    """Names are matched as in a file. `NAME[i]`, if it is not a column, is an element of the vector column `NAME`."""
+    present = set(column_names)
+    stored_names, element_indexes = dict(zip(names, names, strict=True)), {}
+    if absent_names := [name for name in names if name not in present]:
+        unused_names: dict[str, list[str]] = {}
+        for name in present.difference(names):
+            unused_names.setdefault(fold_name(str(name)), []).append(name)
+
+        def resolve_name(name: str) -> str:
+            matches = unused_names.get(fold_name(name), [])
+            return matches[0] if len(matches) == 1 else name
+
+        for name in absent_names:
+            stored_names[name], element = resolve_name(name), parse_element_name(name)
+            if stored_names[name] in present:
+                del unused_names[fold_name(name)]
+            elif element and resolve_name(element[0]) in present:
+                stored_names[name], element_indexes[name] = resolve_name(element[0]), element[1]
+    _check_columns(list(stored_names.values()), column_names)
+    vectors = {name: _convert_to_elements(rows[name], name) for name in {stored_names[key] for key in element_indexes}}
+    columns = []
+    for name in names:
+        stored_name = stored_names[name]
+        try:
+            columns.append(
+                vectors[stored_name][element_indexes[name]] if name in element_indexes else rows[stored_name]
+            )
+        except IndexError:
+            raise InputError(f"the model needs {name!r}, but the vectors in {stored_name!r} are shorter") from None
+    return columns
+
+
+def _convert_column(term: Term, values: Any) -> np.ndarray:
+    if isinstance(term, NumericTerm):
+        return np.atleast_1d(_convert_to_numbers(values, f"column {term.name!r}"))
+    try:
+        cells, indices = _factorize_cells(values)
+        return term.encoder.encode_cells(cells)[indices]
+    except (TypeError, NotImplementedError) as error:
+        raise InputError(f"column {term.name!r} must hold categories: {error}") from error
+
+
+def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
+    """Return Python values and each row's index among them. NumPy would convert integers with nulls to floats."""
+    if hasattr(values, "dictionary_encode") and len(values) >= _MIN_FACTORIZED_ROW_COUNT:
+        from detnewton.arrow_arrays import factorize_column
+
+        return factorize_column(values)
+    if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT:
+        indices, distinct = values.factorize()
+        return [*distinct.tolist(), None], indices
+    method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
+    cells = getattr(values, method)() if method else values
+    return cells if isinstance(cells, list | tuple | range) else [cells], slice(None)
+
+
 def _convert_to_numbers(values: Any, description: str) -> np.ndarray:
-    """Return `values` as a boolean, integer or floating-point array, with NaN for a null."""
+    """Return `values` as a boolean, integer or floating-point array, with NaN for a missing cell."""
     try:
         array = np.ma.filled(values.astype(float), np.nan) if np.ma.isMaskedArray(values) else np.asarray(values)
-        if array.dtype.kind == "O":
-            # pandas has a null of its own, which NumPy cannot convert.
-            array = (np.where(values.isna(), np.nan, array) if hasattr(values, "isna") else array).astype(np.float64)
-    except (TypeError, ValueError) as error:
-        raise InputError(f"{description} must hold numbers and no nulls: {error}") from error
+        if array.dtype.kind in "OSTU":
+            cells, indices = _factorize_cells(values if array.ndim == 1 else array.ravel())
+            array = _parse_cells(cells)[indices].reshape(array.shape)
+    except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
+        raise InputError(f"{description} must hold numbers: {error}") from error
     if array.dtype.kind not in "biuf":
         raise InputError(f"{description} must hold numbers, got type {array.dtype}")
     return array
 
 
-def is_table(rows: Any) -> bool:
-    return _get_column_names(rows) is not None
-
-
-def compute_products(terms: Sequence[tuple[str, float]], rows: Any, encoding: Encoding | None = None) -> np.ndarray:
-    """Return each row's sum of coefficient times value. A table is matched by name, an array by position.
-
-    With `encoding`, the first terms are its features, and a table holds its input columns.
-    """
-    column_names = _get_column_names(rows)
-    if column_names is None:
-        return _multiply_matrix(terms, _convert_to_numbers(rows, "rows"))
-    features = encoding.list_features() if encoding else []
-    inputs = [*(encoding.columns if encoding else ()), *(InputColumn(name) for name, _ in terms[len(features) :])]
-    columns = _read_columns(inputs, rows, column_names)
-    row_count = len(next(iter(columns.values()), rows))
-    for name, column in columns.items():
-        if column.shape != (row_count,):
-            raise InputError(f"column {name!r} must have shape ({row_count},), got {column.shape}")
-    allows_missing = encoding is not None and encoding.allows_missing
-
-    def compute_terms() -> Iterator[tuple[str, np.ndarray]]:
-        for feature in features:
-            yield feature.column.name, compute_feature(feature, columns[feature.column.name], allows_missing)
-        yield from ((name, columns[name]) for name, _ in terms[len(features) :])
-
-    pairs = zip(compute_terms(), terms, strict=True)
-    products = sum_scaled_columns(((values, coefficient) for (_, values), (_, coefficient) in pairs), row_count)
-    _check_finite(products, compute_terms())
-    return products
-
-
-def _read_columns(inputs: list[InputColumn], rows: Any, column_names: list[Any]) -> dict[str, np.ndarray]:
-    """A name `NAME[i]` that is not a column is an element of the vector column `NAME`."""
-    names, present = [column.name for column in inputs], set(column_names)
-    parsed = {name: parse_element_name(name) for name in names if name not in present}
-    elements = {name: element for name, element in parsed.items() if element and element[0] in present}
-    _check_columns([elements[name][0] if name in elements else name for name in names], column_names)
-    vectors = {name: _convert_to_elements(rows[name], name) for name in {name for name, _ in elements.values()}}
-    columns = {}
-    for name, column in zip(names, inputs, strict=True):
-        if name in elements:
-            vector_name, index = elements[name]
-            try:
-                values = vectors[vector_name][index]
-            except IndexError:
-                raise InputError(f"the model needs {name!r}, but the vectors in {vector_name!r} are shorter") from None
-        else:
-            values = rows[name]
-        if column.categories is None:
-            columns[name] = np.atleast_1d(_convert_to_numbers(values, f"column {name!r}"))
-        else:
-            columns[name] = _encode_cells(column, values)
-    return columns
-
-
-def _encode_cells(column: InputColumn, values: Any) -> np.ndarray:
-    # NumPy would convert integers with nulls to floats, and would drop a mask.
-    method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
-    cells = getattr(values, method)() if method else values
-    try:
-        return encode_categories(column, cells if isinstance(cells, list | tuple | range) else [cells])
-    except TypeError as error:
-        raise InputError(f"column {column.name!r} must hold categories: {error}") from error
+def _parse_cells(cells: Sequence[Any]) -> np.ndarray:
+    texts = {
+        cell: cell.decode() if isinstance(cell, bytes) else cell for cell in cells if isinstance(cell, str | bytes)
+    }
+    decimal = choose_decimal(collect_evidence(texts.values())) if texts else None
+    numbers = {cell: parse_number(text, decimal) for cell, text in texts.items()}
+    # pandas has a null of its own, which NumPy cannot convert.
+    return np.array([None if type(cell).__name__ == "NAType" else numbers.get(cell, cell) for cell in cells], float)
 
 
 def _convert_to_elements(values: Any, name: str) -> Any:
@@ -133,30 +210,7 @@ def _convert_to_elements(values: Any, name: str) -> Any:
         raise InputError(f"column {name!r} must hold numeric vectors of one length{row}: {error}") from error
 
 
-@np.errstate(invalid="ignore", over="ignore")
-def sum_scaled_columns(columns: Iterable[tuple[np.ndarray, float]], row_count: int) -> np.ndarray:
-    """Return the float64 sum of values times coefficient, reading one column at a time."""
-    total, product = np.zeros(row_count), np.empty(row_count)
-    for values, coefficient in columns:
-        total += np.multiply(values, coefficient, out=product, dtype=np.float64)
-    return total
-
-
-@np.errstate(invalid="ignore", over="ignore")
-def _multiply_matrix(terms: Sequence[tuple[str, float]], rows: np.ndarray) -> np.ndarray:
-    matrix = np.atleast_2d(rows)
-    if matrix.shape[1:] != (len(terms),):
-        raise InputError(f"rows must have shape (row_count, {len(terms)}), got {rows.shape}")
-    coefficients, products = np.array([coefficient for _, coefficient in terms], np.float64), np.empty(len(matrix))
-    block_size = max(1, _BLOCK_VALUE_COUNT // max(1, len(terms)))
-    for start in range(0, len(matrix), block_size):
-        block = matrix[start : start + block_size].astype(np.float64, copy=False)
-        products[start : start + block_size] = block @ coefficients
-    _check_finite(products, zip((name for name, _ in terms), matrix.T, strict=True))
-    return products
-
-
-def convert_offsets(offsets: ArrayLike, row_count: int) -> np.ndarray:
+def _convert_offsets(offsets: ArrayLike, row_count: int) -> np.ndarray:
     values = _convert_to_numbers(offsets, "offsets")
     if values.shape not in ((), (row_count,)):
         raise InputError(f"offsets must be one number or have shape ({row_count},), got {values.shape}")
@@ -165,14 +219,16 @@ def convert_offsets(offsets: ArrayLike, row_count: int) -> np.ndarray:
     return values
 
 
-def _check_finite(products: np.ndarray, columns: Iterable[tuple[str, np.ndarray]]) -> None:
+def _check_finite(
+    products: np.ndarray, columns: Iterable[tuple[str, np.ndarray]], optional_names: Iterable[str] = ()
+) -> None:
     """A non-finite value makes its row's product non-finite, so only that row has to be searched."""
     is_finite = np.isfinite(products)
     if is_finite.all():
         return
-    row_index = int(is_finite.argmin())
+    row_index, optional = int(is_finite.argmin()), set(optional_names)
     for name, column in columns:
-        if not np.isfinite(column[row_index]):
+        if np.isinf(column[row_index]) or (np.isnan(column[row_index]) and name not in optional):
             cause = "NaN or null" if np.isnan(column[row_index]) else "infinite"
             raise InputError(f"column {name!r} is {cause} at row index {row_index}")
     raise InputError(f"the margin overflows at row index {row_index}")

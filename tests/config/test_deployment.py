@@ -6,6 +6,8 @@ import msgspec
 import pytest
 
 from detnewton.config.deployment import DeploymentConfig, load_config, write_config
+from detnewton.data.loading import read_feature_names
+from detnewton.data.snapshots import find_files
 from detnewton.errors import InputError
 
 REFERENCE = (Path(__file__).parents[2] / "docs" / "reference.md").read_text()
@@ -85,3 +87,37 @@ def test_missing_file_and_unknown_name_are_input_errors(tmp_path):
         load_config(tmp_path / "absent.toml")
     with pytest.raises(InputError, match=r"no coordinator is named 'two'; the configuration has \['one'\]"):
         load_text(tmp_path, MINIMAL).get_coordinator("two")
+
+
+TWO_LABELS = """
+[training]
+negative_sampling_rate = 0.1
+offset = "prior"
+[models.conversion.training]
+label = "converted"
+[models.small.training]
+l2 = 1
+"""
+
+
+@pytest.mark.parametrize(
+    ("model", "request_fields", "expected"),
+    [
+        ("default", {}, (["x", "z"], 0.1, "prior")),
+        ("small", {"exclude": ["z"]}, (["x"], 0.1, "prior")),
+        ("conversion", {"features": ["*"]}, (["x", "z"], 1, None)),
+        ("conversion", {"features": ["x", "label"], "negative_sampling_rate": 0.5}, (["x", "label"], 0.5, None)),
+        ("unconfigured", {"label": "z"}, (["x"], 1, None)),
+    ],
+)
+def test_model_takes_nothing_of_another_label(tmp_path, model, request_fields, expected):
+    settings = load_text(tmp_path, MINIMAL + TWO_LABELS).get_training(model, request_fields)
+    (tmp_path / "rows.csv").write_text("x,z,prior,label,converted\n1,1,0,1,0\n")
+    names, _ = read_feature_names(*find_files(str(tmp_path / "rows.csv")), settings.get_data_settings())
+    assert (names, settings.negative_sampling_rate, settings.offset) == expected
+
+
+def test_settings_that_exclude_other_labels_are_unchanged(tmp_path):
+    config = load_text(tmp_path, MINIMAL + TWO_LABELS.replace("[training]", '[training]\nexclude = ["conv*"]'))
+    assert config.get_training("default") == config.training
+    assert not {"delimiter", "decimal", "encoding", "reserved_columns"} & set(msgspec.to_builtins(config.training))

@@ -71,7 +71,7 @@ def test_settings_that_do_not_fit_the_file_are_refused(tmp_path, settings, expec
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
-        (b"x,label\n1,0\n2,1\nn/a,0\n4,1\n", "column 'x', row 3: expected a number such as -1234.5, got 'n/a'"),
+        (b"x,label\n1,0\n2,1\nn/a,0\n4,1\n", "column 'x', row 3: expected a number, got 'n/a' (line 4)"),
         (b"x;label\n1,5;0\n0.5;1\n", "column 'x', row 1: expected a number such as -1234.5, got '1,5'"),
         (b"x,label\n1,0\n,1\n", "column 'x', row 2: the cell is empty"),
         (b"x,label\n1,0\nnan,1\n", "column 'x', row 2: a value must be finite"),

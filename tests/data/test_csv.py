@@ -3,17 +3,20 @@
 import csv
 import gzip
 import io
+import re
 
 import pytest
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
+from detnewton.arrow_arrays import factorize_column
 from detnewton.data import cells, csv_rows
 from detnewton.data.columns import check_columns
-from detnewton.data.encoded_columns import factorize_column
 from detnewton.data.snapshots import find_files
+from detnewton.data.splitting import split_file
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
+from detnewton.formats.settings import CsvDialect
 
 CLEAN = "x,note,label\n0.5,first,1\n-1.265,second,0\n3,third,1\n4.25,fourth,0\n"
 CLEAN_ROWS = [(0.5, 1), (-1.265, 0), (3, 1), (4.25, 0)]
@@ -25,8 +28,8 @@ def write_file(directory, content, name="rows.csv"):
     return find_files(str(directory / name))[0]
 
 
-def read_rows(file, names=("x", "label")):
-    table = open_table(file)
+def read_rows(file, names=("x", "label"), **dialect):
+    table = open_table(file, CsvDialect(**dialect))
     check_columns(table, list(names))
     spans = table.read_spans(list(names))
     return [row for span in spans for row in zip(*cells.read_values(span, list(names)), strict=True)]
@@ -42,6 +45,9 @@ VARIANTS = {
     "line break in a value": CLEAN.replace("second", '"two, or\n\nthree lines"'),
     "line break and backslash escape": CLEAN.replace("second", '"a \\"b\nc"'),
     "space before a quote": CLEAN.replace("second", ' "a, b"'),
+    "lists in cells": re.sub("first|second|third|fourth", "a|b|c|d;e;f;g", CLEAN),
+    "semicolons and decimal points": CLEAN.replace(",", ";"),
+    "title that looks like a header": "Clicks, March\n" + CLEAN.replace(",", ";").replace(".", ","),
     "cp1252": CLEAN.replace("second", "café").replace("note", "né").encode("cp1252"),
     "utf-16": CLEAN.encode("utf-16"),
     "carriage returns": CLEAN.replace("\n", "\r"),
@@ -103,6 +109,54 @@ def test_codec_is_found_from_the_suffix(tmp_path, name):
 def test_ambiguous_file_is_refused_with_its_cause(tmp_path, content, expected):
     with pytest.raises(InputError, match=expected):
         read_rows(write_file(tmp_path, content))
+
+
+@pytest.mark.parametrize("other_cell", ["a", "3,17", "0.5"])
+@pytest.mark.parametrize(
+    ("texts", "dialect", "expected"),
+    [
+        (["1,520", "0,5"], {}, [1.52, 0.5]),
+        (["1,520", "1,234.5"], {}, [1520, 1234.5]),
+        (["1.520", "1.234.567"], {}, [1520, 1234567]),
+        (["1.520", "2"], {}, [1.52, 2]),
+        (["1,520", "999"], {"decimal": "."}, [1520, 999]),
+        (["1,520", "999"], {"decimal": ","}, [1.52, 999]),
+        (["1.520", "999"], {"decimal": ","}, [1520, 999]),
+        (["999", "1,520"], {}, r"'1,520'.*--decimal.*line 4"),
+        (["999", "1.520"], {}, r"'1.520'.*--decimal.*line 4"),
+        (["0.5", "1,520"], {}, r"'1,520'.*--decimal.*line 4"),
+        (["1", "0.5"], {"decimal": ","}, r"'0.5'.*--decimal.*line 4"),
+    ],
+)
+def test_separators_depend_on_their_own_column(tmp_path, texts, dialect, expected, other_cell):
+    file = write_file(tmp_path, "x\tnote\n" + "".join(f"{text}\t{other_cell}\n\n" for text in texts))
+    split_file(file, tmp_path / "parts", 2, CsvDialect(**dialect))
+    for files in [file], find_files(str(tmp_path / "parts")):
+        values = (value for item in files for (value,) in read_rows(item, ["x"], **dialect))
+        if isinstance(expected, str):
+            with pytest.raises(InputError, match=expected):
+                list(values)
+        else:
+            assert list(values) == expected
+
+
+def test_ambiguous_delimiter_must_be_stated(tmp_path):
+    file = write_file(tmp_path, "price, net;label\n0,5;1\n")
+    with pytest.raises(InputError, match=r"line 1.*--delimiter: 'price, net;label'"):
+        read_rows(file, ["label"])
+    assert read_rows(file, ["price, net", "label"], delimiter=";") == [(0.5, 1)]
+
+
+@pytest.mark.parametrize("delimiter", " ^]-:\x01")
+def test_stated_delimiter_is_used(tmp_path, delimiter):
+    content = CLEAN.replace("second", '"a,b"').replace(",", delimiter) + "\n"
+    assert read_rows(write_file(tmp_path, content), delimiter=delimiter) == CLEAN_ROWS
+
+
+@pytest.mark.parametrize("dialect", [{"delimiter": ";;"}, {"delimiter": '"'}, {"encoding": "hex"}, {"encoding": "x"}])
+def test_invalid_dialect_is_refused(dialect):
+    with pytest.raises(ValueError, match=f"{next(iter(dialect))} must"):
+        CsvDialect(**dialect)
 
 
 def test_name_is_matched_in_any_unicode_form(tmp_path):

@@ -54,7 +54,7 @@ WRITERS = {
     "plain.csv": write_csv,
     "compressed.csv.gz": write_csv,
     "compressed.csv.zst": write_csv,
-    "semicolons.csv": lambda table, path: write_csv(table, path, ";"),
+    "pipes.csv": lambda table, path: write_csv(table, path, "|"),
     "tabs.tsv": lambda table, path: write_csv(table, path, "\t"),
 }
 

@@ -5,19 +5,17 @@ import math
 
 import msgspec
 import numpy as np
-import onnxruntime
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-import skops.io
 from scipy.special import expit
 
 from detnewton import Model
 from detnewton.errors import InputError
-from detnewton.export.formats import ExportFormat, export_model
 from detnewton.export.predictions import score_file
 from detnewton.objective.encoding import Encoding, InputColumn
+from tests.support.exports import load_onnx, load_skops
 from tests.support.models import build_encoded_model, build_model
 
 COLUMNS = (
@@ -28,7 +26,9 @@ COLUMNS = (
     InputColumn("is_new", ("false", "true")),
     InputColumn("id", ()),
 )
-MODEL = build_encoded_model(Encoding(columns=COLUMNS, allows_missing=True), offset_column="exposure")
+MODEL = build_encoded_model(
+    Encoding(columns=COLUMNS, allows_missing=True), offset_column="exposure", fill_values={"a=b": 1.5}
+)
 TABLE = pa.table(
     {
         "id": ["a", "b", None, "d"],
@@ -47,7 +47,7 @@ FEATURES = {
     'site="other"': [0, 1, 0, 0],
     "site=other": [0, 0, 0, 1],
     "site=missing": [0, 0, 1, 0],
-    '"a=b"': [2, 0, 1, 0],
+    '"a=b"': [2, 1.5, 1, 0],
     'slot="1"': [0, 1, 0, 0],
     'slot="7"': [1, 0, 0, 0],
     "slot=other": [0, 0, 1, 1],
@@ -58,24 +58,6 @@ FEATURES = {
 }
 EXPECTED = expit(MODEL.coefficients @ np.array(list(FEATURES.values())) + MODEL.intercept + [0.1, 0.2, 0.3, 0.4])
 FRAME = TABLE.to_pandas()
-
-
-def score_with_onnx(model, frame, directory):
-    export_model(model, ExportFormat.ONNX, directory / "model.onnx")
-    session = onnxruntime.InferenceSession(directory / "model.onnx", providers=["CPUExecutionProvider"])
-    metadata = session.get_modelmeta().custom_metadata_map
-    inputs = {
-        "features": frame[json.loads(metadata["input_columns"])].to_numpy(float),
-        "categories": frame[json.loads(metadata.get("categorical_columns", "[]"))]
-        .astype("string")
-        .to_numpy(object, na_value=""),
-    }
-    return session.run(["probability"], {item.name: inputs[item.name] for item in session.get_inputs()})[0]
-
-
-def score_with_skops(model, frame, directory):
-    export_model(model, ExportFormat.SKOPS, directory / "model.skops")
-    return skops.io.load(directory / "model.skops").predict_proba(frame)[:, 1]
 
 
 @pytest.mark.parametrize(
@@ -102,18 +84,19 @@ def test_predict_scores_raw_rows_and_keeps_raw_cells(tmp_path, name):
     assert scores["margin"][1].as_py() in (None, "")
 
 
-@pytest.mark.parametrize("score", [score_with_onnx, score_with_skops])
-def test_export_scores_raw_rows(tmp_path, score):
-    np.testing.assert_allclose(score(MODEL, FRAME, tmp_path), EXPECTED, rtol=1e-12)
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_scores_raw_rows(tmp_path, load_export):
+    predict_frame = load_export(MODEL, tmp_path)
+    np.testing.assert_allclose(predict_frame(FRAME), EXPECTED, rtol=1e-12)
     complete = pd.DataFrame(TABLE.to_pylist()[::3])
-    np.testing.assert_allclose(score(MODEL, complete, tmp_path), EXPECTED[::3], rtol=1e-12)
+    np.testing.assert_allclose(predict_frame(complete), EXPECTED[::3], rtol=1e-12)
 
 
-@pytest.mark.parametrize("score", [score_with_onnx, score_with_skops])
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
 @pytest.mark.parametrize("columns", [COLUMNS[:1], COLUMNS[3:4]], ids=["numeric", "categorical"])
-def test_export_with_one_kind_of_column(tmp_path, score, columns):
+def test_export_with_one_kind_of_column(tmp_path, load_export, columns):
     model = build_encoded_model(Encoding(columns=columns, allows_missing=True))
-    np.testing.assert_allclose(score(model, FRAME, tmp_path), model.predict_proba(FRAME), rtol=1e-12)
+    np.testing.assert_allclose(load_export(model, tmp_path)(FRAME), model.predict_proba(FRAME), rtol=1e-12)
 
 
 @pytest.mark.parametrize(

@@ -106,8 +106,24 @@ def _split_list(text: str) -> list[str]:
     return text.split(",")
 
 
+def add_dialect_options(parser: argparse.ArgumentParser) -> None:
+    """Add an option for each field of `CsvDialect`. An omitted option is None."""
+    group = parser.add_argument_group("CSV files")
+    group.add_argument(
+        "--delimiter",
+        type=lambda text: text.replace("\\t", "\t"),
+        metavar="CHARACTER",
+        help=r"between fields; '\t' is a tab (default: detected)",
+    )
+    group.add_argument(
+        "--decimal", choices=[".", ","], metavar="CHARACTER", help="'.' or ',' (default: detected for each column)"
+    )
+    group.add_argument("--encoding", metavar="NAME", help="such as cp1252 (default: UTF-8, or by the byte order mark)")
+
+
 def add_data_options(parser: argparse.ArgumentParser) -> None:
-    """Add an option for each field of `DataSettings`. An omitted option is None."""
+    """Add the options of `DataSettings`. An omitted option is None."""
+    add_dialect_options(parser)
     group = parser.add_argument_group("columns and rows")
     group.add_argument("--label", metavar="COLUMN", help="0/1, -1/+1 or boolean labels (default: label)")
     group.add_argument("--weight", metavar="COLUMN", help="sample weights")
@@ -115,6 +131,7 @@ def add_data_options(parser: argparse.ArgumentParser) -> None:
     for option, text in (
         ("--features", "comma-separated names or glob patterns (default: all other columns)"),
         ("--exclude", "comma-separated names or glob patterns that are not features"),
+        ("--reserved-columns", "comma-separated names of other models' labels, which need not exist"),
         ("--categorical", "comma-separated names or glob patterns of columns to one-hot encode"),
     ):
         group.add_argument(option, type=_split_list, action="extend", metavar="PATTERNS", help=text)

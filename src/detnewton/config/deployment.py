@@ -1,6 +1,8 @@
 """The one TOML file that describes a deployment. Every node reads the same file."""
 
 import tomllib
+from collections.abc import Mapping
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
@@ -65,10 +67,17 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             except (ValueError, msgspec.ValidationError) as error:
                 raise ValueError(f"models.{name}: {error}") from error
 
-    def get_training(self, model_name: str) -> TrainingSettings:
-        if model_name not in self.models:
-            return self.training
-        return msgspec.convert(msgspec.to_builtins(self.training) | self.models[model_name].training, TrainingSettings)
+    def get_training(self, model_name: str, request: Mapping[str, Any] | None = None) -> TrainingSettings:
+        """Return `[training]`, changed by the model's own table and then by the settings among `request`."""
+        tables = {name: model.training for name, model in self.models.items()}
+        requested = {key: value for key, value in (request or {}).items() if key in TrainingSettings.__struct_fields__}
+        inherited, changes = msgspec.to_builtins(self.training), tables.get(model_name, {}) | requested
+        reserved = {self.training.label, *(str(table["label"]) for table in tables.values() if "label" in table)}
+        if model_name != DEFAULT_MODEL and changes.get("label", self.training.label) != self.training.label:
+            # Both correct the log-odds of the default model's label.
+            del inherited["negative_sampling_rate"]
+            reserved.update(filter(None, [inherited.pop("offset")]))
+        return _reserve_columns(msgspec.convert(inherited | changes, TrainingSettings), reserved)
 
     def get_schedule(self, model_name: str) -> ScheduleSettings:
         return self.schedule if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).schedule
@@ -94,6 +103,18 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     def get_consensus_config(self) -> ConsensusConfig:
         replicas = [ReplicaConfig(c.name, c.url, c.etcd_peer_url, c.etcd_listen_url) for c in self.coordinators]
         return ConsensusConfig(tuple(replicas), self.consensus)
+
+
+def _reserve_columns(settings: TrainingSettings, names: set[str]) -> TrainingSettings:
+    """Only names that `settings` would select are added, so that other settings keep their retrain ids."""
+    selected = {
+        name
+        for name in names - {settings.label, settings.weight, settings.offset, *settings.features}
+        if any(fnmatchcase(name, pattern) for pattern in settings.features or ["*"])
+        and not any(fnmatchcase(name, pattern) for pattern in settings.exclude)
+    }
+    reserved = selected.union(settings.reserved_columns or ())
+    return replace(settings, reserved_columns=tuple(sorted(reserved)) or msgspec.UNSET)
 
 
 def _require_distinct(description: str, values: list[str]) -> None:

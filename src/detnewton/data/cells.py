@@ -1,24 +1,34 @@
 """Conversion of Arrow columns to validated NumPy arrays. Rows in messages count from 1, without the header."""
 
-import re
 from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from detnewton.data.csv_header import GROUPED_INTEGER
-from detnewton.data.csv_rows import MISSING_VALUES
-from detnewton.data.tables import RowSpan
+from detnewton.arrow_arrays import convert_to_numpy, factorize_column
+from detnewton.cell_text import (
+    PLAIN_NUMBER_PATTERNS,
+    AmbiguousNumberError,
+    choose_decimal,
+    collect_evidence,
+    parse_number,
+)
+from detnewton.data.csv_header import ENCODING_ADVICE
+from detnewton.data.table_file import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
+
+TEXT_TYPES = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
 _MIN_RELATIVE_RANGE = 1e-10
 """At this range, rounding to float64 changes a cell by about a millionth of the range."""
-_BOOLEAN_PATTERNS = {"1": "(?i)^(true|t|yes)$", "0": "(?i)^(false|f|no)$"}
-_MISSING_PATTERN = rf"(?i)^[\s\pZ]*({'|'.join(map(re.escape, sorted(MISSING_VALUES)))})[\s\pZ]*$"
+_PROBE_CELL_COUNT = 256
+"""Cast before the whole column is, because Arrow builds an error message for every cell that is not a number."""
 
 
 def read_values(span: RowSpan, names: list[str], *, allows_missing: bool = False) -> Iterator[np.ndarray]:
@@ -31,21 +41,18 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
 
     A null, or text that stands for one, is NaN if `allows_missing` is set, and is refused otherwise.
     """
-    if allows_missing and pa.types.is_string(column.type) and _parse_numbers(column) is None:
-        column = pc.replace_substring_regex(column, _MISSING_PATTERN, "nan", max_replacements=1)
     if column.type.id not in _NUMPY_TYPES:
-        column = _cast_to_float(column, name, span)
+        if pa.types.is_dictionary(column.type):
+            column = column.cast(column.type.value_type)
+        if column.type in TEXT_TYPES:
+            return _parse_text(column.cast(pa.string(), safe=False), name, span, allows_missing)
+        column = _cast_to_float(column)
     if column.null_count:
         if not allows_missing:
             raise _describe_cell(name, span, column.to_pylist().index(None), "the cell is null")
         column = column.cast(pa.float32() if column.type == pa.float32() else pa.float64(), safe=False)
-        column = column.fill_null(np.nan)
     dtype = _NUMPY_TYPES[column.type.id]
-    chunks = [
-        np.frombuffer(chunk.buffers()[1], dtype, len(chunk), chunk.offset * dtype.itemsize)
-        for chunk in column.chunks
-        if len(chunk)
-    ]
+    chunks = [convert_to_numpy(chunk, dtype, np.nan) for chunk in column.chunks if len(chunk)]
     values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
     return values if dtype.char in "fd" else convert_to_float(values, name)
 
@@ -93,58 +100,73 @@ def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowS
         raise _describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
 
 
+def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[list[Any], np.ndarray]:
+    """Return `factorize_column`, after checking that the text of a CSV file was decoded with its own encoding."""
+    values, indices = factorize_column(column)
+    for index, value in enumerate(values if span.text_source else ()):
+        try:
+            values[index] = value and value.decode()
+        except UnicodeDecodeError:
+            cause = f"{value[:80]!r} is not UTF-8: {ENCODING_ADVICE}"
+            raise _describe_cell(name, span, int((indices == index).argmax()), cause) from None
+    return values, indices
+
+
 def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:
-    return InputError(f"column {name!r}, row {span.first_row + index + 1}: {cause}")
+    row = span.first_row + index
+    line = f" (line {span.text_source.get_line(row)})" if span.text_source else ""
+    return InputError(f"column {name!r}, row {row + 1}: {cause}{line}")
 
 
-def _cast_to_float(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
-    if pa.types.is_string(column.type):
-        return _parse_text(column, name, span)
-    if pa.types.is_dictionary(column.type):
-        column = column.cast(column.type.value_type)
+def _cast_to_float(column: pa.ChunkedArray) -> pa.ChunkedArray:
     if pa.types.is_decimal(column.type):
         # Arrow's direct conversion is not correctly rounded, so a label of 1 with scale 11 would not equal 1.
         column = column.cast(pa.string())
     return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
 
 
-def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
-    text = _replace_decimal_commas(column, name, span) if span.has_decimal_comma else column
-    if (parsed := _parse_numbers(text)) is not None:
-        return parsed
-    text = pc.replace_substring_regex(text, r"^[\s\pZ]+|[\s\pZ]+$", "")
-    for replacement, pattern in _BOOLEAN_PATTERNS.items():
-        text = pc.replace_substring_regex(text, pattern, replacement)
-    if (parsed := _parse_numbers(text)) is not None:
-        return parsed
-    # Arrow's error has no row index, so it is found by bisection.
-    start, stop = 0, len(text)
-    while stop - start > 1:
-        middle = (start + stop) // 2
-        start, stop = (start, middle) if _parse_numbers(text[start:middle]) is None else (middle, stop)
-    raise _describe_text(column, name, span, start)
+def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missing: bool) -> np.ndarray:
+    """Return `parse_number` of every cell. Arrow converts the plain numbers, and Python each distinct other cell."""
+    source = span.text_source
+    evidence = source.get_evidence(name) if source else frozenset()
+
+    def find_decimal() -> str | None:
+        return (source.decimal or choose_decimal(evidence, source.delimiter)) if source else choose_decimal(evidence)
+
+    decimal = find_decimal()
+    if decimal == "." and not column.null_count:
+        with suppress(pa.ArrowInvalid):
+            column[:_PROBE_CELL_COUNT].cast(pa.float64())
+            return _cast_plain_numbers(column, decimal)
+    column = pc.ascii_trim_whitespace(column)
+    # If the other cells contradict the expected separator, the plain ones count as evidence too.
+    for expected_decimal in decimal, None:
+        pattern = PLAIN_NUMBER_PATTERNS[expected_decimal] if expected_decimal else r"[+-]?\d+"
+        mask = pc.and_kleene(column.is_valid(), pc.match_substring_regex(column, f"^{pattern}$"))
+        distinct, indices = factorize_column(column.filter(pc.invert(mask)))
+        texts = [(value or b"").decode(errors="replace") for value in distinct]
+        evidence |= collect_evidence(texts)
+        if (decimal := find_decimal()) == expected_decimal or expected_decimal is None:
+            break
+    is_plain = convert_to_numpy(mask.cast(pa.uint8()).combine_chunks(), np.dtype(bool), False)
+    numbers = np.empty(len(texts))
+    for index, text in enumerate(texts):
+        try:
+            numbers[index] = parse_number(text, decimal)
+        except ValueError as error:
+            is_dialect = source and (source.decimal or isinstance(error, AmbiguousNumberError))
+            remedy = "state --decimal . or --decimal ," if is_dialect else "correct it or exclude the column"
+            row = np.flatnonzero(~is_plain)[(indices == index).argmax()]
+            raise _describe_cell(name, span, int(row), f"{error}; {remedy}") from None
+    values = np.empty(len(column))
+    values[is_plain], values[~is_plain] = _cast_plain_numbers(column.filter(mask), decimal), numbers[indices]
+    if not allows_missing and (is_missing := np.isnan(values)).any():
+        text = column[row_index := int(is_missing.argmax())].as_py()
+        raise _describe_cell(name, span, row_index, f"expected a number, got {text!r}" if text else "the cell is empty")
+    return values
 
 
-def _replace_decimal_commas(column: pa.ChunkedArray, name: str, span: RowSpan) -> pa.ChunkedArray:
-    """In a file with decimal commas, 1.234 may be an integer, unless its column has a value such as 0.5."""
-    is_grouped = pc.match_substring_regex(column, GROUPED_INTEGER.pattern)
-    has_point = pc.match_substring(column, ".")
-    if pc.any(has_point).as_py() and pc.all(is_grouped.filter(has_point)).as_py():
-        raise _describe_text(column, name, span, has_point.to_pylist().index(True))
-    return pc.replace_substring(column, ",", ".")
-
-
-def _describe_text(column: pa.ChunkedArray, name: str, span: RowSpan, index: int) -> InputError:
-    value = column[index].as_buffer().to_pybytes().decode(errors="replace").strip()
-    example = "-1234,5" if span.has_decimal_comma else "-1234.5"
-    cause = f"expected a number such as {example}, got {value[:80]!r}" if value else "the cell is empty"
-    if GROUPED_INTEGER.match(value):
-        cause += ", whose separator may be a decimal or a thousands separator"
-    return _describe_cell(name, span, index, f"{cause}; correct it or exclude the column")
-
-
-def _parse_numbers(text: pa.ChunkedArray) -> pa.ChunkedArray | None:
-    try:
-        return text.cast(pa.float64())
-    except pa.ArrowInvalid:
-        return None
+def _cast_plain_numbers(column: pa.ChunkedArray, decimal: str | None) -> np.ndarray:
+    text = pc.replace_substring(column, ",", ".") if decimal == "," else column
+    chunks = filter(len, text.cast(pa.float64()).chunks)
+    return np.concatenate([np.empty(0), *(convert_to_numpy(chunk, np.dtype(float), np.nan) for chunk in chunks)])

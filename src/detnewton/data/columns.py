@@ -9,7 +9,9 @@ from fnmatch import fnmatchcase
 
 import pyarrow as pa
 
-from detnewton.data.csv_header import NUMBER
+from detnewton.cell_text import NUMBER, fold_name
+from detnewton.data.cells import TEXT_TYPES
+from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.tables import TableFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
@@ -21,7 +23,6 @@ _ROW_INDEX_NAME = re.compile(r"|__index_level_\d+__")
 _UNNAMED_COLUMN = re.compile(r"Unnamed: \d+(\.\d+)*")
 """The name that pandas gives such an index when it reads the CSV file, and keeps when it writes the frame again."""
 _LISTED_NAME_COUNT = 8
-_TEXT_TYPES = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
 
 
 def get_role_columns(settings: DataSettings) -> list[str]:
@@ -48,7 +49,8 @@ def select_categorical(selected_names: list[str], settings: DataSettings) -> lis
 def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]:
     roles = get_role_columns(settings)
     check_columns(table, roles)
-    skipped = {*map(table.resolve_name, roles), *(_list_index_columns(table) - set(settings.features))}
+    reserved = {*_list_index_columns(table), *map(table.resolve_name, settings.reserved_columns or ())}
+    skipped = {*map(table.resolve_name, roles), *(reserved - set(settings.features))}
     names = [name for name in table.schema.names if name not in skipped and not _ROW_INDEX_NAME.fullmatch(name)]
     if settings.features:
         selected = _match_patterns(names, settings.features, "features")
@@ -62,8 +64,13 @@ def list_selected_columns(table: TableFile, settings: DataSettings) -> list[str]
     return names
 
 
-def check_columns(table: TableFile, numeric_names: list[str], categorical_names: Sequence[str] = ()) -> None:
-    """Raise `InputError` unless each of the columns occurs exactly once and has a type that suits its use."""
+def check_columns(
+    table: TableFile, numeric_names: list[str], categorical_names: Sequence[str] = (), *, parses_text: bool = False
+) -> None:
+    """Raise `InputError` unless each of the columns occurs exactly once and has a type that suits its use.
+
+    With `parses_text`, a model has established that the columns are numeric, so they may have a text type.
+    """
     all_names = table.schema.names
     counts, types = Counter(all_names), dict(zip(all_names, table.schema.types, strict=True))
     requested_names: dict[str, str] = {}
@@ -76,7 +83,7 @@ def check_columns(table: TableFile, numeric_names: list[str], categorical_names:
         if (other_name := requested_names.setdefault(name, requested_name)) != requested_name:
             raise InputError(f"columns {other_name!r} and {requested_name!r} are needed, but there is only {name!r}")
         if table.is_text and "\N{REPLACEMENT CHARACTER}" in name:
-            raise InputError(f"the name of column {name!r} is not UTF-8: save the file as UTF-8, or exclude the column")
+            raise InputError(f"the name of column {name!r} is not UTF-8: {ENCODING_ADVICE}")
         if counts[name] > 1:
             raise InputError(f"column {name!r} occurs {counts[name]} times")
         if is_vector(types[name]):
@@ -87,7 +94,7 @@ def check_columns(table: TableFile, numeric_names: list[str], categorical_names:
         if index >= len(numeric_names):
             if not is_categorical_type(types[name]):
                 raise InputError(f"column {name!r} has type {types[name]}, expected text, numbers or booleans")
-        elif not table.is_text and not is_numeric_type(types[name]):
+        elif not (is_categorical_type if table.is_text or parses_text else is_numeric_type)(types[name]):
             raise InputError(
                 f"column {name!r} has type {types[name]}, expected a numeric or boolean type; convert or exclude it"
             )
@@ -111,7 +118,9 @@ def _describe_columns(table: TableFile) -> str:
     if table.is_text and any(map(NUMBER.fullmatch, names)):
         return f"{description}, so the file seems to have no header: add a first line with the column names"
     if table.is_text and len(names) == 1:
-        return f"{description}: the header has no comma, semicolon, tab or '|' that also divides the rows"
+        return f"{description}: no comma, semicolon, tab or '|' divides the header and the rows; state --delimiter"
+    if table.is_text and any("\N{REPLACEMENT CHARACTER}" in name for name in names):
+        return f"{description}, and the header is not UTF-8: {ENCODING_ADVICE}"
     return description
 
 
@@ -147,12 +156,15 @@ def _match_names(names: list[str], pattern: str) -> set[str]:
     vector_name, _, index_pattern = pattern.rpartition("[")
     if vector_name in vector_names.values():
         return {name for name in vector_names if fnmatchcase(name, f"{glob.escape(vector_name)}[[]{index_pattern}")}
-    return {name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)}
+    matched = {
+        name for name in names if fnmatchcase(name, pattern) or fnmatchcase(vector_names.get(name, name), pattern)
+    }
+    return matched or {name for name in names if fold_name(name) == fold_name(pattern)}
 
 
 def is_categorical_type(data_type: pa.DataType) -> bool:
     value_type = data_type.value_type if pa.types.is_dictionary(data_type) else data_type
-    return value_type in _TEXT_TYPES or is_numeric_type(value_type)
+    return value_type in TEXT_TYPES or is_numeric_type(value_type)
 
 
 def is_numeric_type(data_type: pa.DataType) -> bool:

@@ -1,24 +1,23 @@
-"""The layout of a CSV file, found from its first lines: encoding, delimiter, header and decimal separator.
-
-Lines are decoded as Latin-1, which maps each byte to one character, so the encoding of an unselected column is
-irrelevant.
-"""
+"""The delimiter and the header of a CSV file, found from its first lines. See journal/csv-dialects.md."""
 
 import codecs
 import csv
 import itertools
 import re
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import pyarrow as pa
 
+from detnewton.cell_text import NUMBER
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
+from detnewton.formats.settings import CsvDialect
 
-NUMBER = re.compile(r"\s*[+-]?(\d+[.,]?\d*|[.,]\d+)([eE][+-]?\d+)?\s*")
-GROUPED_INTEGER = re.compile(r"^\s*[+-]?[1-9]\d{0,2}[.,]\d{3}\s*$")
-"""Such as 1,234 or 1.234, whose separator may be a decimal or a thousands separator."""
 BLANK_CHARACTERS = ' \t\r\n"\x1a'
+ENCODING_ADVICE = "state the file's encoding, such as --encoding cp1252"
 
 _DELIMITERS = ",;\t|"
 _SAMPLE_BYTES = 2**20
@@ -32,76 +31,111 @@ class CsvHeader:
     delimiter: str
     has_initial_spaces: bool
     """A space follows every delimiter of the header, so the spaces at the start of a cell are not part of it."""
-    has_decimal_comma: bool
+    sample_rows: list[list[str]]
     line_count: int
     """Lines before the first row. Like `byte_count`, it includes any title."""
     byte_count: int
 
 
-@dataclass(frozen=True)
-class _Record:
+class _Record(NamedTuple):
     fields: list[str]
-    delimiter: str
     start_line: int
     stop_line: int
 
 
-def open_text(file: DataFile) -> pa.NativeFile:
-    """Return the decompressed content after any byte order mark, with UTF-16 converted to UTF-8."""
+class _Candidate(NamedTuple):
+    """The header that a file has if `delimiter` is its delimiter."""
+
+    header: _Record
+    delimiter: str
+    row_lines: set[int]
+    """The lines of the later records that have as many fields as the header."""
+
+
+@contextmanager
+def open_text(file: DataFile, dialect: CsvDialect) -> Iterator[pa.NativeFile]:
+    """Yield the decompressed content as UTF-8, which is not validated. A byte order mark overrides `dialect`."""
     with file.open_stream() as source:
         prefix = source.read(len(codecs.BOM_UTF8))
-    source = file.open_stream()
-    if prefix.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-        return pa.transcoding_input_stream(source, "utf-16", "utf-8")
-    if prefix == codecs.BOM_UTF8:
-        source.read(len(prefix))
-    return source
+    encoding = codecs.lookup(dialect.encoding or "utf-8").name
+    if prefix.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) and encoding != "utf-32":
+        encoding = "utf-16"
+    with file.open_stream() as source:
+        if prefix == codecs.BOM_UTF8:
+            encoding = "utf-8"
+            source.read(len(prefix))
+        try:
+            yield pa.transcoding_input_stream(source, encoding, "utf-8")
+        except UnicodeError as error:
+            raise InputError(f"the content is not {encoding} ({error}): {ENCODING_ADVICE}") from error
 
 
-def read_header(file: DataFile) -> CsvHeader:
-    with open_text(file) as source:
-        lines = [line.decode("latin-1") for line in source.read(_SAMPLE_BYTES).splitlines(keepends=True)]
-    header = _find_header(lines)
+def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
+    with open_text(file, dialect) as source:
+        sample = source.read(_SAMPLE_BYTES)
+    raw_lines = sample.splitlines(keepends=True)
+    if len(sample) == _SAMPLE_BYTES and len(raw_lines) > 1:
+        raw_lines.pop()
+    lines = [line.decode(errors="replace") for line in raw_lines]
+    header, delimiter, _ = _find_header(lines, dialect.delimiter or _DELIMITERS)
     if any("\0" in name for name in header.fields):
         raise InputError(
-            "the content is not CSV text: expected UTF-8, or UTF-16 with a byte order mark, "
+            "the content is not CSV text: expected UTF-8, UTF-16 with a byte order mark or the stated --encoding, "
             "uncompressed or in a .gz, .bz2, .zst or .lz4 file"
         )
+    rows = (row for row in _parse_rows(lines, header.stop_line, delimiter) if len(row) == len(header.fields))
+    unquoted = re.sub(r'"[^"]*"', '""', "".join(lines[header.start_line : header.stop_line]))
     return CsvHeader(
-        names=[name.encode("latin-1").decode(errors="replace").strip() for name in header.fields],
-        delimiter=header.delimiter,
-        has_initial_spaces=_has_initial_spaces(lines, header),
-        has_decimal_comma=_has_decimal_comma(lines[header.stop_line :], header),
+        names=[name.strip() for name in header.fields],
+        delimiter=delimiter,
+        has_initial_spaces=0 < unquoted.count(delimiter) == unquoted.count(f"{delimiter} "),
+        sample_rows=list(itertools.islice(rows, _SAMPLE_CELL_COUNT // len(header.fields) + 1)),
         line_count=header.stop_line,
-        byte_count=sum(map(len, lines[: header.stop_line])),
+        byte_count=sum(map(len, raw_lines[: header.stop_line])),
     )
 
 
-def _find_header(lines: list[str]) -> _Record:
-    """Return the first record, unless a later one has more names, no number, and as many fields as a row below it."""
-    indexes = (index for index, line in enumerate(lines) if line.strip(BLANK_CHARACTERS + _DELIMITERS))
+def _find_header(lines: list[str], delimiters: str) -> _Candidate:
+    """Choose the delimiter that makes a table of the most lines. One that occurs only inside cells lacks the header."""
+    indexes = (index for index, line in enumerate(lines) if line.strip(BLANK_CHARACTERS + delimiters))
     start_lines = list(itertools.islice(indexes, _MAX_HEADER_LINE))
     if not start_lines:
         raise InputError("the file is empty, expected a header with the column names")
+    candidates = [_find_candidate(lines, start_lines, delimiter) for delimiter in delimiters]
+    row_lines = set().union(*(candidate.row_lines for candidate in candidates))
+
+    def rank_candidate(candidate: _Candidate) -> tuple[bool, int, int]:
+        return candidate.header.start_line not in row_lines, len(candidate.row_lines), len(candidate.header.fields)
+
+    best, *others = sorted(candidates, key=rank_candidate, reverse=True)
+    header_line = best.header.start_line
+    if best.row_lines and others and rank_candidate(others[0]) == rank_candidate(best):
+        raise InputError(
+            f"both {best.delimiter!r} and {others[0].delimiter!r} divide line {header_line + 1} and the rows below "
+            f"it: state one with --delimiter: {lines[header_line].strip()[:120]!r}"
+        )
+    for index in range(header_line):
+        fields = _parse_record(lines, index, best.delimiter).fields
+        if len(fields) == len(best.header.fields) and NUMBER.fullmatch(next(filter(None, fields), "")):
+            raise InputError(f"line {index + 1} is a row, but the header is below it, on line {header_line + 1}")
+    return best
+
+
+def _find_candidate(lines: list[str], start_lines: list[int], delimiter: str) -> _Candidate:
+    """Return the first record, unless a later one has more names, no number, and as many fields as a row below it."""
+    records = [_parse_record(lines, index, delimiter) for index in start_lines]
+    escaped_records = [_parse_record(lines, index, delimiter, escape_character="\\") for index in start_lines]
+    continuation_lines = _find_continuation_lines(records) | _find_continuation_lines(escaped_records)
     candidates = []
-    for delimiter in _DELIMITERS:
-        records = [_parse_record(lines, index, delimiter) for index in start_lines]
-        escaped_records = [_parse_record(lines, index, delimiter, escape_character="\\") for index in start_lines]
-        continuation_lines = _find_continuation_lines(records) | _find_continuation_lines(escaped_records)
-        for index, record in enumerate(records):
-            if record.start_line in continuation_lines:
-                continue
-            rows = records[index + 1 :] + escaped_records[index + 1 :]
-            has_rows = any(len(row.fields) == len(record.fields) > 1 for row in rows)
-            name_count = sum(bool(field.strip()) for field in record.fields)
-            if index == 0 or (has_rows and not any(map(NUMBER.fullmatch, record.fields))):
-                candidates.append(((has_rows, name_count, -index), record))
-    header = max(candidates, key=lambda candidate: candidate[0])[1]
-    for index in range(header.start_line):
-        fields = _parse_record(lines, index, header.delimiter).fields
-        if len(fields) == len(header.fields) and NUMBER.fullmatch(next(filter(None, fields), "")):
-            raise InputError(f"line {index + 1} is a row, but the header is below it, on line {header.start_line + 1}")
-    return header
+    for index, record in enumerate(records):
+        if index == 0 or not (record.start_line in continuation_lines or any(map(NUMBER.fullmatch, record.fields))):
+            later = records[index + 1 :] + escaped_records[index + 1 :]
+            rows = (row for row in later if len(row.fields) == len(record.fields) > 1)
+            row_lines = {line for row in rows for line in range(row.start_line, row.stop_line)}
+            candidates.append(_Candidate(record, delimiter, row_lines))
+    # The first name is not counted, because pandas leaves that of an index empty.
+    tables = (candidate for candidate in candidates if candidate.row_lines)
+    return max(tables, key=lambda candidate: sum(map(bool, candidate.header.fields[1:])), default=candidates[0])
 
 
 def _find_continuation_lines(records: list[_Record]) -> set[int]:
@@ -113,32 +147,21 @@ def _find_continuation_lines(records: list[_Record]) -> set[int]:
     return lines
 
 
+def _parse_rows(lines: list[str], index: int, delimiter: str) -> Iterator[list[str]]:
+    while index < len(lines):
+        fields, _, index = _parse_record(lines, index, delimiter)
+        yield fields
+
+
 def _parse_record(lines: list[str], index: int, delimiter: str, escape_character: str | None = None) -> _Record:
     reader = csv.reader(
-        itertools.islice(lines, index, None),
+        map(lines.__getitem__, range(index, len(lines))),
         delimiter=delimiter,
         escapechar=escape_character,
         strict=True,
-        skipinitialspace=True,
+        skipinitialspace=delimiter != " ",
     )
     try:
-        return _Record(next(reader), delimiter, index, index + reader.line_num)
+        return _Record(next(reader), index, index + reader.line_num)
     except csv.Error:
-        return _Record(
-            [field.strip(BLANK_CHARACTERS) for field in lines[index].split(delimiter)], delimiter, index, index + 1
-        )
-
-
-def _has_initial_spaces(lines: list[str], header: _Record) -> bool:
-    unquoted = re.sub(r'"[^"]*"', '""', "".join(lines[header.start_line : header.stop_line]))
-    return 0 < unquoted.count(header.delimiter) == unquoted.count(f"{header.delimiter} ")
-
-
-def _has_decimal_comma(lines: list[str], header: _Record) -> bool:
-    """Return whether some number must have a decimal comma, and none must have a decimal point."""
-    row_count = min(len(lines), _SAMPLE_CELL_COUNT // len(header.fields) + 1)
-    rows = (_parse_record([line], 0, header.delimiter).fields for line in lines[:row_count])
-    numbers = "".join(
-        cell for row in rows for cell in row if NUMBER.fullmatch(cell) and not GROUPED_INTEGER.match(cell)
-    )
-    return "," in numbers and "." not in numbers
+        return _Record([field.strip(BLANK_CHARACTERS) for field in lines[index].split(delimiter)], index, index + 1)

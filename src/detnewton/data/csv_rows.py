@@ -7,8 +7,12 @@ other lines, and they are passed on with standard quoting.
 
 import csv
 import re
+from collections import deque
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -16,10 +20,16 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
 
-from detnewton.data.csv_header import BLANK_CHARACTERS, NUMBER, CsvHeader
+from detnewton.cell_text import NUMBER, is_missing_number
+from detnewton.data.csv_header import BLANK_CHARACTERS, CsvHeader
 from detnewton.errors import InputError
 
-_BLOCK_BYTES = 8 * 2**20
+LINE_COLUMN = "\0line"
+"""The number of the line on which each row starts. No header has this name."""
+
+_PARSER_THREAD_COUNT = 3
+"""They parse blocks ahead, on the assumption that each starts with a row."""
+_BLOCK_BYTES = 4 * 2**20
 _LOOKAHEAD_BYTES = 2**20
 """Buffered beyond a block's last line, for a quoted value that continues on later lines."""
 
@@ -34,7 +44,6 @@ _ALL_DIALECTS: list[_Dialect] = [
     {"strict": False, "quoting": csv.QUOTE_NONE},
     {"strict": False},
 ]
-MISSING_VALUES = {"", "na", "n/a", "nan", "null", "none", "\\n"}
 
 
 class _FieldCountError(InputError):
@@ -44,28 +53,45 @@ class _FieldCountError(InputError):
 def read_batches(
     source: pa.NativeFile, header: CsvHeader, names: list[str], keep_empty_rows: bool
 ) -> Iterator[pa.RecordBatch]:
-    """Yield the columns `names` as strings that are not validated as UTF-8. `source` is the result of `open_text`.
+    """Yield `names` as strings that are not validated as UTF-8, and `LINE_COLUMN`. `source` is from `open_text`.
 
     A row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
-    source.read(header.byte_count)
-    content, line_count, is_last = b"", header.line_count, False
-    while not is_last:
-        chunk = source.read(_BLOCK_BYTES)
-        content, is_last = content + chunk, not chunk
-        if content and (is_last or len(content) > _LOOKAHEAD_BYTES):
-            block = _Block(content, is_last, line_count + 1, header, keep_empty_rows)
-            table, stop_line = _parse_block(block, header, names)
+    parse_block = partial(_parse_block, header=header, names=names)
+    next_line = header.line_count + 1
+    with ThreadPoolExecutor(_PARSER_THREAD_COUNT) as executor:
+        jobs = ((block, executor.submit(parse_block, block)) for block in _read_blocks(source, header, keep_empty_rows))
+        pending = deque(islice(jobs, _PARSER_THREAD_COUNT))
+        while pending:
+            pending.extend(islice(jobs, 1))
+            block, future = pending.popleft()
+            if block.first_line == next_line:
+                table, next_line = future.result()
+            elif remainder := block.skip_to_line(next_line):  # The previous block's last row continued in this one.
+                table, next_line = parse_block(remainder)
+            else:
+                continue
             yield from table.to_batches()
-            content, line_count = content[block.offsets[stop_line] :], line_count + stop_line
+
+
+def _read_blocks(source: pa.NativeFile, header: CsvHeader, keep_empty_rows: bool) -> Iterator["_Block"]:
+    source.read(header.byte_count)
+    content, first_line, is_last = b"", header.line_count + 1, False
+    while not is_last:
+        chunk = source.read_buffer(_BLOCK_BYTES)
+        content, is_last = b"".join([content, chunk]), not chunk.size
+        if content and (is_last or len(content) > _LOOKAHEAD_BYTES):
+            yield (block := _Block(content, is_last, first_line, header, keep_empty_rows))
+            content, first_line = content[block.offsets[block.line_count] :], first_line + block.line_count
 
 
 def _parse_block(block: "_Block", header: CsvHeader, names: list[str]) -> tuple[pa.Table, int]:
     """Return the block's rows and the next block's line. One dialect for all rows is preferred to one for each row."""
 
     def parse_with_dialects(indexes: list[int], dialects: list[_Dialect]) -> tuple[pa.Table, int]:
-        text, stop_line = block.rewrite_lines(indexes, dialects)
-        return _parse_rows(text, header, names), stop_line
+        text, line_numbers, stop_line = block.rewrite_lines(indexes, dialects)
+        lines = pa.Array.from_buffers(pa.int64(), len(line_numbers), [None, pa.py_buffer(line_numbers)])
+        return _parse_rows(text, header, names).append_column(LINE_COLUMN, lines), block.first_line + stop_line
 
     irregular_lines = block.find_irregular_lines()
     if not block.has_backslash_quoting():
@@ -79,7 +105,7 @@ def _parse_block(block: "_Block", header: CsvHeader, names: list[str]) -> tuple[
     return parse_with_dialects(list(range(block.line_count)), _ALL_DIALECTS)
 
 
-def _parse_rows(text: bytes, header: CsvHeader, names: list[str]) -> pa.Table:
+def _parse_rows(text: bytes | memoryview, header: CsvHeader, names: list[str]) -> pa.Table:
     keys = [str(index) for index in range(len(header.names))]
     keys_by_name = dict(zip(header.names, keys, strict=True))
     selected = [keys_by_name[name] for name in names]
@@ -102,7 +128,8 @@ class _Block:
     def __init__(self, content: bytes, is_last: bool, first_line: int, header: CsvHeader, keep_empty_rows: bool):
         self._content = content
         self._is_last = is_last
-        self._first_line = first_line
+        self.first_line = first_line
+        self._header = header
         self._delimiter = header.delimiter
         self._format: _Dialect = {"delimiter": header.delimiter, "skipinitialspace": header.has_initial_spaces}
         self._field_count = len(header.names)
@@ -119,6 +146,10 @@ class _Block:
         self.line_count = int(np.searchsorted(self.offsets[1:], limit, "right"))
         buffers = [None, pa.py_buffer(self.offsets), pa.py_buffer(content)]
         self._lines = pa.Array.from_buffers(pa.large_binary(), self.line_count, buffers)
+
+    def skip_to_line(self, line: int) -> "_Block | None":
+        content = self._content[self.offsets[line - self.first_line] :]
+        return _Block(content, self._is_last, line, self._header, self._keep_empty_rows) if content else None
 
     def has_backslash_quoting(self) -> bool:
         """Return whether the buffered text is well formed with backslash escapes, and not with doubled quotes.
@@ -142,16 +173,17 @@ class _Block:
         return indexes
 
     def find_irregular_lines(self) -> list[int]:
-        is_irregular = pc.match_substring_regex(self._lines, f"^[{self._blank_characters}]*$")
+        is_irregular = pc.match_substring_regex(self._lines, f"^[{re.escape(self._blank_characters)}]*$")
         if b'"' in self._content:
-            field = f'(?:"(?:[^"]|"")*"|[^"{self._delimiter}]*)'
+            field = f'(?:"(?:[^"]|"")*"|[^"{re.escape(self._delimiter)}]*)'
             pattern = rf"^{field}(?:{re.escape(self._delimiter)}{field})*[\r\n]*$"
             is_irregular = pc.or_(is_irregular, pc.invert(pc.match_substring_regex(self._lines, pattern)))
         indexes: list[int] = pc.indices_nonzero(is_irregular).to_pylist()
         return indexes
 
-    def rewrite_lines(self, indexes: list[int], dialects: list[_Dialect]) -> tuple[bytes, int]:
-        """Return the block with standard quoting in the rows that start at `indexes`, and the next block's line."""
+    def rewrite_lines(self, indexes: list[int], dialects: list[_Dialect]) -> tuple[bytes | memoryview, np.ndarray, int]:
+        """Return the block with standard quoting in the rows at `indexes`, each row's line, and the next block's."""
+        is_row_start = np.ones(self.line_count, bool)
         parts: list[bytes | memoryview] = []
         content, next_line = memoryview(self._content), 0
         for index in indexes:
@@ -162,8 +194,10 @@ class _Block:
                     row = self._delimiter.join('"' + field.replace('"', '""') + '"' for field in fields)
                     parts.append(f"{row}\n".encode("latin-1"))
                 next_line = index + line_count
+                is_row_start[index + bool(fields) : next_line] = False
         stop_line = max(next_line, self.line_count)
-        return b"".join([*parts, content[self.offsets[next_line] : self.offsets[stop_line]]]), stop_line
+        rest = content[self.offsets[next_line] : self.offsets[stop_line]]
+        return b"".join([*parts, rest]) if parts else rest, self.first_line + np.flatnonzero(is_row_start), stop_line
 
     def _get_line(self, index: int) -> str:
         return self._content[self.offsets[index] : self.offsets[index + 1]].decode("latin-1")
@@ -186,7 +220,7 @@ class _Block:
         text = line.encode("latin-1").decode(errors="replace").rstrip("\r\n")
         cause = "a quote is unbalanced" if line.count('"') % 2 else "a field is missing, or has an unquoted delimiter"
         raise _FieldCountError(
-            f"line {self._first_line + index} does not have the header's {self._field_count} fields, "
+            f"line {self.first_line + index} does not have the header's {self._field_count} fields, "
             f"separated by {self._delimiter!r}: {cause}: {text[:120]!r}"
         )
 
@@ -198,11 +232,11 @@ class _Block:
 
         def could_be_row(line: str) -> bool:
             cells = [cell.strip(BLANK_CHARACTERS) for cell in line.split(self._delimiter)]
-            count = sum(cell.lower() in MISSING_VALUES or bool(NUMBER.fullmatch(cell)) for cell in cells)
+            count = sum(is_missing_number(cell) or bool(NUMBER.fullmatch(cell)) for cell in cells)
             return len(cells) >= self._field_count and count >= number_count
 
         if sum(could_be_row(self._get_line(index + offset)) for offset in range(line_count)) > 1:
-            first_line = self._first_line + index
+            first_line = self.first_line + index
             raise InputError(
                 f"a quote opens on line {first_line} and closes on line {first_line + line_count - 1}, so these lines "
                 "are either one row or several: remove or escape the quotes, or write the table as Parquet"

@@ -3,15 +3,16 @@
 import threading
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import lru_cache
 from itertools import groupby
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
 from detnewton.data import cells
 from detnewton.data.table_file import RowSpan
-from detnewton.objective.encoder import compute_feature, encode_categories
+from detnewton.errors import InputError
+from detnewton.objective.encoder import CategoryEncoder, compute_feature
 from detnewton.objective.encoding import Encoding, Feature, InputColumn
 
 
@@ -20,20 +21,18 @@ def encode_span(span: RowSpan, encoding: Encoding | None) -> RowSpan:
     return span if encoding is None else replace(span, read_columns=_FeatureReader(span, encoding).read_columns)
 
 
-def factorize_column(column: pa.ChunkedArray) -> tuple[list[Any], np.ndarray]:
-    """Return Python values, and each row's index among them. A value may repeat or have no row."""
-    values: list[Any] = []
-    indices = []
-    for chunk in column.chunks:
-        if pa.types.is_float16(chunk.type):
-            chunk = chunk.cast(pa.float32())
-        encoded = chunk if pa.types.is_dictionary(chunk.type) else chunk.dictionary_encode()
-        dictionary = encoded.dictionary
-        if dictionary.type in (pa.string(), pa.large_string(), pa.string_view()):
-            dictionary = dictionary.cast(pa.large_binary())  # Text is not validated as UTF-8.
-        indices.append(np.from_dlpack(encoded.indices.cast(pa.int64()).fill_null(len(dictionary))) + len(values))
-        values += [*dictionary.to_pylist(), None]
-    return values, np.concatenate(indices)
+def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryEncoder) -> np.ndarray:
+    (stored,) = span.read_columns([column.name])
+    if not encoder.matches_values and any("\\x" in category for category in column.categories or ()):
+        span = replace(span, text_source=None)  # Release 0.2.0 trained on undecodable bytes, as escape sequences.
+    values, indices = cells.factorize_categories(stored, column.name, span)
+    return np.asarray(encoder.encode_cells(values)[indices])
+
+
+@lru_cache(maxsize=4)
+def _build_encoders(encoding: Encoding) -> dict[str, CategoryEncoder]:
+    categorical = (column for column in encoding.columns if column.categories is not None)
+    return {column.name: CategoryEncoder(column, encoding.matches_values) for column in categorical}
 
 
 class _FeatureReader:
@@ -43,6 +42,7 @@ class _FeatureReader:
         self._span = span
         self._allows_missing = encoding.allows_missing
         self._features = {feature.name: feature for feature in encoding.list_features()}
+        self._encoders = _build_encoders(encoding)
         self._locks = {name: threading.Lock() for name in encoding.list_categorical_names()}
         self._offsets: dict[str, np.ndarray] = {}
 
@@ -58,14 +58,18 @@ class _FeatureReader:
         numbers = cells.read_values(self._span, numeric_names, allows_missing=self._allows_missing)
         for column, features in groups:
             inputs = next(numbers) if column.categories is None else self._get_offsets(column)
+            if self._allows_missing and not column.has_indicator and np.isnan(inputs).any():
+                raise InputError(
+                    f"column {column.name!r} has missing cells, but no indicator feature, because this file was "
+                    "unavailable when the retrain chose its features"
+                )
             for feature in features:
-                values = compute_feature(feature, inputs, self._allows_missing)
+                values = compute_feature(feature, inputs)
                 buffers = [None, pa.py_buffer(values)]
                 yield pa.chunked_array([pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)])
 
     def _get_offsets(self, column: InputColumn) -> np.ndarray:
         with self._locks[column.name]:
             if column.name not in self._offsets:
-                values, indices = factorize_column(*self._span.read_columns([column.name]))
-                self._offsets[column.name] = encode_categories(column, values)[indices]
+                self._offsets[column.name] = read_category_offsets(self._span, column, self._encoders[column.name])
             return self._offsets[column.name]

@@ -10,7 +10,10 @@ from functools import partial
 from itertools import chain
 
 import numpy as np
+import pyarrow as pa
 
+from detnewton.arrow_arrays import factorize_column
+from detnewton.cell_text import AmbiguousNumberError, parse_number
 from detnewton.data import cells
 from detnewton.data.columns import (
     format_names,
@@ -29,6 +32,8 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import MAX_ERROR_LENGTH, Split
 
 _ADVICE_PREFIX = ". Not every selected column is a number in every row: "
+_MAX_MARKER_SHARE = 0.1
+"""Of a numeric column's distinct cells."""
 
 _DESCRIPTIONS = {"missing": "missing cells in", "categorical": "text in", "exclude": "an unsupported type in"}
 """By the option that a column needs. A later option supersedes an earlier one."""
@@ -40,7 +45,7 @@ def _find_needed_options(
     """Return (column, option) pairs for the readable rows of `split`, or of the file. `names` limits the columns."""
     needed = []
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
-        table = open_table(file)
+        table = open_table(file, settings)
         types = dict(zip(table.schema.names, table.schema.types, strict=True))
         selected = list_selected_columns(table, settings) if names is None else list(match_columns(table, names))
         categorical_names = select_categorical(selected, settings)
@@ -109,11 +114,23 @@ def _inspect_cells(span: RowSpan, names: list[str], is_text: bool) -> Iterator[t
         try:
             values = cells.convert_column(column, name, span, allows_missing=True)
         except InputError:
-            if is_text:
+            if is_text and not _is_mostly_numeric(column):
                 yield name, "categorical"
         else:
             if np.isnan(values).any():
                 yield name, "missing"
+
+
+def _is_mostly_numeric(column: pa.ChunkedArray) -> bool:
+    """Return whether the text is numbers that need `--decimal`, or numbers with a few unknown markers among them."""
+    texts = {value.decode(errors="replace") for value in factorize_column(column)[0] if value}
+    word_count = 0
+    for text in texts:
+        try:
+            parse_number(text, None)
+        except ValueError as error:
+            word_count += not isinstance(error, AmbiguousNumberError)
+    return word_count <= _MAX_MARKER_SHARE * len(texts)
 
 
 def _format_option(option: str, names: list[str], settings: DataSettings) -> str:

@@ -5,18 +5,17 @@ from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
-import pyarrow as pa
 
+from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, match_columns, select_categorical
-from detnewton.data.encoded_columns import factorize_column
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import open_table
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
-from detnewton.objective.encoder import MISSING_CATEGORY, convert_to_category
+from detnewton.objective.encoder import convert_to_category
 from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
@@ -35,7 +34,7 @@ def profile_split(
     Raise `InputError` or `DataUnavailableError`, as loading does.
     """
     with translate_read_errors(f"file {file.path}"):
-        table = open_table(file)
+        table = open_table(file, settings)
     counts: dict[str, Counter[str]] = {name: Counter() for name in select_categorical(column_names, settings)}
     stored_names = set(match_columns(table, column_names).values())
     categorical_names = [name for name in counts if name in stored_names]
@@ -53,7 +52,7 @@ def profile_split(
                     missing_columns.add(name)
                 report_progress()
             for name, column in zip(categorical_names, span.read_columns(categorical_names), strict=True):
-                _add_counts(counts[name], column)
+                _add_counts(counts[name], *cells.factorize_categories(column, name, span))
                 if counts[name].pop(MISSING_CATEGORY, 0):
                     missing_columns.add(name)
                 if len(counts[name]) > _MAX_PENDING_CATEGORY_COUNT:
@@ -66,8 +65,7 @@ def profile_split(
     )
 
 
-def _add_counts(counts: Counter[str], column: pa.ChunkedArray) -> None:
-    values, indices = factorize_column(column)
+def _add_counts(counts: Counter[str], values: list[object], indices: np.ndarray) -> None:
     for value, count in zip(values, np.bincount(indices, minlength=len(values)).tolist(), strict=True):
         if count and len(category := convert_to_category(value)) <= MAX_CATEGORY_LENGTH:
             counts[category] += count

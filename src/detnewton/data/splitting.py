@@ -5,19 +5,23 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from detnewton.data.csv_rows import LINE_COLUMN
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, TableFile, open_stored_table
 from detnewton.errors import InputError
+from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
 
 
-def split_file(file: DataFile, output_directory: Path, part_count: int) -> None:
+def split_file(file: DataFile, output_directory: Path, part_count: int, dialect: CsvDialect = DETECTED_DIALECT) -> None:
     """Write row range `k` of `part_count` equal ranges to `output_directory/part-<k>.arrow`, in bounded memory."""
     with translate_read_errors(f"file {file.path}"):
-        source = open_stored_table(file)
+        source = open_stored_table(file, dialect)
         schema = pa.schema([field for field in source.schema if field.name], source.schema.metadata)
         if duplicates := [name for name in schema.names if len(schema.get_all_field_indices(name)) > 1]:
             raise InputError(f"column {duplicates[0]!r} occurs more than once")
+    if source.is_text:
+        schema = schema.append(pa.field(LINE_COLUMN, pa.int64()))
     decoded_path = output_directory / ".decoded"
     try:
         output_directory.mkdir(parents=True, exist_ok=True)

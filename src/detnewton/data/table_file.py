@@ -1,15 +1,29 @@
 """The interface of every table format: a schema, and spans of rows that are read column by column."""
 
 import itertools
-import unicodedata
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 
 import pyarrow as pa
 
+from detnewton.cell_text import fold_name
+
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
+
+
+@dataclass(frozen=True)
+class TextSource:
+    """The CSV file that a span's cells come from."""
+
+    delimiter: str
+    decimal: str | None
+    """The separator that the user has stated."""
+    get_evidence: Callable[[str], frozenset[str]]
+    """`cell_text.collect_evidence` of a column's first cells."""
+    get_line: Callable[[int], int]
+    """The line number of a row, from its index in the file."""
 
 
 @dataclass(frozen=True)
@@ -19,7 +33,7 @@ class RowSpan:
     first_row: int
     row_count: int
     read_columns: Callable[[list[str]], Iterator[pa.ChunkedArray]]
-    has_decimal_comma: bool = False
+    text_source: TextSource | None = None
 
 
 @dataclass(frozen=True)
@@ -38,7 +52,7 @@ class TableFile:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""
         if name in self._names:
             return name
-        matches = self._names_by_folded_name.get(_fold_name(name), [])
+        matches = self._names_by_folded_name.get(fold_name(name), [])
         return matches[0] if len(matches) == 1 else name
 
     @cached_property
@@ -49,7 +63,7 @@ class TableFile:
     def _names_by_folded_name(self) -> dict[str, list[str]]:
         names: dict[str, list[str]] = {}
         for name in *self.schema.names, *self.vector_types:
-            names.setdefault(_fold_name(name), []).append(name)
+            names.setdefault(fold_name(name), []).append(name)
         return names
 
 
@@ -64,7 +78,3 @@ def merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator
         if row_count >= SPAN_ROW_COUNT or (row_count > 0 and batch is None):
             yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
             first_row, row_count, pending = first_row + row_count, 0, []
-
-
-def _fold_name(name: str) -> str:
-    return unicodedata.normalize("NFC", name).casefold()

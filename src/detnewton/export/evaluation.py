@@ -6,14 +6,23 @@ import numpy as np
 from detnewton.data.columns import check_columns, get_role_columns
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.roles import RoleReader
+from detnewton.data.tables import open_table
 from detnewton.errors import InputError
 from detnewton.export.predictions import compute_span_margins, create_executor, find_input_files, open_input
 from detnewton.formats.metrics import compute_metrics
 from detnewton.formats.reports import Evaluation
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import CsvDialect, DataSettings
 from detnewton.model import Model
 from detnewton.numerics.margin_histogram import MarginHistogram
 from detnewton.numerics.metrics import compute_class_weights, compute_sums
+
+
+def has_column(input_path: str, dialect: CsvDialect, name: str) -> bool:
+    """Return whether the first file of `input_path` has the column."""
+    file = find_input_files(input_path)[0]
+    with translate_read_errors(f"file {file.path}"):
+        table = open_table(file, dialect)
+    return table.resolve_name(name) in table.schema.names
 
 
 def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Evaluation:
@@ -24,8 +33,8 @@ def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Eva
     with create_executor() as executor:
         for file in find_input_files(input_path):
             with translate_read_errors(f"file {file.path}"):
-                table, input_columns = open_input(model, file, keep_empty_rows=False)
-                check_columns(table, role_columns)
+                table, input_columns = open_input(model, file, settings, keep_empty_rows=False)
+                check_columns(table, role_columns, parses_text=True)
                 roles = RoleReader(settings)
                 for span in table.read_spans(list(dict.fromkeys(input_columns + role_columns))):
                     labels, weights, offsets = roles.read_columns(span)

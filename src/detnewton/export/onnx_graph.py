@@ -12,9 +12,10 @@ import onnx
 from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
 
-from detnewton.export.coefficients import CategoryTable, InputCoefficients, group_coefficients
+from detnewton.export.spellings import build_lookup_table
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
+from detnewton.terms import CategoryTerm, NumericTerm
 
 _OPSET_VERSION = 13
 _ML_DOMAIN = "ai.onnx.ml"
@@ -39,37 +40,35 @@ class _GraphBuilder:
         return output
 
 
-def _add_numeric_terms(builder: _GraphBuilder, coefficients: InputCoefficients) -> str:
-    numeric = builder.add_constant(coefficients.numeric, name="coefficients")
-    if not coefficients.missing:
+def _add_numeric_terms(builder: _GraphBuilder, numeric_terms: list[NumericTerm]) -> str:
+    numeric = builder.add_constant([term.coefficient for term in numeric_terms], name="coefficients")
+    if not any(term.allows_missing for term in numeric_terms):
         return builder.add_node("MatMul", "features", numeric)
-    # A missing offset makes the margin NaN.
-    missing = builder.add_constant([*coefficients.missing, np.nan][: len(coefficients.numeric)])
+    missing = builder.add_constant([term.missing_margin for term in numeric_terms])
     is_missing = builder.add_node("Not", builder.add_node("Equal", "features", "features"))
     terms = builder.add_node("Where", is_missing, missing, builder.add_node("Mul", "features", numeric))
     return builder.add_node("ReduceSum", terms, builder.add_constant([1], np.int64), keepdims=0)
 
 
-def _add_category_term(builder: _GraphBuilder, index: int, table: CategoryTable) -> str:
-    if not table.coefficients:
-        table = CategoryTable({"": table.other_coefficient}, table.other_coefficient)  # LabelEncoder needs a key.
+def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -> str:
+    table = build_lookup_table(term) or {"": term.other_coefficient}  # LabelEncoder needs a key.
     indices = builder.add_node(
         "LabelEncoder",
         builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1),
         domain=_ML_DOMAIN,
-        keys_strings=list(table.coefficients),
-        values_int64s=range(len(table.coefficients)),
-        default_int64=len(table.coefficients),
+        keys_strings=list(table),
+        values_int64s=range(len(table)),
+        default_int64=len(table),
     )
-    values = builder.add_constant([*table.coefficients.values(), table.other_coefficient])
+    values = builder.add_constant([*table.values(), term.other_coefficient])
     return builder.add_node("Gather", values, indices)
 
 
 def _build_graph(model: Model) -> onnx.ModelProto:
-    builder, coefficients = _GraphBuilder(), group_coefficients(model)
+    builder, scorer = _GraphBuilder(), model.scorer
     numeric_names, categorical_names = model.list_input_columns()
-    terms = [_add_numeric_terms(builder, coefficients)] if numeric_names else []
-    terms += [_add_category_term(builder, index, table) for index, table in enumerate(coefficients.categorical)]
+    terms = [_add_numeric_terms(builder, scorer.numeric_terms)] if numeric_names else []
+    terms += [_add_category_term(builder, index, term) for index, term in enumerate(scorer.category_terms)]
     products = terms[0] if len(terms) == 1 else builder.add_node("Sum", *terms)
     builder.add_node("Add", products, builder.add_constant(model.intercept, name="intercept"), output="margin")
     # ONNX Runtime's Sigmoid has a small absolute error, but a large relative error in the lower tail.

@@ -15,14 +15,16 @@ import pyarrow.parquet as pq
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
-from detnewton.data.encoded_columns import encode_span
+from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile, find_files
 from detnewton.data.tables import RowSpan, TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
+from detnewton.formats.settings import DETECTED_DIALECT, CsvDialect
 from detnewton.model import Model
-from detnewton.scoring import compute_probabilities, sum_scaled_columns
+from detnewton.scoring import compute_probabilities
+from detnewton.terms import NumericTerm, Term, sum_terms
 
 PROBABILITY_COLUMN = "probability"
 
@@ -37,12 +39,20 @@ _COLUMNS_PER_TASK = 16
 _MAX_THREAD_COUNT = 4
 
 
-def _multiply_columns(span: RowSpan, terms: Sequence[tuple[str, float]]) -> np.ndarray:
-    names, coefficients = [name for name, _ in terms], [coefficient for _, coefficient in terms]
-    products = sum_scaled_columns(zip(cells.read_values(span, names), coefficients, strict=True), span.row_count)
+def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
+    def read_columns() -> Iterator[tuple[Term, np.ndarray]]:
+        stored = span.read_columns([term.name for term in terms if isinstance(term, NumericTerm)])
+        for term in terms:
+            if isinstance(term, NumericTerm):
+                yield term, cells.convert_column(next(stored), term.name, span, allows_missing=term.allows_missing)
+            else:
+                yield term, read_category_offsets(span, term.column, term.encoder)
+
+    products = sum_terms(read_columns(), span.row_count)
     if not np.isfinite(products).all():
-        for name in names:
-            cells.read_finite_values(span, name)
+        for term, values in read_columns():
+            if isinstance(term, NumericTerm):
+                cells.check_finite(np.where(np.isnan(values) & term.allows_missing, 0, values), term.name, span)
         raise InputError(f"row {span.first_row + int(np.isfinite(products).argmin()) + 1}: the margin overflows")
     return products
 
@@ -54,11 +64,13 @@ def find_input_files(input_path: str) -> list[DataFile]:
         raise InputError(str(error)) from error
 
 
-def open_input(model: Model, file: DataFile, *, keep_empty_rows: bool) -> tuple[TableFile, list[str]]:
+def open_input(
+    model: Model, file: DataFile, dialect: CsvDialect, *, keep_empty_rows: bool
+) -> tuple[TableFile, list[str]]:
     """Return the table and the columns that `compute_span_margins` reads, after checking that it has them."""
-    table = open_table(file, keep_empty_rows=keep_empty_rows)
+    table = open_table(file, dialect, keep_empty_rows=keep_empty_rows)
     numeric_names, categorical_names = model.list_input_columns()
-    check_columns(table, numeric_names, categorical_names)
+    check_columns(table, numeric_names, categorical_names, parses_text=True)
     return table, numeric_names + categorical_names
 
 
@@ -67,7 +79,7 @@ def create_executor() -> Executor:
 
 
 def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.ndarray:
-    terms, span = model.list_terms(), encode_span(span, model.encoding)
+    terms = model.scorer.terms
     tasks = [terms[start : start + _COLUMNS_PER_TASK] for start in range(0, len(terms), _COLUMNS_PER_TASK)]
     return sum(executor.map(partial(_multiply_columns, span), tasks), np.full(span.row_count, model.intercept))
 
@@ -103,13 +115,13 @@ def _read_kept_column(span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
 
 
 def _score_files(
-    model: Model, files: list[DataFile], keep_columns: list[str], executor: Executor
+    model: Model, files: list[DataFile], dialect: CsvDialect, keep_columns: list[str], executor: Executor
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
     schema = None
     for file in files:
         with translate_read_errors(f"file {file.path}"):
-            table, input_columns = open_input(model, file, keep_empty_rows=True)
+            table, input_columns = open_input(model, file, dialect, keep_empty_rows=True)
             file_schema = _build_output_schema(table, keep_columns)
             if schema is None:
                 schema = file_schema
@@ -130,7 +142,13 @@ def _check_output(output_path: Path | None, files: list[DataFile], keep_columns:
         raise InputError(f"the output {output_path} would replace an input file")
 
 
-def score_file(model: Model, input_path: str, output_path: Path | None, keep_columns: Sequence[str] = ()) -> int:
+def score_file(
+    model: Model,
+    input_path: str,
+    output_path: Path | None,
+    keep_columns: Sequence[str] = (),
+    dialect: CsvDialect = DETECTED_DIALECT,
+) -> int:
     """Write `keep_columns` and each row's click probability in input order, and return the row count.
 
     `input_path` is a file or a directory, local or an object store URI. The suffix of `output_path` selects the
@@ -145,7 +163,7 @@ def score_file(model: Model, input_path: str, output_path: Path | None, keep_col
         create_executor() as executor,
         replace_atomically(output_path) if output_path else nullcontext(sys.stdout.buffer) as destination,
     ):
-        tables = _score_files(model, files, kept_names, executor)
+        tables = _score_files(model, files, dialect, kept_names, executor)
         first_table = next(tables)
         try:
             writer = create_writer(destination, first_table.schema)

@@ -1,7 +1,6 @@
 """A model as a fitted scikit-learn estimator. A model with an encoding is a pipeline that takes a data frame."""
 
 import warnings
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -11,16 +10,18 @@ from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import Pipeline, make_pipeline, make_union
 from sklearn.preprocessing import FunctionTransformer, OneHotEncoder
 
-from detnewton.export.coefficients import CategoryTable, group_coefficients
+from detnewton.cell_text import normalize_category
+from detnewton.export.spellings import build_lookup_table
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
-from detnewton.objective.encoder import MISSING_CATEGORY, convert_to_category
+from detnewton.objective.encoder import find_category_value
+from detnewton.terms import CategoryTerm
 
 
 def convert_to_estimator(model: Model) -> LogisticRegression | Pipeline:
     """Return a verified estimator for prediction, whose input columns are those of `model.list_input_columns()`."""
     if model.encoding is None:
-        estimator = _build_classifier(model, group_coefficients(model).numeric, model.intercept)
+        estimator = _build_classifier(model, [value for _, value in model.list_terms()], model.intercept)
         estimator.feature_names_in_ = np.array(model.list_input_columns()[0], object)
     else:
         estimator = _build_pipeline(model)
@@ -49,43 +50,44 @@ def _build_classifier(model: Model, coefficients: list[float], intercept: float)
 
 def _build_pipeline(model: Model) -> Pipeline:
     """An unseen category sets no output of `OneHotEncoder`, so its coefficient moves to the intercept."""
-    grouped, (numeric_names, categorical_names) = group_coefficients(model), model.list_input_columns()
-    optional_names, required_names = numeric_names[: len(grouped.missing)], numeric_names[len(grouped.missing) :]
-    tables = [_list_cell_values(table) for table in grouped.categorical]
-    # Fitting would sort the categories, which have mixed types, so they are set afterwards.
-    encoder = OneHotEncoder(categories=[list(map(str, range(len(table)))) for table in tables], handle_unknown="ignore")
-    categories = make_pipeline(FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), encoder))
-    transformer = ColumnTransformer(
-        [
-            ("indicators", MissingIndicator(features="all"), optional_names),
-            # The only neighbour is a row of zeros. skops does not trust the attributes of `SimpleImputer`.
-            ("optional", KNNImputer(n_neighbors=1), optional_names),
-            ("required", "passthrough", required_names),
-            ("categories", categories, categorical_names),
-        ]
-    )
-    transformer.fit(_build_frame(model, np.zeros((1, len(numeric_names))), np.full((1, len(tables)), "0", object)))
-    if tables:
-        fitted_encoder = transformer.named_transformers_["categories"][-1].named_transformers["onehotencoder"]
-        fitted_encoder.categories_ = [np.array(list(table), object) for table in tables]
-    coefficients = [*grouped.missing, *grouped.numeric, *(table[MISSING_CATEGORY] for table in tables)]
-    coefficients += [value for table in tables for value in table.values()]
-    intercept = model.intercept + sum(table.other_coefficient for table in grouped.categorical)
+    numeric_terms, category_terms = model.scorer.numeric_terms, model.scorer.category_terms
+    optional = [term for term in numeric_terms if term.allows_missing]
+    required = [term for term in numeric_terms if not term.allows_missing]
+    tables = [_list_cell_values(term) for term in category_terms]
+    transformers = [
+        ("indicators", MissingIndicator(features="all"), [term.name for term in optional]),
+        # The only neighbour is a row of zeros. skops does not trust the attributes of `SimpleImputer`.
+        ("optional", KNNImputer(n_neighbors=1), [term.name for term in optional]),
+        ("required", "passthrough", [term.name for term in required]),
+    ]
+    coefficients = [*(term.missing_margin for term in optional), *(term.coefficient for term in optional + required)]
+    # Each column is converted by itself: beside a floating-point column, large integers would be rounded.
+    for index, (term, table) in enumerate(zip(category_terms, tables, strict=True)):
+        # Fitting would sort the categories, which have mixed types, so they are set afterwards.
+        encoder = OneHotEncoder(categories=[list(map(str, range(len(table))))], handle_unknown="ignore")
+        steps = FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), encoder)
+        transformers.append((f"categories{index}", make_pipeline(*steps), [term.name]))
+        coefficients += [table[None], *table.values()]
+    transformer = ColumnTransformer(transformers)
+    transformer.fit(_build_frame(model, np.zeros((1, len(numeric_terms))), np.full((1, len(tables)), "0", object)))
+    for index, table in enumerate(tables):
+        fitted_encoder = transformer.named_transformers_[f"categories{index}"][-1].named_transformers["onehotencoder"]
+        fitted_encoder.categories_ = [np.array(list(table), object)]
+    intercept = model.intercept + sum(term.other_coefficient for term in category_terms)
     return make_pipeline(transformer, _build_classifier(model, coefficients, intercept))
 
 
-def _list_cell_values(table: CategoryTable) -> dict[Any, float]:
+def _list_cell_values(term: CategoryTerm) -> dict[Any, float]:
     """Return each value that a data frame may hold for a category, with its coefficient less an unseen one's."""
-    values: dict[Any, float] = {}
-    for text, coefficient in ({MISSING_CATEGORY: table.other_coefficient} | table.coefficients).items():
-        equivalents: list[Any] = [text, None, True, False]
-        for parse_number in (int, float, lambda text: float(np.float32(text))):
-            with suppress(ValueError), np.errstate(over="ignore"):
-                equivalents.append(parse_number(text))
-        for value in equivalents:
-            if convert_to_category(value) == convert_to_category(text):
-                values.setdefault(value, coefficient - table.other_coefficient)
-    return values
+    values: dict[Any, float] = {None: term.find_coefficient(None), **build_lookup_table(term)}
+    for category in term.column.categories or ():
+        if isinstance(number := find_category_value(normalize_category(category)), int | float):
+            with np.errstate(over="ignore"):
+                other_type = float(np.float32(number)) if isinstance(number, float) else bool(number)
+            for value in number, other_type:
+                if term.encoder.find_offset(value) != term.encoder.other_offset:
+                    values.setdefault(value, term.find_coefficient(value))
+    return {value: coefficient - term.other_coefficient for value, coefficient in values.items()}
 
 
 def _build_frame(model: Model, numbers: np.ndarray, categories: np.ndarray) -> Any:

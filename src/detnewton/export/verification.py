@@ -4,10 +4,9 @@ from collections.abc import Callable
 
 import numpy as np
 
+from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.errors import DetnewtonError
-from detnewton.export.coefficients import group_coefficients
 from detnewton.model import Model
-from detnewton.objective.encoder import MISSING_CATEGORY, list_spellings
 
 _PROBE_ROW_COUNT = 256
 _RELATIVE_TOLERANCE = 1e-9
@@ -46,17 +45,15 @@ def _draw_numbers(coefficients: list[float], intercept: float, row_count: int) -
 
 
 def _build_probe_inputs(model: Model) -> tuple[np.ndarray, np.ndarray]:
-    """The rows have every spelling of every category, an unseen category, and missing cells where they are allowed."""
-    if (encoding := model.encoding) is None:
+    """The rows have every category, an unseen category, and missing cells where they are allowed."""
+    if model.encoding is None:
         return build_probe_rows(model), np.empty((_PROBE_ROW_COUNT, 0), object)
-    spellings = [
-        [*(text for item in column.categories for text in list_spellings(item)), MISSING_CATEGORY, "unseen category"]
-        for column in encoding.columns
-        if column.categories is not None
-    ]
+    numeric_terms, category_terms = model.scorer.numeric_terms, model.scorer.category_terms
+    spellings = [[*(term.column.categories or ()), MISSING_CATEGORY, "unseen category"] for term in category_terms]
     row_count = max([_PROBE_ROW_COUNT, *map(len, spellings)])
     categories = np.array([[texts[row % len(texts)] for texts in spellings] for row in range(row_count)], object)
-    numbers = _draw_numbers(group_coefficients(model).numeric, model.intercept, row_count)
-    for index in range(len(encoding.list_numeric_names()) if encoding.allows_missing else 0):
-        numbers[index % (row_count // 2), index] = np.nan
+    numbers = _draw_numbers([term.coefficient for term in numeric_terms], model.intercept, row_count)
+    for index, term in enumerate(numeric_terms):
+        if term.allows_missing:
+            numbers[index % (row_count // 2), index] = np.nan
     return numbers, categories

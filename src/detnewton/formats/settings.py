@@ -2,16 +2,18 @@
 
 import enum
 import math
+import re
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 
 from detnewton.formats.retrain_id import compute_retrain_id
 
 MAX_FEATURE_COUNT = 4096
 MINIMUM_COVERAGE = 0.9
 DEFAULT_MODEL = "default"
+_DELIMITER = re.compile(r'[^A-Za-z0-9"\\\r\n\0\x80-\U0010ffff]')
 
 ModelName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$(?!\n)")]
 
@@ -29,7 +31,33 @@ class Curvature(enum.StrEnum):
     LBFGS = "lbfgs"
 
 
-class DataSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class CsvDialect(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What the user states about CSV files. An unset field is not stored, so older records keep their digests."""
+
+    delimiter: str | UnsetType = UNSET
+    """By default a comma, a semicolon, a tab or `|`, whichever divides the header and the rows."""
+    decimal: Literal[".", ","] | UnsetType = UNSET
+    """The other character then separates thousands. By default each column's own cells decide."""
+    encoding: str | UnsetType = UNSET
+    """Of a file without a byte order mark; UTF-8 by default."""
+
+    def __post_init__(self) -> None:
+        if self.delimiter is not UNSET and not _DELIMITER.fullmatch(self.delimiter):
+            raise ValueError(
+                "delimiter must be one ASCII character other than a letter, a digit, a double quote, a backslash or "
+                f"a line break, got {self.delimiter!r}"
+            )
+        if self.encoding is not UNSET:
+            try:
+                "a".encode(self.encoding)
+            except LookupError:
+                raise ValueError(f"encoding must name a text encoding such as cp1252, got {self.encoding!r}") from None
+
+
+DETECTED_DIALECT = CsvDialect()
+
+
+class DataSettings(CsvDialect, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """How a shard's files become rows. Equal values load equal data."""
 
     label: str = "label"
@@ -38,6 +66,8 @@ class DataSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     features: tuple[str, ...] = ()
     """Names or glob patterns; empty selects every column but the label, the weight and the offset."""
     exclude: tuple[str, ...] = ()
+    reserved_columns: tuple[str, ...] | UnsetType = UNSET
+    """Other models' labels and offsets. They may be absent, and are features only if `features` names them exactly."""
     negative_sampling_rate: Annotated[float, Meta(gt=0, le=1)] = 1.0
     """Share of non-clicks kept in the files. The loader subtracts its logarithm from every row's offset."""
     holdout_fraction: Annotated[float, Meta(ge=0, le=0.5)] = 0.0
@@ -74,6 +104,7 @@ class TrainingSettings(DataSettings, frozen=True, kw_only=True, forbid_unknown_f
     """The gate rejects a model whose log-loss exceeds the current model's by this share, beyond sampling noise."""
 
     def __post_init__(self) -> None:
+        super().__post_init__()
         for name, value in (("l2", self.l2), ("l1", self.l1)):
             if not math.isfinite(value):
                 raise ValueError(f"{name} must be finite, got {value}")

@@ -8,27 +8,27 @@ from typing import Any
 
 import numpy as np
 
+from detnewton.cell_text import MISSING_CATEGORY, normalize_category, parse_category_value
+from detnewton.errors import InputError
 from detnewton.objective.encoding import Feature, FeatureKind, InputColumn
 
-MISSING_CATEGORY = ""
-"""CSV cannot distinguish an empty string from a null, so no format does."""
-
-_INTEGER = re.compile(r"0|-?[1-9][0-9]*")
-_SPELLINGS = {"true": ["true", "True", "TRUE"], "false": ["false", "False", "FALSE"], "0": ["0", "0.0", "-0.0"]}
-_CATEGORIES_BY_SPELLING = {text: category for category, texts in _SPELLINGS.items() for text in texts}
+_WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0")
+"""How pandas writes the integers of a column that has nulls."""
+_CATEGORIES_BY_SPELLING = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false", "-0.0": "0"}
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
+_MAX_EXACT_INTEGER = 2**53
+_CACHED_CELL_COUNT = 2**13
 
 
 def convert_to_category(value: Any) -> str:
-    """Return the category of a cell, which is the same as that of the cell's text in a CSV file.
+    """Return the spelling of a cell, which is the same as that of the cell's text in a CSV file.
 
     Raise `TypeError` unless `value` is text, a number, a boolean or missing.
     """
     value = value.item() if isinstance(value, np.generic) else value
     match value:
         case str():
-            # pandas writes the integers of a column that has nulls as 7.0.
-            is_integer = value.endswith(".0") and _INTEGER.fullmatch(value[:-2])
+            is_integer = value.endswith(".0") and _WIDENED_INTEGER.fullmatch(value)
             return value[:-2] if is_integer else _CATEGORIES_BY_SPELLING.get(value, value)
         case bytes():
             return convert_to_category(value.decode(errors="backslashreplace"))
@@ -46,32 +46,55 @@ def convert_to_category(value: Any) -> str:
     raise TypeError(f"expected text, a number or a boolean, got type {type(value).__name__}")
 
 
-def list_spellings(category: str) -> list[str]:
-    """Return every string that `convert_to_category` converts to `category`."""
-    return _SPELLINGS.get(category, [category, f"{category}.0"] if _INTEGER.fullmatch(category) else [category])
+def find_category_value(category: str) -> int | float | str | None:
+    """Return `parse_category_value`, with a float32 that was written as float64 rounded to its own digits."""
+    value = parse_category_value(category)
+    return float(convert_to_category(value)) if isinstance(value, float) else value
 
 
-def get_category_offsets(column: InputColumn) -> tuple[dict[str, int], int]:
-    """Return the `Feature.offset` of each category that has a feature, and that of all other categories."""
-    offsets = {category: offset for offset, category in enumerate(column.categories or ())}
-    return offsets | ({MISSING_CATEGORY: len(offsets) + 1} if column.has_indicator else {}), len(offsets)
+class CategoryEncoder:
+    """Finds the `Feature.offset` of the one feature that a cell sets.
+
+    A cell belongs to the category with its normalized spelling, else to one with its value, else to `other`.
+    Without `matches_values`, only the exact spelling counts.
+    """
+
+    def __init__(self, column: InputColumn, matches_values: bool) -> None:
+        self._name = column.name
+        self.matches_values = matches_values
+        categories = [normalize_category(item) if matches_values else item for item in column.categories or ()]
+        self.other_offset = len(categories)
+        self._offsets = {MISSING_CATEGORY: self.other_offset + 1} if column.has_indicator else {}
+        self._offsets |= {category: offset for offset, category in enumerate(categories)}
+        # Of several categories with one value, such as 007 and 7, the shortest stands for it.
+        longest_first = sorted(self._offsets, key=len, reverse=True) if matches_values else []
+        self._offsets_by_value = {find_category_value(item): self._offsets[item] for item in longest_first}
+        integers = (value for value in self._offsets_by_value if isinstance(value, int))
+        self._rounded_integers = {float(value) for value in integers if float(value) != value}
+        self.find_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
+
+    def encode_cells(self, cells: Iterable[Any]) -> np.ndarray:
+        return np.fromiter(map(self.find_offset, cells), np.int32)
+
+    def _find_offset(self, cell: Any) -> int:
+        category = convert_to_category(cell)
+        if not self.matches_values:
+            return self._offsets.get(category, self.other_offset)
+        category = normalize_category(category)
+        value = find_category_value(category)
+        is_float = isinstance(cell, float | np.floating) or isinstance(value, float)
+        if is_float and value in self._rounded_integers:
+            raise InputError(
+                f"column {self._name!r} has the floating-point value {value:.17g}, but its categories are integers "
+                f"above {_MAX_EXACT_INTEGER}, which that type rounds: store the column as integers or text"
+            )
+        return self._offsets.get(category, self._offsets_by_value.get(value, self.other_offset))
 
 
-def encode_categories(column: InputColumn, cells: Iterable[Any]) -> np.ndarray:
-    """Return, for each of `cells`, the offset of the one feature that is 1."""
-    offsets, other_offset = get_category_offsets(column)
-
-    @lru_cache(maxsize=2**16, typed=True)
-    def find_offset(cell: Any) -> int:
-        return offsets.get(convert_to_category(cell), other_offset)
-
-    return np.fromiter(map(find_offset, cells), np.int32)
-
-
-def compute_feature(feature: Feature, values: np.ndarray, allows_missing: bool) -> np.ndarray:
-    """`values` are the result of `encode_categories`, or a numeric column with NaN for each missing cell."""
+def compute_feature(feature: Feature, values: np.ndarray) -> np.ndarray:
+    """`values` are the result of `encode_cells`, or a numeric column with NaN for each missing cell."""
     if feature.column.categories is not None:
         return np.asarray(values == feature.offset, np.float32)
     if feature.kind is FeatureKind.MISSING:
         return np.asarray(np.isnan(values), np.float32)
-    return np.where(np.isnan(values), 0, values) if allows_missing else values
+    return np.where(np.isnan(values), 0, values) if feature.column.has_indicator else values

@@ -6,7 +6,7 @@ A feature is named `COLUMN`, `COLUMN="CATEGORY"`, `COLUMN=missing` or `COLUMN=ot
 
 import enum
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -26,6 +26,8 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     """None for a numeric column."""
     has_indicator: bool = False
     """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
+    aliases: tuple[str, ...] = ()
+    """Other spellings of the categories that training met. Only the exports need them, which cannot parse text."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name
@@ -49,22 +51,15 @@ class Feature(NamedTuple):
 class Encoding(msgspec.Struct, frozen=True, kw_only=True):
     columns: tuple[InputColumn, ...]
     allows_missing: bool = False
-    """A null or NaN in a numeric column is 0. Otherwise it is an error."""
+    """A numeric cell may be missing. It is then 0 if its column has an indicator; else see `Model.fill_values`."""
+    matches_values: bool = False
+    """See `CategoryEncoder`. False in the models of release 0.2.0, which were trained on exact spellings."""
 
     def list_features(self) -> list[Feature]:
         return [feature for column in self.columns for feature in column.list_features()]
 
     def list_feature_names(self) -> list[str]:
         return [feature.name for feature in self.list_features()]
-
-    def match_coefficients(self, coefficients: Mapping[str, float]) -> list[float]:
-        """Return each feature's coefficient in another model, by name. It scores a category that it lacks as unseen."""
-        matched = []
-        for column in self.columns:
-            features = column.list_features()
-            default = sum(coefficients.get(item.name, 0.0) for item in features if item.kind is FeatureKind.OTHER)
-            matched += [coefficients.get(feature.name, float(default)) for feature in features]
-        return matched
 
     def list_numeric_names(self) -> list[str]:
         return [column.name for column in self.columns if column.categories is None]

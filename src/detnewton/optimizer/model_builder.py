@@ -30,8 +30,17 @@ def build_model(update: Update, feature_names: Sequence[str], **data_fields: Any
         standardize=settings.standardize,
         window=settings.window,
         half_life=settings.half_life,
+        weight_column=settings.weight,
+        negative_sampling_rate=settings.negative_sampling_rate,
         **data_fields,
     )
+    if model.encoding is not None and model.encoding.allows_missing and state.moments is not None:
+        fill_values = {
+            feature.column.name: float(state.moments.means[indices_by_name[feature.name]])
+            for feature in model.encoding.list_features()
+            if feature.column.categories is None and not feature.column.has_indicator
+        }
+        model = replace(model, fill_values=fill_values)
     if update.standard_errors is None:
         return model
     errors = list(map(convert_scalar, update.standard_errors.tolist()))

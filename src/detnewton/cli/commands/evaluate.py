@@ -3,9 +3,11 @@
 import argparse
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from detnewton.cli.metrics import describe_evaluation
-from detnewton.cli.options import add_json_option, build_settings
-from detnewton.cli.output import print_result
+from detnewton.cli.options import add_dialect_options, add_json_option, build_settings
+from detnewton.cli.output import print_progress, print_result
 from detnewton.formats.settings import DataSettings
 from detnewton.model import Model
 
@@ -14,11 +16,15 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("model", type=Path, metavar="MODEL_JSON")
     parser.add_argument("location", metavar="DATA", help="a directory or a single file; columns are matched by name")
     parser.add_argument("--label", metavar="COLUMN", help="default: the model's label")
-    parser.add_argument("--weight", metavar="COLUMN", help="sample weights (default: equal)")
+    parser.add_argument("--weight", metavar="COLUMN", help="'' for none (default: the model's, if DATA has it)")
     parser.add_argument("--offset", metavar="COLUMN", help="added to the log-odds (default: the model's offset column)")
     parser.add_argument(
-        "--negative-sampling-rate", type=float, metavar="RATE", help="share of non-clicks in DATA (default: 1)"
+        "--negative-sampling-rate",
+        type=float,
+        metavar="RATE",
+        help="share of non-clicks in DATA (default: the model's)",
     )
+    add_dialect_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=evaluate_model)
 
@@ -27,9 +33,22 @@ def evaluate_model(arguments: argparse.Namespace) -> None:
     model = Model.load(arguments.model)
     if arguments.label is None:
         arguments.label = model.label
+
+    from detnewton.export.evaluation import evaluate_files, has_column
+
+    if arguments.negative_sampling_rate is None and (rate := model.negative_sampling_rate) < 1:
+        arguments.negative_sampling_rate = rate
+        print_progress(
+            f"using the model's negative sampling rate {rate:g}; unsampled data needs --negative-sampling-rate 1"
+        )
     settings = build_settings(arguments, DataSettings)
-
-    from detnewton.export.evaluation import evaluate_files
-
-    evaluation = evaluate_files(model, arguments.location, settings)
+    weight = arguments.weight or None
+    if (
+        arguments.weight is None
+        and model.weight_column
+        and has_column(arguments.location, settings, model.weight_column)
+    ):
+        weight = model.weight_column
+        print_progress(f"using the model's weight column {weight!r}; equal weights need --weight ''")
+    evaluation = evaluate_files(model, arguments.location, replace(settings, weight=weight))
     print_result(evaluation, describe_evaluation(evaluation), as_json=arguments.json)

@@ -2,7 +2,7 @@
 
 import argparse
 
-from detnewton.cli.options import add_json_option
+from detnewton.cli.options import add_dialect_options, add_json_option, build_settings
 from detnewton.cli.output import format_table, print_progress, print_result
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
@@ -14,6 +14,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--write", action="store_true", help="save it in the snapshot, so that coordinators need not read the files"
     )
+    add_dialect_options(parser)
     add_json_option(parser)
     parser.set_defaults(run=describe_snapshot)
 
@@ -22,7 +23,7 @@ def describe_snapshot(arguments: argparse.Namespace) -> None:
     from detnewton.data.errors import DataUnavailableError
     from detnewton.data.manifest import MANIFEST_FILE_NAME, build_manifest, write_manifest
 
-    settings = DataSettings(weight=arguments.weight)
+    settings = build_settings(arguments, DataSettings)
     try:
         entries = build_manifest(arguments.snapshot_directory, settings)
     except DataUnavailableError as error:

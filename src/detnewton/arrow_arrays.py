@@ -1,0 +1,33 @@
+"""Arrow columns as NumPy arrays, and as their distinct values, so that Python interprets each of those once."""
+
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+
+def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[list[Any], np.ndarray]:
+    """Return Python values, with text as bytes, and each row's index among them. A value may repeat or have no row."""
+    if pa.types.is_float16(column.type):
+        column = column.cast(pa.float32())
+    if not pa.types.is_dictionary(column.type):
+        column = column.dictionary_encode()
+    values: list[Any] = []
+    indices, dictionary, start = [np.empty(0, np.int64)], None, 0
+    for chunk in filter(len, getattr(column, "chunks", [column])):
+        if dictionary is None or not chunk.dictionary.equals(dictionary):
+            dictionary, start = chunk.dictionary, len(values)
+            is_text = dictionary.type in (pa.string(), pa.large_string(), pa.string_view())
+            values += [None, *(dictionary.cast(pa.large_binary()) if is_text else dictionary).to_pylist()]
+        indices.append(convert_to_numpy(chunk.indices.cast(pa.int64()), np.dtype(np.int64), -1) + (start + 1))
+    return values, np.concatenate(indices)
+
+
+def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:
+    """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
+    validity, data = chunk.buffers()
+    values = np.frombuffer(data, dtype, len(chunk), chunk.offset * dtype.itemsize)
+    if not chunk.null_count:
+        return values
+    is_valid = np.unpackbits(np.frombuffer(validity, np.uint8), count=chunk.offset + len(chunk), bitorder="little")
+    return np.where(is_valid[chunk.offset :].view(bool), values, null_value)

@@ -1,0 +1,126 @@
+"""What a cell means, as a number and as a category. Training, scoring and the exports share these functions.
+
+The patterns are valid for both `re` and Arrow's RE2. See journal/cell-meaning.md.
+"""
+
+import math
+import re
+import unicodedata
+from collections.abc import Iterable, Set
+
+MISSING_CATEGORY = ""
+"""CSV cannot distinguish an empty string from a null, so no format does."""
+NULL_MARKERS = ("", "\\N", "NULL", "null", "NaN", "nan", "N/A", "n/a", "#N/A", "<NA>")
+"""Missing in every column."""
+AMBIGUOUS_MARKERS = ("NA", "None", "none", "?", ".", "-")
+"""Missing among numbers. Among text they may be categories, such as North America."""
+BOOLEAN_WORDS = {"true": 1, "t": 1, "yes": 1, "y": 1, "false": 0, "f": 0, "no": 0, "n": 0}
+
+_FOLDED_MARKERS = {marker.lower() for marker in NULL_MARKERS + AMBIGUOUS_MARKERS}
+_OTHER_SEPARATOR = {".": ",", ",": "."}
+_GROUP_SEPARATORS = " '\N{RIGHT SINGLE QUOTATION MARK}\N{NO-BREAK SPACE}\N{NARROW NO-BREAK SPACE}"
+_FIRST_GROUP = r"[1-9]\d{0,2}"
+_EXPONENT = r"[eE][+-]?\d+"
+
+PLAIN_NUMBER_PATTERNS = {
+    decimal: rf"[+-]?(?:\d+(?:[{decimal}]\d*)?|[{decimal}]\d+)(?:{_EXPONENT})?" for decimal in _OTHER_SEPARATOR
+}
+"""By decimal separator: numbers without thousands separators."""
+NUMBER = re.compile(rf"\s*(?:{'|'.join(PLAIN_NUMBER_PATTERNS.values())})\s*")
+
+_NUMBER_FORMATS = {
+    decimal: (
+        re.compile(
+            rf"{PLAIN_NUMBER_PATTERNS[decimal]}|[+-]?(?i:inf|infinity)"
+            rf"|[+-]?{_FIRST_GROUP}(?:[{other}{_GROUP_SEPARATORS}]\d{{3}})+(?:[{decimal}]\d*)?"
+        ),
+        str.maketrans(decimal, ".", other + _GROUP_SEPARATORS),
+    )
+    for decimal, other in _OTHER_SEPARATOR.items()
+}
+_EVIDENCE_PATTERNS = {
+    f"{role}{separator}": re.compile(rf"\n[+-]?(?:{pattern})\n")
+    for separator, other in _OTHER_SEPARATOR.items()
+    for role, pattern in {
+        "decimal": rf"(?!{_FIRST_GROUP}[{separator}]\d{{3}}\n)[\d{other}]*[{separator}]\d+(?:{_EXPONENT})?",
+        "grouping": rf"{_FIRST_GROUP}(?:[{separator}]\d{{3}})+(?:[{separator}]\d{{3}}|[{other}]\d+)",
+        "ambiguous": rf"{_FIRST_GROUP}[{separator}]\d{{3}}",
+        "trailing zero": rf"{_FIRST_GROUP}[{separator}]\d\d0",
+    }.items()
+} | {"three digits": re.compile(r"\n[+-]?[1-9]\d\d\n")}
+_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)(?:\.0+)?")
+_PADDED_INTEGER = re.compile(r"([+-]?[0-9]{1,100})(?:\.0+|,00?)?")
+# Without a fraction or a signed exponent, 12e45678 is a hexadecimal hash. 1,000 is not 1.
+_FRACTION = re.compile(r"[+-]?(?:\d*(?!,000$)[.,]\d+(?:[eE][+-]?\d\d?)?|\d+[eE][+-]\d\d?)", re.ASCII)
+
+
+class AmbiguousNumberError(ValueError):
+    """A cell such as 1,520 is a different number for each decimal separator."""
+
+
+def is_missing_number(text: str) -> bool:
+    return text.strip().lower() in _FOLDED_MARKERS
+
+
+def parse_number(text: str, decimal: str | None) -> float:
+    """Return NaN for a missing cell, or raise `ValueError`. With `decimal=None`, the cell must show its separator."""
+    text = _trim_number(text)
+    if is_missing_number(text):
+        return math.nan
+    if text.lower() in BOOLEAN_WORDS:
+        return BOOLEAN_WORDS[text.lower()]
+    formats = [_NUMBER_FORMATS[decimal]] if decimal else _NUMBER_FORMATS.values()
+    values = {float(text.translate(table)) for pattern, table in formats if pattern.fullmatch(text)}
+    if len(values) == 1:
+        return values.pop()
+    if values:
+        raise AmbiguousNumberError(f"got {text!r}, whose separator may be a decimal or a thousands separator")
+    raise ValueError(f"expected a number such as -1234{decimal or '.'}5, got {text[:80]!r}")
+
+
+def _trim_number(text: str) -> str:
+    return text.strip().replace("\N{MINUS SIGN}", "-")
+
+
+def collect_evidence(cells: Iterable[str]) -> frozenset[str]:
+    """Return what the cells of one column show about its separators. Evidence is combined by set union."""
+    text = "\n".join(["", *map(_trim_number, cells), ""])
+    absent = tuple(separator for separator in _OTHER_SEPARATOR if separator not in text)
+    patterns = _EVIDENCE_PATTERNS.items()
+    return frozenset(name for name, pattern in patterns if not name.endswith(absent) and pattern.search(text))
+
+
+def choose_decimal(evidence: Set[str], delimiter: str = ",") -> str | None:
+    """Return a column's decimal separator, or None if `evidence` leaves it open. `delimiter` is that of its file."""
+    candidates = [d for d, other in _OTHER_SEPARATOR.items() if {f"decimal{d}", f"grouping{other}"} & evidence]
+    if not candidates:
+        # Semicolons are the delimiter of locales with a decimal comma. No writer of 1.520 omits the zeros of 999.000.
+        may_be_grouped = delimiter == ";" or (delimiter != "," and {"trailing zero.", "three digits"} <= evidence)
+        if may_be_grouped:
+            return None
+    decimal, other = (",", ".") if candidates == [","] else (".", ",")
+    return decimal if f"grouping{other}" in evidence or f"ambiguous{other}" not in evidence else None
+
+
+def normalize_category(text: str) -> str:
+    """Remove the differences that never distinguish two categories."""
+    text = unicodedata.normalize("NFC", " ".join(text.replace("\0", " ").split()))
+    if match := _INTEGER.fullmatch(text):
+        return match[1]
+    if text in NULL_MARKERS:
+        return MISSING_CATEGORY
+    return text.lower() if text.lower() in ("true", "false") else text
+
+
+def parse_category_value(category: str) -> int | float | str | None:
+    """Return what a typed column holds for a normalized category: a number, None if it is missing, or else the text."""
+    if match := _PADDED_INTEGER.fullmatch(category):
+        return int(match[1])
+    if _FRACTION.fullmatch(category):
+        return float(category.replace(",", "."))
+    return None if is_missing_number(category) else BOOLEAN_WORDS.get(category.lower(), category)
+
+
+def fold_name(name: str) -> str:
+    """Return the form in which a column's name is matched if no column has the exact name."""
+    return unicodedata.normalize("NFC", name.strip()).casefold()

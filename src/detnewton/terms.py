@@ -1,0 +1,94 @@
+"""A model's margin as a sum of one term for each input column. `Model`, `predict` and the exports all use these."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from detnewton.cell_text import MISSING_CATEGORY
+from detnewton.objective.encoder import CategoryEncoder
+from detnewton.objective.encoding import Encoding, InputColumn
+
+
+@dataclass(frozen=True)
+class NumericTerm:
+    name: str
+    coefficient: float
+    missing_margin: float = math.nan
+    """What a missing cell adds to the margin. NaN if the column must have none."""
+
+    @property
+    def allows_missing(self) -> bool:
+        return not math.isnan(self.missing_margin)
+
+    def compute_margins(self, values: np.ndarray, output: np.ndarray) -> np.ndarray:
+        np.multiply(values, self.coefficient, out=output, dtype=np.float64)
+        if self.allows_missing:
+            np.putmask(output, np.isnan(values), self.missing_margin)
+        return output
+
+
+@dataclass(frozen=True)
+class CategoryTerm:
+    name: str
+    column: InputColumn
+    encoder: CategoryEncoder
+    coefficients: np.ndarray
+    """By `Feature.offset`."""
+
+    @property
+    def other_coefficient(self) -> float:
+        return float(self.coefficients[self.encoder.other_offset])
+
+    def find_coefficient(self, cell: object) -> float:
+        return float(self.coefficients[self.encoder.find_offset(cell)])
+
+    def compute_margins(self, values: np.ndarray, output: np.ndarray) -> np.ndarray:
+        """`values` are the result of `encoder.encode_cells`."""
+        return np.take(self.coefficients, values, out=output, mode="clip")
+
+
+Term = NumericTerm | CategoryTerm
+
+
+def build_terms(
+    coefficients: Mapping[str, float], encoding: Encoding | None, fill_values: Mapping[str, float]
+) -> list[Term]:
+    """`coefficients` are by feature name."""
+    if encoding is None:
+        return [NumericTerm(name, coefficient) for name, coefficient in coefficients.items()]
+    terms: list[Term] = []
+    for column in encoding.columns:
+        values = [coefficients[feature.name] for feature in column.list_features()]
+        if column.categories is not None:
+            encoder = CategoryEncoder(column, encoding.matches_values)
+            terms.append(CategoryTerm(column.name, column, encoder, np.array(values, np.float64)))
+        else:
+            margin = values[1] if column.has_indicator else values[0] * fill_values.get(column.name, math.nan)
+            terms.append(NumericTerm(column.name, values[0], margin if encoding.allows_missing else math.nan))
+    return terms
+
+
+def match_coefficients(terms: Sequence[Term], encoding: Encoding) -> list[float]:
+    """Return the coefficients with which the features of `encoding` score each of its categories as `terms` do."""
+    terms_by_name, matched = {term.name: term for term in terms}, []
+    for column in encoding.columns:
+        term, feature_count = terms_by_name.get(column.name), len(column.list_features())
+        values = [0.0] * feature_count
+        if isinstance(term, NumericTerm) and column.categories is None:
+            values = [term.coefficient, term.missing_margin if term.allows_missing else 0.0]
+        elif isinstance(term, CategoryTerm) and column.categories is not None:
+            values = list(map(term.find_coefficient, column.categories))
+            values += [term.other_coefficient, term.find_coefficient(MISSING_CATEGORY)]
+        matched += values[:feature_count]
+    return matched
+
+
+@np.errstate(invalid="ignore", over="ignore")
+def sum_terms(columns: Iterable[tuple[Term, np.ndarray]], row_count: int) -> np.ndarray:
+    """Return the float64 sum of the terms' margins, reading one column at a time."""
+    total, margins = np.zeros(row_count), np.empty(row_count)
+    for term, values in columns:
+        total += term.compute_margins(values, margins)
+    return total
