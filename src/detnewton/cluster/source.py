@@ -11,6 +11,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, get_entry, resolve_uri
 from detnewton.errors import InputError
+from detnewton.formats.settings import CsvDialect
 
 FALLBACK_SNAPSHOT_NAME = "data"
 
@@ -21,7 +22,7 @@ class Source(NamedTuple):
     files: list[DataFile]
 
 
-def prepare_source(location: str, worker_count: int | None, scratch_directory: Path) -> Source:
+def prepare_source(location: str, worker_count: int | None, scratch_directory: Path, dialect: CsvDialect) -> Source:
     """Use a directory or a file in place. Only a single CSV file is rewritten, if several workers are to share it.
 
     Messages name the path and not `location`, which may be a URI with credentials.
@@ -40,7 +41,7 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
     if entry.is_file and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
         from detnewton.data.splitting import split_file
 
-        split_file(files[0], scratch_path, worker_count or 1)
+        split_file(files[0], scratch_path, worker_count or 1, dialect)
         return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
     if not isinstance(filesystem, fs.LocalFileSystem):
         return Source(*_split_uri(location, path), files)

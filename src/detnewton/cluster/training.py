@@ -115,7 +115,7 @@ def _start_nodes(cluster: LocalCluster, location: str) -> str:
     from detnewton.cluster.source import prepare_source
 
     pool_size = cluster.topology.pool_size
-    source = prepare_source(location, pool_size, cluster.state.scratch_directory)
+    source = prepare_source(location, pool_size, cluster.state.scratch_directory, cluster.topology.training)
     worker_count = pool_size or _choose_worker_count(sum(file.size for file in source.files))
     is_divisible = any(file.is_splittable for file in source.files)
     busy_count = worker_count if is_divisible else min(worker_count, len(source.files))

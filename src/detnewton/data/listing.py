@@ -140,10 +140,11 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
     row_count = weight_sum = None
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
         if split.part_count == 1:
-            row_count = count_rows(file)
+            row_count = count_rows(file, settings)
         else:
-            row_count = sum(span.row_count for span in read_split_spans(open_table(file), [], split))
-        weight_sum = _sum_weights(file, split, settings.weight) if settings.weight and row_count else float(row_count)
+            row_count = sum(span.row_count for span in read_split_spans(open_table(file, settings), [], split))
+        weight = settings.weight
+        weight_sum = _sum_weights(file, split, settings, weight) if weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
 
 
@@ -155,7 +156,7 @@ def measure_row_group(file: DataFile) -> int:
     return 0
 
 
-def _sum_weights(file: DataFile, split: Split, weight: str) -> float:
-    table = open_table(file)
+def _sum_weights(file: DataFile, split: Split, settings: DataSettings, weight: str) -> float:
+    table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in read_split_spans(table, [weight], split))

@@ -71,7 +71,7 @@ def summarize_split(chunks: Sequence[ChunkSummary]) -> SplitSummary:
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
     """Return the file's features in file order, and False if it is known to have no rows."""
     with translate_read_errors(f"file {file.path}"):
-        table = open_table(file)
+        table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)
         return names, file.size > _PROBED_FILE_BYTES or any(table.read_spans(names[:1]))
@@ -96,7 +96,7 @@ class SplitReader:
         self._feature_count = len(feature_names)
         self._roles = RoleReader(settings)
         with translate_read_errors(f"file {file.path}"):
-            self._table = table = open_table(file)
+            self._table = table = open_table(file, settings)
         self._context = f"file {table.path}"
         with translate_read_errors(self._context):
             self._plan = _plan_columns(_Schema(table), settings, tuple(feature_names), encoding)

@@ -1,5 +1,6 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
+import codecs
 import math
 import uuid
 
@@ -40,7 +41,7 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
         _, path = resolve_uri(snapshot_uri)
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
     thread_count = _choose_thread_count([file for files in shards.values() for file in files])
-    return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
+    return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings), shards, thread_count))
 
 
 def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEntry] | None:
@@ -51,7 +52,7 @@ def read_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEnt
         if not filesystem.get_file_info(path).is_file:
             return None
         with filesystem.open_input_stream(path) as source:
-            return _decode_manifest(source.read(), settings)
+            return _decode_manifest(source.read().removeprefix(codecs.BOM_UTF8), settings)
 
 
 def write_manifest(snapshot_uri: str, settings: DataSettings, entries: list[ManifestEntry]) -> None:
@@ -93,13 +94,13 @@ def _choose_thread_count(files: list[DataFile]) -> int:
     return 1 if sum(file.size for file in files) < _SMALL_FILE_BYTES * len(files) else _LOCAL_THREAD_COUNT
 
 
-def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> ManifestEntry:
-    row_count, weight_sums = 0, []
+def _measure_shard(shard: str, files: list[DataFile], settings: DataSettings) -> ManifestEntry:
+    row_count, weight_sums, weight = 0, [], settings.weight
     for file in files:
         with translate_read_errors(f"shard {shard!r}: file {file.path}"):
-            row_count += count_rows(file)
+            row_count += count_rows(file, settings)
             if weight is not None:
-                weight_sums.append(_sum_weights(file, weight))
+                weight_sums.append(_sum_weights(file, settings, weight))
     return ManifestEntry(
         shard=shard,
         row_count=row_count,
@@ -109,7 +110,7 @@ def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> Man
     )
 
 
-def _sum_weights(file: DataFile, weight: str) -> float:
-    table = open_table(file)
+def _sum_weights(file: DataFile, settings: DataSettings, weight: str) -> float:
+    table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in table.read_spans([weight]))

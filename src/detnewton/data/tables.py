@@ -15,7 +15,7 @@ from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import SPAN_ROW_COUNT, RowSpan, TableFile, merge_batches
 from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
-from detnewton.formats.settings import MAX_FEATURE_COUNT
+from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -32,13 +32,13 @@ _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
 
 
-def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
+def open_table(file: DataFile, dialect: CsvDialect = DETECTED_DIALECT, *, keep_empty_rows: bool = False) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
     A vector column `NAME` becomes the columns `NAME[i]`. Columns are requested by any name that `resolve_name`
     accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
-    table = open_stored_table(file, keep_empty_rows)
+    table = open_stored_table(file, dialect, keep_empty_rows)
     if lengths := _find_vector_lengths(file, table.schema):
         table = expand_vectors(table, lengths)
 
@@ -52,7 +52,9 @@ def open_table(file: DataFile, *, keep_empty_rows: bool = False) -> TableFile:
     return replace(table, read_spans=read_spans)
 
 
-def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFile:
+def open_stored_table(
+    file: DataFile, dialect: CsvDialect = DETECTED_DIALECT, keep_empty_rows: bool = False
+) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
     if file.format is FileFormat.UNKNOWN:
         raise InputError(
@@ -60,17 +62,17 @@ def open_stored_table(file: DataFile, keep_empty_rows: bool = False) -> TableFil
             "convert or rename it, with a leading '.' if it is not data"
         )
     if file.format is FileFormat.CSV:
-        return open_csv(file, keep_empty_rows)
+        return open_csv(file, dialect, keep_empty_rows)
     return _open_parquet(file) if file.format is FileFormat.PARQUET else _open_arrow(file)
 
 
-def count_rows(file: DataFile) -> int:
+def count_rows(file: DataFile, dialect: CsvDialect = DETECTED_DIALECT) -> int:
     """Return the file's row count, from the footer if the format has one."""
     if file.format is FileFormat.PARQUET:
         with file.open_input() as source:
             row_count: int = _open_parquet_reader(source).metadata.num_rows
         return row_count
-    return sum(span.row_count for span in open_stored_table(file).read_spans([]))
+    return sum(span.row_count for span in open_stored_table(file, dialect).read_spans([]))
 
 
 def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
