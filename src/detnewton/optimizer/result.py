@@ -6,6 +6,7 @@ import numpy as np
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.precision import find_extreme_column
 from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.standard_errors import compute_standard_errors
 from detnewton.optimizer.state import OptimizerState, Point
 from detnewton.optimizer.task import Term
 
@@ -27,14 +28,14 @@ def summarize_optimum(state: OptimizerState, model: CurvatureModel, optimum: Poi
     parameter_count = float(
         np.maximum(0, 1 - penalty.l2 * variances) @ ((optimum.coefficients != 0) | (penalty.l1 == 0))
     )
-    intercept_row = model.transform @ np.append(-model.frame.basis.origins, 1.0)
-    variances[-1] = intercept_row @ model.solver.solve(intercept_row)
-    errors = np.sqrt(variances / sum_terms(optimum)[Term.WEIGHT])
+    errors = None
+    if state.settings.standard_errors and state.moments is not None:
+        errors = compute_standard_errors(model, state.moments, sum_terms(optimum)[Term.WEIGHT])
     return Convergence(
         gap_bound=gap_bound,
         scores=optimum.scores,
         parameter_count=parameter_count,
-        standard_errors=errors if state.settings.standard_errors else None,
+        standard_errors=errors,
     )
 
 
