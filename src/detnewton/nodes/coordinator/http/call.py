@@ -50,7 +50,7 @@ async def decode_call(replica: Replica, route: Route, request: web.Request) -> C
         async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
             fields = msgspec.json.decode(await request.read(), type=dict[str, Any])
         if route.request_type is RetrainRequest:
-            fields = msgspec.to_builtins(replica.config.get_training(str(fields.get("model", DEFAULT_MODEL)))) | fields
+            fields |= msgspec.to_builtins(replica.config.get_training(str(fields.get("model", DEFAULT_MODEL)), fields))
         return Call(replica, request, query, msgspec.convert(fields, route.request_type))
     except TimeoutError as error:
         raise InputError(f"the request body did not arrive within {BODY_TIMEOUT_SECONDS:g} s") from error
