@@ -59,7 +59,7 @@ def test_invalid_column_is_located(tmp_path, columns, expected):
         ({"weight": "label"}, "must be different columns"),
         ({"features": ("x", "z*")}, "features ['z*'] match none of the columns"),
         ({"features": ("label",)}, "features ['label'] match none of the columns"),
-        ({"exclude": ("x", "Y")}, "exclude ['Y'] match none of the columns"),
+        ({"exclude": ("x", "yy")}, "exclude ['yy'] match none of the columns"),
         ({"exclude": ("*",)}, "no feature is selected"),
     ],
 )

@@ -11,12 +11,12 @@ from hypothesis import strategies as st
 
 from detnewton.arrow_arrays import factorize_column
 from detnewton.data import cells, csv_rows
-from detnewton.data.columns import check_columns
+from detnewton.data.columns import check_columns, select_features
 from detnewton.data.snapshots import find_files
 from detnewton.data.splitting import split_file
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
-from detnewton.formats.settings import CsvDialect
+from detnewton.formats.settings import CsvDialect, DataSettings
 
 CLEAN = "x,note,label\n0.5,first,1\n-1.265,second,0\n3,third,1\n4.25,fourth,0\n"
 CLEAN_ROWS = [(0.5, 1), (-1.265, 0), (3, 1), (4.25, 0)]
@@ -147,7 +147,7 @@ def test_ambiguous_delimiter_must_be_stated(tmp_path):
     assert read_rows(file, ["price, net", "label"], delimiter=";") == [(0.5, 1)]
 
 
-@pytest.mark.parametrize("delimiter", " ^]-:\x01")
+@pytest.mark.parametrize("delimiter", " ^]*:\x01")
 def test_stated_delimiter_is_used(tmp_path, delimiter):
     content = CLEAN.replace("second", '"a,b"').replace(",", delimiter) + "\n"
     assert read_rows(write_file(tmp_path, content), delimiter=delimiter) == CLEAN_ROWS
@@ -157,6 +157,11 @@ def test_stated_delimiter_is_used(tmp_path, delimiter):
 def test_invalid_dialect_is_refused(dialect):
     with pytest.raises(ValueError, match=f"{next(iter(dialect))} must"):
         CsvDialect(**dialect)
+
+
+def test_settings_match_a_header_in_another_case(tmp_path):
+    file = write_file(tmp_path, CLEAN.upper())
+    assert select_features(open_table(file), DataSettings(exclude=("note",))) == ["X"]
 
 
 def test_name_is_matched_in_any_unicode_form(tmp_path):

@@ -1,4 +1,4 @@
-"""Every scorer gives a table's rows the same probabilities, however the training rows and the scored rows are stored."""
+"""Every scorer gives a table's rows the same probabilities, however the training and the scored rows are stored."""
 
 import csv
 import unicodedata
@@ -67,7 +67,7 @@ def draw_rows(generator):
     }
 
 
-def store_rows(generator, rows, labels, path):
+def store_rows(generator, rows, labels, path, is_training):
     """Write the rows in a random way. Return the settings that read them, and the tables of other programs' readers."""
 
     def choose_item(items):
@@ -80,8 +80,11 @@ def store_rows(generator, rows, labels, path):
     if path.suffix != ".csv":
         columns = {"label": labels}
         for name in generator.permutation(list(VALUES)).tolist():
-            if name in NUMBER_TYPES and generator.random() < 0.6:
-                columns[name] = pa.array(rows[name]).cast(choose_item(NUMBER_TYPES[name]))
+            needs_number = is_training and name not in SETTINGS.categorical
+            if needs_number or (name in NUMBER_TYPES and generator.random() < 0.6):
+                # Arrow rounds a decimal to a float correctly only by way of text.
+                values = pa.array(rows[name]).cast(pa.string()) if name == "tier" else pa.array(rows[name])
+                columns[name] = values.cast(choose_item(NUMBER_TYPES[name]))
             else:
                 text_types = [pa.string(), pa.large_string(), pa.dictionary(pa.int8(), pa.string())]
                 columns[name] = pa.array(format_column(name, None), choose_item(text_types))
@@ -126,19 +129,23 @@ def encode_rows(rows, encoding):
     return np.array(features, float).T
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_all_scorers_agree_on_every_storage(tmp_path, seed):
     generator = np.random.default_rng(seed)
     rows, labels = draw_rows(generator), generator.integers(2, size=ROW_COUNT)
     paths = [tmp_path / f"{index}.{generator.choice(['csv', 'csv', 'parquet', 'arrow'])}" for index in range(10)]
-    stored = {path: store_rows(generator, rows, labels, path) for path in paths}
+    training_paths = paths[: 1 + seed % 3]
+    stored = {path: store_rows(generator, rows, labels, path, path in training_paths) for path in paths}
     profiles = ProfileSum()
-    for path in paths[: 1 + seed % 3]:
+    for path in training_paths:
         (file,) = find_files(str(path))
         split = Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable))
         profiles.add_profile(profile_split(file, split, stored[path][0], list(VALUES)))
     encoding = profiles.build_encoding(list(VALUES), allows_missing=True)
-    model = Model.decode_json(build_encoded_model(encoding).encode_json())
+    model = build_encoded_model(encoding)
+    model = Model.decode_json(
+        msgspec.structs.replace(model, coefficients=[1e-3, *model.coefficients[1:]]).encode_json()
+    )
     features = encode_rows(rows, encoding)
     expected = expit(features @ model.coefficients + model.intercept)
     exports = load_onnx(model, tmp_path), load_skops(model, tmp_path)
@@ -148,12 +155,15 @@ def test_all_scorers_agree_on_every_storage(tmp_path, seed):
         training_features = list(cells.read_values(encode_span(span, encoding), model.feature_names))
         np.testing.assert_array_equal(training_features, features.T)
         score_file(model, str(path), tmp_path / "scores.parquet", dialect=settings)
-        # The numeric inputs of an export are numbers.
+        # The numeric inputs of an export are numbers, and scikit-learn cannot look up a `Decimal`.
         frame = tables[0].assign(price=np.array(rows["price"], float), member=rows["member"])
+        frame["tier"] = frame["tier"].map(lambda cell: str(cell) if isinstance(cell, Decimal) else cell)
         results = [pq.read_table(tmp_path / "scores.parquet")[0], *map(model.predict_proba, tables)]
-        for probabilities in *results, *(predict(frame) for predict in exports):
-            np.testing.assert_allclose(probabilities, expected, rtol=1e-12, err_msg=str(path))
-        single_rows = [model.predict_proba(row)[0] for row in tables[0][:20].to_dict("records")]
+        for index, probabilities in enumerate([*results, *(predict(frame) for predict in exports)]):
+            np.testing.assert_allclose(probabilities, expected, rtol=1e-12, err_msg=f"scorer {index}, {path.name}")
+        # Without the rest of its column, the text -3,125 is ambiguous.
+        records = tables[0].assign(price=frame["price"])[:20].to_dict("records")
+        single_rows = [model.predict_proba(row)[0] for row in records]
         np.testing.assert_allclose(single_rows, expected[:20], rtol=1e-12)
         loss = -np.log(np.where(labels, expected, 1 - expected)).mean()
         assert evaluate_files(model, str(path), settings).log_loss == pytest.approx(loss, rel=1e-12)
