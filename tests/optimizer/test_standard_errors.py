@@ -25,3 +25,12 @@ def test_errors_of_nested_categories_follow_the_data(l2):
     assert model.standard_errors[-1] is None
     expected = np.sqrt(1 / weights.sum() + means @ covariance @ means)
     assert model.intercept_standard_error == pytest.approx(expected, rel=2e-3)
+
+
+@pytest.mark.parametrize("l2", [1e-6, 1e-8])
+def test_category_without_clicks_does_not_affect_the_others(l2):
+    sites = np.repeat([0, 1, 2], [10_000, 10_000, 20])
+    labels = (np.arange(len(sites)) % 10 == 0) & (sites < 2)
+    errors = LogisticRegression(l2, standard_errors=True).fit(np.eye(3)[sites], labels).model_.standard_errors
+    expected = pytest.approx(np.sqrt(2 / (10_000 * 0.1 * 0.9)) / 2, rel=1e-3)
+    assert errors == [expected, expected, None]
