@@ -39,7 +39,7 @@ def compute_standard_errors(model: CurvatureModel, moments: ColumnMoments, weigh
     constraints = np.where(has_one_label, 1e-9 * penalties, penalties)[:, None] * directions
     factor -= (factor @ constraints) @ np.linalg.solve(directions.T @ constraints, directions.T)
     factor[:, -1] -= factor[:, :-1] @ model.frame.basis.origins
-    return np.where(is_constant, np.inf, np.sqrt(np.square(factor).sum(axis=0) / weight_sum))
+    return np.where(is_constant | has_one_label, np.inf, np.sqrt(np.square(factor).sum(axis=0) / weight_sum))
 
 
 def _find_null_directions(model: CurvatureModel, indicators: np.ndarray) -> np.ndarray:
