@@ -14,7 +14,7 @@ from detnewton.data.splitting import split_file
 from detnewton.data.synthetic_files import write_shard
 from detnewton.data.synthetic_spec import SyntheticSpec
 from detnewton.errors import InputError
-from detnewton.formats.settings import MAX_FEATURE_COUNT, DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, DataSettings
 from tests.support.loading import load_shard
 
 VALID_COLUMNS = {"x": [1.0, 2.0, 3.0], "y": [4, 5, 6], "w": [1.0, 1.0, 1.0], "o": [0, 0, 0], "label": [0, 1, 0]}
@@ -59,7 +59,7 @@ def test_invalid_column_is_located(tmp_path, columns, expected):
         ({"weight": "label"}, "must be different columns"),
         ({"features": ("x", "z*")}, "features ['z*'] match none of the columns"),
         ({"features": ("label",)}, "features ['label'] match none of the columns"),
-        ({"exclude": ("x", "Y")}, "exclude ['Y'] match none of the columns"),
+        ({"exclude": ("x", "yy")}, "exclude ['yy'] match none of the columns"),
         ({"exclude": ("*",)}, "no feature is selected"),
     ],
 )
@@ -71,7 +71,7 @@ def test_settings_that_do_not_fit_the_file_are_refused(tmp_path, settings, expec
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
-        (b"x,label\n1,0\n2,1\nn/a,0\n4,1\n", "column 'x', row 3: expected a number such as -1234.5, got 'n/a'"),
+        (b"x,label\n1,0\n2,1\nn/a,0\n4,1\n", "column 'x', row 3: expected a number, got 'n/a' (line 4)"),
         (b"x;label\n1,5;0\n0.5;1\n", "column 'x', row 1: expected a number such as -1234.5, got '1,5'"),
         (b"x,label\n1,0\n,1\n", "column 'x', row 2: the cell is empty"),
         (b"x,label\n1,0\nnan,1\n", "column 'x', row 2: a value must be finite"),
@@ -91,7 +91,7 @@ def test_row_is_counted_from_the_start_of_the_original_file(tmp_path):
     values = np.where(np.arange(100_000) == 90_000, math.nan, 1.0)
     path = tmp_path / "shard.parquet"
     pq.write_table(pa.table({"x": values, "label": np.zeros(100_000)}), path, row_group_size=10_000)
-    split_file(find_files(str(path))[0], tmp_path / "parts", 4)
+    split_file(find_files(str(path))[0], tmp_path / "parts", 4, DETECTED_DIALECT)
 
     assert f"file {path}: column 'x', row 90001" in get_error_message(tmp_path)
     assert f"file {path}: column 'x', row 90001" in get_error_message(tmp_path / "parts", "part-00003")

@@ -13,7 +13,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from detnewton.data.snapshots import find_files
 from detnewton.data.splitting import split_file
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from tests.support.loading import load_shard
 
 
@@ -54,7 +54,7 @@ WRITERS = {
     "plain.csv": write_csv,
     "compressed.csv.gz": write_csv,
     "compressed.csv.zst": write_csv,
-    "semicolons.csv": lambda table, path: write_csv(table, path, ";"),
+    "pipes.csv": lambda table, path: write_csv(table, path, "|"),
     "tabs.tsv": lambda table, path: write_csv(table, path, "\t"),
 }
 
@@ -138,7 +138,7 @@ def test_features_are_selected_in_file_order(tmp_path, settings, expected):
 @pytest.mark.parametrize(("features", "expected"), [((), ["a", "b"]), (("*",), ["a", "b"]), (("a", "c"), ["a", "c"])])
 def test_named_pandas_index_is_a_feature_only_if_selected_by_name(tmp_path, features, expected):
     generate_table(10).to_pandas().set_index("c").to_parquet(tmp_path / "shard.parquet")
-    split_file(find_files(str(tmp_path / "shard.parquet"))[0], tmp_path / "shards", 1)
+    split_file(find_files(str(tmp_path / "shard.parquet"))[0], tmp_path / "shards", 1, DETECTED_DIALECT)
     assert load_rows(tmp_path, features=features).feature_names == expected
     assert load_rows(tmp_path / "shards", "part-00000", features=features).feature_names == expected
 
@@ -208,7 +208,7 @@ def test_float64_column_of_any_scale_keeps_twice_the_digits_of_float32(tmp_path,
 def test_split_file_gives_consecutive_row_ranges(tmp_path, file_name, row_count, shard_count):
     table = generate_table(row_count)
     WRITERS[file_name](table, tmp_path / file_name)
-    split_file(find_files(str(tmp_path / file_name))[0], tmp_path / "shards", shard_count)
+    split_file(find_files(str(tmp_path / file_name))[0], tmp_path / "shards", shard_count, DETECTED_DIALECT)
     for index in range(shard_count):
         expected = table[row_count * index // shard_count : row_count * (index + 1) // shard_count]
         assert_shard_equals(tmp_path / "shards", expected, f"part-{index:05d}")

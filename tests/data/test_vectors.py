@@ -13,7 +13,7 @@ from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
 from detnewton.errors import InputError
 from detnewton.export.predictions import score_file
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from tests.support.models import build_model
 
 SPARK_TYPE = pa.struct(
@@ -54,7 +54,7 @@ def write_table(path, **columns):
 
 
 def read_features(path, **settings):
-    table = open_table(find_files(str(path))[0])
+    table = open_table(find_files(str(path))[0], DETECTED_DIALECT)
     names = select_features(table, DataSettings(**settings))
     spans = [np.column_stack(list(cells.read_values(span, names))) for span in table.read_spans(names)]
     return names, np.concatenate([np.empty((0, len(names))), *spans])

@@ -7,7 +7,6 @@ import heapq
 from collections.abc import Callable
 
 import numpy as np
-
 from detnewton.retrain.projection import MAX_SLOWNESS, MIN_GAIN_SECONDS, REACTION_SECONDS, Projection
 from detnewton.retrain.workers import Worker
 

@@ -70,7 +70,7 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
     """Return the file's features in file order, and False if it is known to have no rows."""
     with translate_read_errors(f"file {file.path}"):
-        table = open_table(file)
+        table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)
         return names, file.size > _PROBED_FILE_BYTES or any(table.read_spans(names[:1]))
@@ -129,7 +129,7 @@ class SplitReader:
     def _open_table(self, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, count_bytes=self._count_bytes)
+            return open_table(file, self._settings, count_bytes=self._count_bytes)
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0

@@ -19,7 +19,7 @@ from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import SPAN_ROW_COUNT, RowSpan, TableFile, merge_batches
 from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
-from detnewton.formats.settings import MAX_FEATURE_COUNT
+from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -36,14 +36,14 @@ _PROBE_ROW_COUNT = 64
 
 
 def open_table(
-    file: DataFile, *, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
+    file: DataFile, dialect: CsvDialect, *, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
 ) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
     A vector column `NAME` becomes the columns `NAME[i]`. Columns are requested by any name that `resolve_name`
     accepts. A CSV row whose cells are all empty is omitted, unless `keep_empty_rows` is set and another row follows it.
     """
-    table = open_stored_table(file, keep_empty_rows, count_bytes)
+    table = open_stored_table(file, dialect, keep_empty_rows, count_bytes)
     return _adapt_table(table, _find_vector_lengths(file, table.schema))
 
 
@@ -64,7 +64,7 @@ def _adapt_table(stored: TableFile, vector_lengths: dict[str, int]) -> TableFile
 
 
 def open_stored_table(
-    file: DataFile, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
+    file: DataFile, dialect: CsvDialect, keep_empty_rows: bool = False, count_bytes: Callable[[int], object] = int
 ) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
     if file.format is FileFormat.UNKNOWN:
@@ -75,7 +75,7 @@ def open_stored_table(
     if file.format is FileFormat.PARQUET:
         return _open_parquet(file, count_bytes)
     file = file.buffer_ends()
-    table = open_csv(file, keep_empty_rows) if file.format is FileFormat.CSV else _open_arrow(file)
+    table = open_csv(file, dialect, keep_empty_rows) if file.format is FileFormat.CSV else _open_arrow(file)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         return (replace(span, buffer_byte_count=min(file.size, READ_AHEAD_BYTES)) for span in table.read_spans(names))
@@ -83,12 +83,12 @@ def open_stored_table(
     return table if file.is_local else replace(table, read_spans=read_spans)
 
 
-def count_rows(file: DataFile) -> int:
+def count_rows(file: DataFile, dialect: CsvDialect) -> int:
     """Return the file's row count, from the footer if the format has one."""
     if file.format is FileFormat.PARQUET:
         row_count: int = _read_footer(file)[0].metadata.num_rows
         return row_count
-    return sum(span.row_count for span in open_stored_table(file).read_spans([]))
+    return sum(span.row_count for span in open_stored_table(file, dialect).read_spans([]))
 
 
 def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
@@ -121,7 +121,7 @@ def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
 def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
     """Yield a column so that its first rows cost one Parquet page, not a row group."""
     if file.format is not FileFormat.PARQUET:
-        for span in open_stored_table(file).read_spans([name]):
+        for span in open_stored_table(file, DETECTED_DIALECT).read_spans([name]):
             yield from span.read_columns([name])
         return
     footer, tail = _read_footer(file)
