@@ -34,7 +34,9 @@ models have no means, so they refuse the row. So does training, if a file that w
 
 ONNX at opset 13 cannot trim or parse text, and skops trusts neither `numpy.asarray` nor `functools.partial`, either of which
 would have converted cells to text. So both list spellings. skops cannot store a `Decimal`, and `Decimal("0.10")` does not
-equal 0.1, so such a column must be passed as text. The agreement test found that, and that ONNX lacked the digits of a
+equal 0.1, so it was scored as unseen. `numpy.str_` converts the whole frame to one string, and `numpy.void` refuses a
+subarray type. But `numpy.bytes_` is trusted and converts each cell, so a column of fractions is now looked up by its
+ASCII text, in all 39 scales. The agreement test found that fault, and that ONNX lacked the digits of a
 float32 that pandas had widened. It then passed 60 seeds of 10 files each.
 
 ## Speed

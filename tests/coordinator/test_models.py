@@ -155,6 +155,22 @@ def test_candidate_of_another_label_cannot_replace_the_model(start_cluster, tmp_
     assert client.get_model().version == published.version
 
 
+def test_label_of_a_requested_model_is_no_feature_of_another(start_cluster, tmp_path):
+    columns = build_columns()
+    labels = {"sale": columns["label"][::-1].copy(), "visit": (columns["x0"] > 0) ^ (columns["x1"] > 0)}
+    write_columns(tmp_path / "data/hour-0/part.parquet", columns | labels)
+    cluster = start_cluster(tmp_path / "data", "--no-gate", replica_count=1)
+
+    def list_label_features(model_name, *options):
+        run_client(cluster, "retrain", "hour-0", "--model", model_name, "--wait", *options)
+        model = Client(cluster.urls, cluster.reader_token, model=model_name).get_model()
+        return {"label", *labels}.intersection(model.feature_names)
+
+    assert "label" not in list_label_features("sales", "--label=sale")
+    assert list_label_features("visits", "--label=visit") == list_label_features("default") == set()
+    assert list_label_features("default", "--features=x*,sale") == {"sale"}
+
+
 def test_labels_are_known_after_a_restore(tmp_path):
     columns, state_directory = build_columns(), tmp_path / "first/state/replica-0"
     write_columns(tmp_path / "data/hour-0/part.parquet", columns | {"other": columns["label"][::-1].copy()})

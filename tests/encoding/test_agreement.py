@@ -155,9 +155,8 @@ def test_all_scorers_agree_on_every_storage(tmp_path, seed):
         training_features = list(cells.read_values(encode_span(span, encoding), model.feature_names))
         np.testing.assert_array_equal(training_features, features.T)
         score_file(model, str(path), tmp_path / "scores.parquet", dialect=settings)
-        # The numeric inputs of an export are numbers, and scikit-learn cannot look up a `Decimal`.
+        # The numeric inputs of an export are numbers.
         frame = tables[0].assign(price=np.array(rows["price"], float), member=rows["member"])
-        frame["tier"] = frame["tier"].map(lambda cell: str(cell) if isinstance(cell, Decimal) else cell)
         results = [pq.read_table(tmp_path / "scores.parquet")[0], *map(model.predict_proba, tables)]
         for index, probabilities in enumerate([*results, *(predict(frame) for predict in exports)]):
             np.testing.assert_allclose(probabilities, expected, rtol=1e-12, err_msg=f"scorer {index}, {path.name}")

@@ -20,7 +20,7 @@ from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.objective.profile import ProfileSum, SplitProfile
+from detnewton.objective.profile import ProfileSum, SplitProfile, merge_profiles
 from tests.support.commands import run_command
 from tests.support.models import build_encoded_model
 
@@ -45,11 +45,13 @@ def get_feature_names(model, values):
         ([["a b", "a\xa0b  "], ["a b"]], InputColumn("c", ("a b",), aliases=("a\xa0b  ",))),
     ],
 )
-def test_spellings_are_merged_unless_the_column_distinguishes_them(splits, expected):
+@pytest.mark.parametrize("is_packed", [False, True])
+def test_spellings_are_merged_unless_the_column_distinguishes_them(splits, expected, is_packed):
+    counts = [{"c": dict.fromkeys(spellings, 10)} for spellings in splits]
+    profiles = [SplitProfile(size=SplitSize(), category_counts=item, missing_columns=[]) for item in counts]
     total = ProfileSum()
-    for spellings in splits:
-        counts, part = {"c": dict.fromkeys(spellings, 10)}, ProfileSum()
-        part.add_profile(SplitProfile(size=SplitSize(), category_counts=counts, missing_columns=[]))
+    for profile in [merge_profiles(profiles)] if is_packed else profiles:
+        (part := ProfileSum()).add_profile(profile)
         total.add_sum(part)
     assert total.build_encoding(["c"], allows_missing=False).columns == (expected,)
 

@@ -77,7 +77,7 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
             # Both correct the log-odds of the default model's label.
             del inherited["negative_sampling_rate"]
             reserved.update(filter(None, [inherited.pop("offset")]))
-        return _reserve_columns(msgspec.convert(inherited | changes, TrainingSettings), reserved)
+        return reserve_columns(msgspec.convert(inherited | changes, TrainingSettings), reserved)
 
     def get_schedule(self, model_name: str) -> ScheduleSettings:
         return self.schedule if model_name == DEFAULT_MODEL else self.models.get(model_name, ModelConfig()).schedule
@@ -105,7 +105,7 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         return ConsensusConfig(tuple(replicas), self.consensus)
 
 
-def _reserve_columns(settings: TrainingSettings, names: set[str]) -> TrainingSettings:
+def reserve_columns(settings: TrainingSettings, names: set[str]) -> TrainingSettings:
     """Only names that `settings` would select are added, so that other settings keep their retrain ids."""
     selected = {
         name

@@ -36,7 +36,8 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 _PACKED_ROW_COUNT = 32_768
 _PACKED_COLUMN_COUNT = 2**14
 """Of all files of a chunk. An open Parquet file takes over 1 KB for each column."""
-_PARSER_BYTES = 48 * 2**20
+_PARSER_BYTES = 160 * 2**20
+"""The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 8

@@ -1,6 +1,7 @@
 """A model as a fitted scikit-learn estimator. A model with an encoding is a pipeline that takes a data frame."""
 
 import warnings
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -16,6 +17,8 @@ from detnewton.export.verification import verify_scores
 from detnewton.model import Model
 from detnewton.objective.encoder import find_category_value
 from detnewton.terms import CategoryTerm
+
+_MAX_DECIMAL_SCALE = 38
 
 
 def convert_to_estimator(model: Model) -> LogisticRegression | Pipeline:
@@ -53,7 +56,7 @@ def _build_pipeline(model: Model) -> Pipeline:
     numeric_terms, category_terms = model.scorer.numeric_terms, model.scorer.category_terms
     optional = [term for term in numeric_terms if term.allows_missing]
     required = [term for term in numeric_terms if not term.allows_missing]
-    tables = [_list_cell_values(term) for term in category_terms]
+    tables = [_list_cell_bytes(term) if _has_fractions(term) else _list_cell_values(term) for term in category_terms]
     transformers = [
         ("indicators", MissingIndicator(features="all"), [term.name for term in optional]),
         # The only neighbour is a row of zeros. skops does not trust the attributes of `SimpleImputer`.
@@ -65,9 +68,10 @@ def _build_pipeline(model: Model) -> Pipeline:
     for index, (term, table) in enumerate(zip(category_terms, tables, strict=True)):
         # Fitting would sort the categories, which have mixed types, so they are set afterwards.
         encoder = OneHotEncoder(categories=[list(map(str, range(len(table))))], handle_unknown="ignore")
-        steps = FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), encoder)
+        conversions = map(FunctionTransformer, [np.bytes_, np.object_] if _has_fractions(term) else [np.object_])
+        steps = *conversions, make_union(MissingIndicator(features="all"), encoder)
         transformers.append((f"categories{index}", make_pipeline(*steps), [term.name]))
-        coefficients += [table[None], *table.values()]
+        coefficients += [table.get(None, 0.0), *table.values()]
     transformer = ColumnTransformer(transformers)
     transformer.fit(_build_frame(model, np.zeros((1, len(numeric_terms))), np.full((1, len(tables)), "0", object)))
     for index, table in enumerate(tables):
@@ -88,6 +92,22 @@ def _list_cell_values(term: CategoryTerm) -> dict[Any, float]:
                 if term.encoder.find_offset(value) != term.encoder.other_offset:
                     values.setdefault(value, term.find_coefficient(value))
     return {value: coefficient - term.other_coefficient for value, coefficient in values.items()}
+
+
+def _has_fractions(term: CategoryTerm) -> bool:
+    """Return whether the categories are numbers, and not all integers."""
+    types = {type(find_category_value(normalize_category(category))) for category in term.column.categories or ()}
+    return float in types and str not in types
+
+
+def _list_cell_bytes(term: CategoryTerm) -> dict[Any, float]:
+    """Return `_list_cell_values` as text, with each scale of a `Decimal`: it equals no float such as 0.1."""
+    cells = [*_list_cell_values(term), np.nan]
+    numbers = [cell for cell in cells if type(cell) in (int, float)]
+    scales = range(_MAX_DECIMAL_SCALE + 1)
+    cells += [*map(float, numbers), *(Decimal(f"{Decimal(str(n)):.{scale}f}") for n in numbers for scale in scales)]
+    table = {str(cell).encode(): term.find_coefficient(cell) - term.other_coefficient for cell in cells}
+    return {text: coefficient for text, coefficient in table.items() if coefficient or text == b"None"}
 
 
 def _build_frame(model: Model, numbers: np.ndarray, categories: np.ndarray) -> Any:

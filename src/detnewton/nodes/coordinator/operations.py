@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
 from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
+from detnewton.config.deployment import reserve_columns
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.formats.codec import compute_digest, encode_value
@@ -60,7 +61,8 @@ async def submit_retrain(
     `before_submit()` runs after every wait that precedes the transaction, and may raise to refuse the submission.
     `on_submit(retrain_id)` may change the queue in the same transaction.
     """
-    waiting_reason = ""
+    settings = reserve_columns(retrain.spec.settings, term.queue.list_other_labels(retrain.spec.model))
+    retrain, waiting_reason = replace(retrain, spec=replace(retrain.spec, settings=settings)), ""
     try:
         retrain = await _identify_retrain(term, config, retrain)
     except waits_on as error:

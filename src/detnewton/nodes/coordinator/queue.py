@@ -77,6 +77,12 @@ class RetrainQueue:
         """Return the model's runnable publishing retrains."""
         return self._list_publishing(self.control.runnable_ids, model_name)
 
+    def list_other_labels(self, model_name: str) -> set[str]:
+        """Return the labels of the other models, including models that have not published yet."""
+        labels = [(name, model.label) for name, model in self.control.models.items()]
+        labels += [(r.model, r.get_label()) for r in self.records.values() if r.state != RetrainState.FAILED]
+        return {label for name, label in labels if label is not None and name != model_name}
+
     def submit(
         self,
         retrain: RetrainInput,
