@@ -12,7 +12,6 @@ import numpy as np
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
-from detnewton.formats.gate_baseline import GateBaseline
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
@@ -25,6 +24,7 @@ from detnewton.optimizer.task import RoundTask
 from detnewton.retrain.messages import RoundRequest, RoundTag
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.verdicts.review import Review
 
 T = TypeVar("T")
 
@@ -50,7 +50,8 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     split_errors: dict[int, str] = {}
     """The cause for each split whose content was refused."""
     worker_count: int = 0
-    gate_baseline: GateBaseline | None
+    review: Review | None = None
+    """None in release 0.2.0."""
     attempt: int = 1
     """Through the request digest, it separates the tags of attempts."""
     encoding: Encoding | None = None
@@ -99,20 +100,24 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
 
     def derive_state(self, result: Checkpoint) -> OptimizerState:
         """Return the optimizer's state for a round whose objective has the splits of `result`."""
-        old = self.checkpoint
-        if result.layout_id != old.layout_id and old.optimizer.frame is not None:
-            return restart_optimizer(old.optimizer, "the files have changed")
+        old, state = self.checkpoint, self.checkpoint.optimizer
+        if result.review and not state.snapshot_query:
+            state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
+        if result.layout_id != old.layout_id and state.frame is not None:
+            return restart_optimizer(state, "the files have changed")
 
         def list_added(before: Checkpoint, after: Checkpoint) -> list[int]:
             readmitted = set(before.excluded_splits).difference(after.excluded_splits)
             return sorted(readmitted | set(after.included_splits).difference(before.included_splits))
 
-        return change_splits(old.optimizer, list_added(old, result), list_added(result, old))
+        return change_splits(state, list_added(old, result), list_added(result, old))
 
     def build_request(
         self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int, layout_id: str
     ) -> RoundRequest:
-        encoded_task = encode_value(task)
+        # A struct's map header counts its unset fields too, and widens at 16, which would change the earlier rounds.
+        fields = msgspec.structs.asdict(task)
+        encoded_task = encode_value({name: value for name, value in fields.items() if value is not msgspec.UNSET})
         digest = compute_digest(encode_value((self.checkpoint_digest + layout_id, reopen_count, encoded_task)))
         return RoundRequest(
             tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),

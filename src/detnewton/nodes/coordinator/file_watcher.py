@@ -17,10 +17,11 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.nodes.coordinator.records import RetrainInput
-from detnewton.nodes.coordinator.refusals import create_skip_cause_finder
 from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, create_location
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.verdicts import create_verdict_finder
 from detnewton.nodes.coordinator.window import WindowListing, list_window
+from detnewton.verdicts.ledger import compute_snapshot_key
 
 POLL_SECONDS = 1.0
 """The pause between two listings for a retrain that waits. One that starts reuses a listing younger than this."""
@@ -34,13 +35,18 @@ async def list_retrain_files(
 ) -> tuple[RetrainInput, WindowListing]:
     """Return `retrain` with the digests of its current files, or raise `DataUnavailableError` or `InputError`."""
     spec, marker = retrain.spec, retrain.marker
-    find_skip_cause = create_skip_cause_finder(term.queue.control.get_model(spec.model), spec.settings)
+    find_verdict = create_verdict_finder(term.queue.control, retrain)
     cached = term.catalogs.get_snapshots(spec, marker)
-    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_skip_cause, cached, trusts_cache)
+    listing = await run_in_daemon_thread(list_window, config, spec, marker, find_verdict, cached, trusts_cache)
     term.catalogs.add_listing(listing, marker)
+    snapshot_key = compute_snapshot_key(listing.snapshots[0].catalog, spec.settings)
+    if retrain.verdicts and snapshot_key != retrain.snapshot_key:  # They may rest on the replaced files.
+        unjudged = replace(retrain, verdicts={}, failed_check=None)
+        return await list_retrain_files(term, config, unjudged, trusts_cache=trusts_cache)
     listed = replace(
         retrain,
         spec=listing.legacy_spec if listing.legacy_spec.compute_id() in term.queue.records else listing.spec,
+        snapshot_key=snapshot_key,
         file_count=len(listing.snapshots[0].files.entries),
         is_manifest_current=not spec.manifest,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in listing.skipped_snapshots.items()},
@@ -120,15 +126,6 @@ class FileWatcher:
                 return True
             await self._results.get_next_change().wait()
         return False
-
-    async def reselect_window(self) -> bool:
-        """Apply a new verdict, without listing cached snapshots. Return whether `changed_input` is set."""
-        with suppress(DetnewtonError):  # The check below reports the error, and is repeated.
-            listed, _ = await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=True)
-            self._compare_input(listed)
-        self.request_check()
-        self._results.notify_waiters()
-        return self.changed_input is not None
 
     def measure_split(self, snapshot: str, split: Split) -> SplitSize:
         """Read the size of a split that no worker has loaded. This blocks."""
