@@ -29,7 +29,7 @@ from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri
 from detnewton.data.stores import resolve_uri
 from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.numerics.tile_memory import TileMemory
 from tests.support.loading import summarize_shard
@@ -195,7 +195,7 @@ def test_packed_files_keep_their_order(bucket):
 def test_large_footer_takes_a_second_request_only_in_the_first_file(bucket):
     content, request_counts = encode_table("a.parquet", 4000, row_group_size=10), []
     for name in "a.parquet", "b.parquet":
-        assert count_rows(bucket.write_copies(name, content)[1]) == 4000
+        assert count_rows(bucket.write_copies(name, content)[1], DETECTED_DIALECT) == 4000
         request_counts.append(len(bucket.proxy.requests))
     assert request_counts == [2, 1]
 
@@ -217,7 +217,7 @@ def test_file_that_is_no_longer_the_listed_one_is_unavailable(bucket, name, row_
 
 @pytest.mark.parametrize("name", ["a.parquet", "a.arrow", "a.csv", "a.csv.gz"])
 def test_outage_after_the_schema_was_read_is_not_reported_as_invalid_content(bucket, name):
-    table = open_table(bucket.write_copies(name, encode_table(name))[1])
+    table = open_table(bucket.write_copies(name, encode_table(name))[1], DETECTED_DIALECT)
     bucket.proxy.failure_share = 1
     with pytest.raises(DataUnavailableError, match="SlowDown"), translate_read_errors("file"):
         for span in table.read_spans(FEATURES):

@@ -5,13 +5,14 @@ from pyarrow import feather
 
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
+from detnewton.formats.settings import DETECTED_DIALECT
 
 
 def test_rows_of_an_arrow_file_survive_its_truncation(tmp_path):
     path = tmp_path / "part.arrow"
     feather.write_feather(pa.table({"x": range(10_000)}), path, "uncompressed")
     (file,) = find_files(str(tmp_path))
-    span = next(open_table(file).read_spans(["x"]))
+    span = next(open_table(file, DETECTED_DIALECT).read_spans(["x"]))
     path.write_bytes(b"")
     (column,) = span.read_columns(["x"])
     assert column.to_pylist() == list(range(10_000))

@@ -14,7 +14,7 @@ from detnewton.data.listing import DataLocation, list_snapshot_files, measure_sp
 from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from tests.support.loading import load_shard
 
@@ -105,5 +105,5 @@ def test_direct_reads_give_the_same_rows(tmp_path, monkeypatch):
     monkeypatch.setattr(direct_io, "_is_cached", lambda _file: False)
     if (direct_file := direct_io.bypass_page_cache(file)) is file:
         pytest.skip("the file system has no direct I/O")
-    spans = open_table(direct_file).read_spans(["index"])
+    spans = open_table(direct_file, DETECTED_DIALECT).read_spans(["index"])
     assert_array_equal(np.hstack([next(span.read_columns(["index"])) for span in spans]), values)

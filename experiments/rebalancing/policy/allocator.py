@@ -10,10 +10,6 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
-
-from detnewton.formats.reports import MoveCause
-from detnewton.formats.splits import Split
-from detnewton.numerics.limits import count_row_bytes
 from detnewton.retrain.assignment import Pool, plan_assignment
 from detnewton.retrain.balancing import Balancer
 from detnewton.retrain.liveness import SILENCE_SECONDS
@@ -21,6 +17,10 @@ from detnewton.retrain.projection import MIN_GAIN_SECONDS, REACTION_SECONDS, Pro
 from detnewton.retrain.readers import MAX_ATTEMPT_COUNT, Readers
 from detnewton.retrain.stealing import plan_steals
 from detnewton.retrain.workers import Worker
+
+from detnewton.formats.reports import MoveCause
+from detnewton.formats.splits import Split
+from detnewton.numerics.limits import count_row_bytes
 
 _DRAINED_SLOWNESS = 4.0
 """A worker that is this slow loses even its loaded splits. The slowest sound machines were seen near 2."""

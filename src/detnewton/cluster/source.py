@@ -10,6 +10,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import InputError
+from detnewton.formats.settings import TrainingSettings
 
 FALLBACK_SNAPSHOT_NAME = "data"
 _DATE_DIRECTORIES = re.compile(
@@ -24,7 +25,9 @@ class Source(NamedTuple):
     files: list[DataFile]
 
 
-def prepare_source(location: str, worker_count: int | None, scratch_directory: Path, window_size: int = 1) -> Source:
+def prepare_source(
+    location: str, worker_count: int | None, scratch_directory: Path, settings: TrainingSettings
+) -> Source:
     """Use a directory or a file in place. Only a single CSV file is rewritten, if several workers are to share it.
 
     Messages name the path and not `location`, which may be a URI with credentials.
@@ -41,10 +44,10 @@ def prepare_source(location: str, worker_count: int | None, scratch_directory: P
     if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
         from detnewton.data.splitting import split_file
 
-        split_file(files[0], scratch_path, worker_count or 1)
+        split_file(files[0], scratch_path, worker_count or 1, settings)
         return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
     snapshot = name
-    if window_size > 1 and (date := _DATE_DIRECTORIES.search(os.path.dirname(path))) and _is_valid_name(date[1]):
+    if settings.window > 1 and (date := _DATE_DIRECTORIES.search(os.path.dirname(path))) and _is_valid_name(date[1]):
         snapshot = f"{date[1]}/{name}"  # The window then continues in the previous date's directory.
     if not store.is_local:
         return Source(*_split_uri(location, path, snapshot.count("/") + 1), files)

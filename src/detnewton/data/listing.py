@@ -27,7 +27,7 @@ from detnewton.data.snapshots import (
 )
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 
 EVERY_SITE = ""
@@ -149,10 +149,11 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
     row_count = weight_sum = None
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
         if split.part_count == 1:
-            row_count = count_rows(file)
+            row_count = count_rows(file, settings)
         else:
-            row_count = sum(span.row_count for span in read_split_spans(open_table(file), [], split))
-        weight_sum = _sum_weights(file, split, settings.weight) if settings.weight and row_count else float(row_count)
+            row_count = sum(span.row_count for span in read_split_spans(open_table(file, settings), [], split))
+        weight = settings.weight
+        weight_sum = _sum_weights(file, split, settings, weight) if weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
 
 
@@ -174,12 +175,12 @@ def measure_catalog_split(location: DataLocation, snapshot: str, split: Split, s
 def measure_row_group(file: DataFile) -> int:
     """Return the bytes of the largest run of rows that a Parquet file decodes together, or 0 if it is unreadable."""
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
-        row_counts = [span.row_count for span in open_stored_table(file).read_spans([])]
+        row_counts = [span.row_count for span in open_stored_table(file, DETECTED_DIALECT).read_spans([])]
         return math.ceil(file.size * max(row_counts, default=0) / max(sum(row_counts), 1))
     return 0
 
 
-def _sum_weights(file: DataFile, split: Split, weight: str) -> float:
-    table = open_table(file)
+def _sum_weights(file: DataFile, split: Split, settings: DataSettings, weight: str) -> float:
+    table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in read_split_spans(table, [weight], split))
