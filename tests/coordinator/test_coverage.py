@@ -172,23 +172,29 @@ def test_file_that_disappears_after_the_submission_is_awaited(tmp_path, start_cl
     assert compute_model_gap(cluster.client.get_model(), paths) <= 1e-8
 
 
-def test_standby_with_other_content_is_refused(tmp_path):
+@pytest.mark.parametrize("has_root", [True, False])
+def test_standby_with_other_content_is_refused(tmp_path, has_root):
     (path,) = write_shards(tmp_path / "data/hour-1", shard_count=1)
     (tmp_path / "data/hour-1/_SUCCESS").touch()
     write_manifest(tmp_path / "data/hour-1", {"shard-0": 2000})
     shutil.copytree(tmp_path / "data", tmp_path / "copy")
     columns = build_columns(seed=(0, 0))
     write_columns(tmp_path / "copy/hour-1" / path.name, columns | {"x0": columns["x0"][::-1].copy()})
-    init_options = ["--data", tmp_path / "data", "--shard", "shard-0"]
+    init_options = ["--shard", "shard-0", *(["--data", tmp_path / "data"] if has_root else ["--max-shard-rows", 2000])]
+    worker_options = [["--name", "shard-0", "--data-directory", tmp_path / "data"]]
     with contextlib.ExitStack() as stack:
-        client = stack.enter_context(run_deployment(tmp_path, init_options, [["--name", "shard-0"]]))
+        client = stack.enter_context(run_deployment(tmp_path, init_options, worker_options))
         config = ["--config", tmp_path / "deployment.toml"]
         assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "shard-0").returncode == 0
         stack.enter_context(run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "copy"))
         wait_until(lambda: len(client.get_status().workers) == 2)
         status = client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
-    assert status.state == "failed"
-    assert "standby" in status.reason and "shard-0" in status.reason
+        if has_root:  # The leader's copy shows which one is right.
+            assert status.state == "published", status.reason
+            assert compute_model_gap(client.get_model(), [path]) <= 1e-8
+        else:
+            assert status.state == "failed"
+            assert "standby" in status.reason and "shard-0" in status.reason
 
 
 def test_cause_of_a_dropped_shard_is_in_the_result(tmp_path, start_cluster):

@@ -1,20 +1,57 @@
-"""Content fingerprints that are equal for copies of a shard on different machines.
+"""Content fingerprints that are equal for copies on different machines. They detect accidents, not attacks.
 
-A file of up to `FULL_HASH_BYTES` is hashed completely. A larger one is represented by its size, its tail (which holds
-the Parquet footer, with every column chunk's size and statistics) and evenly spaced samples, so that a coordinator
-does not read terabytes to identify a snapshot. The hash detects accidents; it is not cryptographic. The
-revision notices what the samples miss, but differs between copies.
+A file's fingerprint covers every byte, except in a large Parquet file. There it covers the footer (with every column
+chunk's size and statistics), the label column and evenly spaced pages. See journal/copies.md.
+
+A shard's fingerprint is stored in manifests, so it cannot change. It covers each file of up to `FULL_HASH_BYTES`, and
+the tail and samples of a larger one. The revision notices what those miss, but differs between copies.
 """
+
+import os
+from contextlib import suppress
 
 import xxhash
 
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.names import FileFormat
 from detnewton.data.snapshots import DataFile
+from detnewton.data.tables import find_column_ranges
+from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.fingerprints import format_fingerprint
 
 FULL_HASH_BYTES = 64 * 2**20
 _TAIL_BYTES = 4 * 2**20
 _SAMPLE_COUNT = 32
 _SAMPLE_BYTES = 64 * 2**10
+FULL_PARQUET_HASH_BYTES = 4 * 2**20
+_PAGE_COUNT = 64
+_PAGE_BYTES = 4096
+_READ_BYTES = 2**20
+
+
+def compute_file_fingerprint(file: DataFile, label: str) -> str:
+    """Return "" if the file cannot be read, or is no longer the listed version."""
+    with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
+        ranges, label_ranges = [(0, file.size)], []
+        if file.format is FileFormat.PARQUET and file.size > FULL_PARQUET_HASH_BYTES:
+            page_count = file.size // _PAGE_BYTES
+            ranges = [(page_count * index // _PAGE_COUNT * _PAGE_BYTES, _PAGE_BYTES) for index in range(_PAGE_COUNT)]
+            with suppress(InputError), translate_read_errors(f"file {file.path}"):  # A corrupt copy differs too.
+                footer_range, *label_ranges = find_column_ranges(file, label)
+                ranges.append(footer_range)
+        hashes = _hash_ranges(file, ranges), label, _hash_ranges(file, label_ranges) if label_ranges else ""
+        file.check_unchanged()
+        return format_fingerprint(file.size, *hashes)
+    return ""
+
+
+def read_inode_version(file: DataFile) -> tuple[int, int] | None:
+    """Return a value that changes when a local file is rewritten, even if its modification time is restored."""
+    with suppress(OSError):
+        if file.is_local:
+            status = os.stat(file.path.encode())
+            return status.st_ino, status.st_ctime_ns
+    return None
 
 
 def compute_fingerprint(files: list[DataFile]) -> str:
@@ -32,6 +69,24 @@ def compute_revision(files: list[DataFile]) -> str:
     """Return a hash of the modification times of the sampled files, or "" if the fingerprint covers every byte."""
     times = [file.modification_time_ns for file in files if file.size > FULL_HASH_BYTES]
     return xxhash.xxh3_64_hexdigest(str(times).encode()) if times else ""
+
+
+def _hash_ranges(file: DataFile, ranges: list[tuple[int, int]]) -> str:
+    """`ranges` are offsets and byte counts. Local ones are requested together, and without read-ahead."""
+    digest = xxhash.xxh3_64()
+    if not file.is_local:
+        for start, byte_count in ranges:
+            for block in file.read_blocks(start, start + byte_count) if byte_count else ():
+                digest.update(block)
+        return digest.hexdigest()
+    with open(file.path.encode(), "rb", buffering=0) as source:
+        os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
+        for start, byte_count in ranges[1:]:
+            os.posix_fadvise(source.fileno(), start, byte_count, os.POSIX_FADV_WILLNEED)
+        for start, byte_count in ranges:
+            for offset in range(0, byte_count, _READ_BYTES):
+                digest.update(os.pread(source.fileno(), min(_READ_BYTES, byte_count - offset), start + offset))
+    return digest.hexdigest()
 
 
 def _select_ranges(size: int) -> list[tuple[int, int]]:

@@ -9,7 +9,7 @@ import msgspec
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.fingerprint import compute_fingerprint, compute_revision
+from detnewton.data.fingerprint import compute_file_fingerprint, compute_fingerprint, compute_revision
 from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
@@ -22,7 +22,16 @@ _FORMAT_VERSION = 1
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
-_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
+
+
+class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
+    """Only `_manifest.json` names files, because a sent manifest is kept in the replicated store."""
+
+    files: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """Each file's fingerprint, by its path in the snapshot."""
+
+
+_ENTRY_DECODER = msgspec.json.Decoder(StoredManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
@@ -48,6 +57,18 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
     thread_count = _choose_thread_count([file for files in shards.values() for file in files])
     return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
+
+
+def add_file_fingerprints(snapshot_uri: str, label: str, entries: list[ManifestEntry]) -> list[ManifestEntry]:
+    shards, directory_length = list_shard_files(snapshot_uri), len(resolve_uri(snapshot_uri)[1]) + 1
+
+    def extend_entry(entry: ManifestEntry) -> ManifestEntry:
+        files = {f.path[directory_length:]: compute_file_fingerprint(f, label) for f in shards.get(entry.shard, ())}
+        if not (files and all(files.values())):
+            raise DataUnavailableError(f"shard {entry.shard!r} changed or became unreadable while it was measured")
+        return StoredManifestEntry(**msgspec.structs.asdict(entry), files=files)
+
+    return list(map_in_threads(extend_entry, entries, _LOCAL_THREAD_COUNT))
 
 
 @dataclass(frozen=True)

@@ -43,6 +43,13 @@ class ParquetLayout:
             self._jobs = self._build_jobs()
         return self._jobs
 
+    def list_ranges(self, name: str) -> list[tuple[int, int]]:
+        """Return the offset and the byte count of the footer, and then of each chunk of the column `name`."""
+        chunks = self.get_jobs()[:, self.leaf_indexes[name]].reshape(-1, len(Job))
+        footer_bytes, size = self.metadata.serialized_size + _TRAILER_BYTES, self.file.size
+        ranges = [(size - footer_bytes, footer_bytes), *chunks[:, [Job.SOURCE_ADDRESS, Job.BYTE_COUNT]].tolist()]
+        return [(start, byte_count) for start, byte_count in ranges if 0 <= start < start + byte_count <= size]
+
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
         footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata

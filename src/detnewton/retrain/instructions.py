@@ -3,7 +3,7 @@
 import msgspec
 
 from detnewton.formats.reports import Outcome, RoundSummary
-from detnewton.formats.splits import Split
+from detnewton.formats.splits import FileEntry, Split
 from detnewton.model import Model
 from detnewton.retrain.messages import Acknowledgement, Rejection, RoundRequest
 from detnewton.scheduler.messages import Allocation
@@ -35,6 +35,13 @@ class Measure(msgspec.Struct, frozen=True):
     """By key, with their snapshots."""
 
 
+class Fingerprint(msgspec.Struct, frozen=True):
+    """Fingerprint the leader's copies. Pass each result, empty or not, to `set_file_fingerprints`."""
+
+    files: list[tuple[str, FileEntry]]
+    """With their snapshots."""
+
+
 class CloseRound(msgspec.Struct, frozen=True):
     """The round accepts no more contributions. Call `build_commit`, then `confirm_commit`, and save the commit."""
 
@@ -48,7 +55,7 @@ class Finish(msgspec.Struct, frozen=True):
     outcome: Outcome
 
 
-Instruction = Allocate | Broadcast | Reply | Measure | CloseRound | Finish
+Instruction = Allocate | Broadcast | Reply | Measure | Fingerprint | CloseRound | Finish
 
 
 class Commit(msgspec.Struct, frozen=True, kw_only=True):

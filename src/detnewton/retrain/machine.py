@@ -21,13 +21,24 @@ from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.gate_baseline import decode_baseline
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound
+from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.exclusion import InvalidDataError
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Commit, Finish, Instruction, Measure, Reply
+from detnewton.retrain.instructions import (
+    Allocate,
+    Broadcast,
+    CloseRound,
+    Commit,
+    Fingerprint,
+    Finish,
+    Instruction,
+    Measure,
+    Reply,
+)
 from detnewton.retrain.inventories import choose_feature_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
@@ -85,6 +96,7 @@ class RetrainMachine:
         self._planner = planner
         self._deadline = now - start.age_seconds + timing.deadline_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        comparisons = {catalog.snapshot: planner.get_comparison(catalog, settings.label) for catalog in catalogs}
         self.assignment = Assignment(
             retrain_id=start.retrain_id,
             epoch=start.epoch,
@@ -95,8 +107,11 @@ class RetrainMachine:
             site_digests=[c.site_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
             needs_feature_names=self._parent is None and start.window.feature_names is None,
             report_seconds=max(PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
+            manifest_digests={c.snapshot: c.digest for c in catalogs if comparisons[c.snapshot].has_manifest},
+            shard_fingerprint_snapshots=[name for name, item in comparisons.items() if item.needs_shard_fingerprints],
         )
-        self.members = Members(self.assignment, planner, timing, now - start.age_seconds, now)
+        self._copies = CopyCheck(comparisons, self.assignment.report_seconds, timing.straggler_timeout_seconds)
+        self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
         self._round: Round | None = None
@@ -135,6 +150,11 @@ class RetrainMachine:
     def set_split_sizes(self, sizes: dict[int, SplitSize]) -> None:
         """Answer a `Measure` instruction."""
         self._measured_sizes |= sizes
+
+    def set_file_fingerprints(self, fingerprints: dict[tuple[str, FileEntry], str]) -> None:
+        """Answer a `Fingerprint` instruction."""
+        for (snapshot, file), fingerprint in fingerprints.items():
+            self._copies.comparisons[snapshot].set_leader_fingerprint(file.path, fingerprint)
 
     def build_commit(self, version: int) -> Commit:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
@@ -181,10 +201,16 @@ class RetrainMachine:
             return
         supervisor.set_split_sizes(self._measured_sizes, now)
         self._measured_sizes = {}
+        supervisor.outdated_snapshots |= self._copies.update_verdicts()
+        if files := self._copies.take_requested_files():
+            self._instructions.append(Fingerprint(files))
+        supervisor.exclusion.split_errors |= self._copies.find_split_errors(supervisor.table)
         supervisor.exclusion.update_invalid_splits()
         if self._discard_tables(supervisor):
             self._plan_splits(now)
             return
+        if supervisor.exclusion.split_errors and self._copies.is_pending(supervisor.scheduler.readers, now):
+            return  # A fingerprint may yet show which of two different copies is the stale one.
         self._assessment = supervisor.assess_request(now)
         if members.profiles and (encoding := members.profiles.collect_encoding(self._assessment, self._timing, now)):
             self._parent = self._create_parent(encoding.list_feature_names(), encoding)
@@ -211,8 +237,13 @@ class RetrainMachine:
             for worker in workers.values():
                 known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
                 worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
-        resumed = None if previous else self._resume_table()
+        if previous is None:
+            self._copies.forget_absent_workers()
+        for snapshot in (outdated_snapshots := self._copies.update_verdicts()):
+            self._planner.forget_snapshot(snapshot)
+        resumed = None if previous or outdated_snapshots else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
+        self._copies.set_table(table)
         scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
         members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
@@ -288,6 +319,7 @@ class RetrainMachine:
                 supervisor.exclusion.readmit_splits(is_needed=False)
         is_included, epoch = supervisor.exclusion.find_included(), self.assignment.epoch
         self._round = Round(self._parent, supervisor.layout_id, is_included, epoch, reopen_count, is_renewal)
+        self._copies.counted_splits.clear()
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()
@@ -296,7 +328,12 @@ class RetrainMachine:
     def _check_round(self, supervisor: Supervisor, current: Round, assessment: Assessment, now: float) -> None:
         is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
         if np.array_equal(is_included, current.is_included):
-            if supervisor.may_close(assessment, current.state.plan.is_awaited, now):
+            may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, now)
+            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now):
+                return
+            if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
+                self._open_round(supervisor, now)
+            else:
                 self._close_round(supervisor, current, now)
         elif current.change_splits(is_included):
             supervisor.set_included(is_included, now)

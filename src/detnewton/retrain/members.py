@@ -2,6 +2,7 @@
 
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.collector import compare_tags
+from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.inventories import InventoryWait
 from detnewton.retrain.messages import (
     Acknowledgement,
@@ -18,7 +19,7 @@ from detnewton.retrain.messages import (
 from detnewton.retrain.profiling import ProfileRound
 from detnewton.retrain.progress import ProgressReporter
 from detnewton.retrain.supervisor import Supervisor
-from detnewton.scheduler.messages import Inventory, WorkerProgress
+from detnewton.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
 from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.readers import list_shard_names
 from detnewton.scheduler.workers import Worker
@@ -26,9 +27,16 @@ from detnewton.scheduler.workers import Worker
 
 class Members:
     def __init__(
-        self, assignment: Assignment, planner: Planner, timing: TimingSettings, submit_time: float, now: float
+        self,
+        assignment: Assignment,
+        planner: Planner,
+        copies: CopyCheck,
+        timing: TimingSettings,
+        submit_time: float,
+        now: float,
     ) -> None:
         self.workers: dict[str, Worker] = {}
+        self.copies = copies
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
         self.reporter = ProgressReporter(self.workers, timing, submit_time, now)
@@ -63,6 +71,10 @@ class Members:
         elif (worker := self.workers.get(message.worker)) and worker.is_connected:
             if isinstance(message, WorkerProgress):
                 self._handle_report(worker, message, now)
+            elif isinstance(message, FingerprintReport):
+                self.is_urgent |= worker in self.copies.wait_start_times
+                if not self.copies.add_report(worker, message):
+                    self._reject_message(Rejection(reason=RejectionReason.NOT_ANNOUNCED, worker=worker.name))
             elif reason := self._handle_inventory(worker, message, now):
                 self._reject_message(Rejection(reason=reason, worker=worker.name))
 
@@ -83,6 +95,7 @@ class Members:
         if names and any(item.files is None or any(f.shard not in names for f in item.files) for item in holdings):
             return RejectionReason.UNAUTHORIZED
         worker.set_inventory(inventory, holdings)
+        self.copies.add_inventory(worker, self.supervisor.table if self.supervisor else None)
         self.is_urgent |= self.inventory_wait.record_inventory(worker, now)
         if self.supervisor is None or self.supervisor.collector is None:
             self.needs_plan = True
@@ -122,6 +135,7 @@ class Members:
                 continue
             self._replies.append(Acknowledgement(worker=item.worker, tag=tag, part_number=item.part_number))
             self.reporter.advance_time = now
+            self.copies.counted_splits[self.workers[item.worker]].update(part.splits)
             if self.profiles is not None:
                 self.profiles.add_part(part)
 

@@ -15,7 +15,7 @@ from detnewton.formats.splits import SplitSummary
 from detnewton.objective.encoding import Encoding
 from detnewton.objective.profile import SplitProfile
 from detnewton.optimizer.task import Contribution
-from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, Inventory, WorkerProgress
+from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS, FingerprintReport, Inventory, WorkerProgress
 
 
 class WorkerIdentity(msgspec.Struct, frozen=True):
@@ -40,6 +40,10 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """By age: `Catalog.site_digests`. A worker lists a snapshot for which they are empty."""
     needs_feature_names: bool = False
     report_seconds: float = PROGRESS_INTERVAL_SECONDS
+    manifest_digests: dict[str, str] = {}
+    """`Catalog.digest` of each snapshot whose manifest has fingerprints."""
+    shard_fingerprint_snapshots: list[str] = []
+    """Those whose manifest has only one fingerprint for a whole shard."""
 
 
 class Columns(msgspec.Struct, frozen=True, array_like=True):
@@ -141,7 +145,7 @@ class Acknowledgement(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     part_number: int
 
 
-WorkerMessage = Inventory | WorkerProgress | Submission
+WorkerMessage = Inventory | FingerprintReport | WorkerProgress | Submission
 
 
 def list_senders(message: WorkerMessage) -> list[str]:

@@ -42,6 +42,30 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     is_input_error: bool = False
 
 
+class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    files: dict[str, str]
+    """By path. Empty for a file that cannot be read."""
+    fingerprint: str = ""
+    file_count: int = 0
+    """`fingerprint` is that of `file_count` files together, for a manifest that has none for each file."""
+
+
+class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
+    holding_digest: str
+    """Empty if the files are in the leader's storage."""
+    digest: str
+    shards: dict[str, ShardFingerprints] | None
+    """None if the worker has already sent those of `digest`."""
+
+
+class FingerprintReport(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """It follows each inventory, and is sent again whenever it changes."""
+
+    retrain_id: str
+    worker: str
+    snapshots: dict[str, SnapshotFingerprints]
+
+
 class Role(enum.IntEnum):
     PRIMARY = 0
     COVERED = 1

@@ -10,6 +10,7 @@ from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord
 from detnewton.formats.splits import ShardExpectation, Split, SplitSize
+from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.division import Division
 from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
 from detnewton.scheduler.snapshot_table import SnapshotTable
@@ -28,13 +29,23 @@ class Planner:
         """With the number of workers that each was built for, and the last retrain that used it."""
         self._holdings: dict[str, dict[str, Holding]] = {}
         """By worker and snapshot."""
+        self._comparisons: dict[tuple[str, str, str], tuple[SnapshotComparison, int]] = {}
+        """With the last retrain that used each."""
 
     def start_retrain(self) -> int:
         """Return its number."""
         self.retrain_count += 1
         oldest = self.retrain_count - _RETAINED_RETRAIN_COUNT
         self._tables = {key: entry for key, entry in self._tables.items() if entry[2] >= oldest}
+        self._comparisons = {key: entry for key, entry in self._comparisons.items() if entry[1] >= oldest}
         return self.retrain_count
+
+    def get_comparison(self, catalog: Catalog, label: str) -> SnapshotComparison:
+        key = catalog.snapshot, catalog.digest, label
+        comparison = self._comparisons[key][0] if key in self._comparisons else SnapshotComparison(catalog)
+        self._comparisons[key] = comparison, self.retrain_count
+        comparison.retry_leader_fingerprints()
+        return comparison
 
     def resolve_holdings(self, inventory: Inventory, snapshots: list[str]) -> list[Holding] | None:
         """Return the holdings by age, or None if the inventory names one that is unknown."""

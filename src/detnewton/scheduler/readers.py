@@ -115,6 +115,9 @@ class Readers:
         age, split = self.table.get_age(index), self.table.records[index].split
         name = self.table.shards[self.table.shard_indices[index]].shard
         for worker in self._workers.values():
+            for copy, cause in worker.rejected_copies.get(age, {}).items():
+                if any(copy.path == file.path for file in split.files) if split else copy.shard == name:
+                    return cause
             if worker.inventory is None or worker.shard is None or name not in list_shard_names(worker):
                 continue
             holding = worker.holdings[age]

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
+from detnewton.formats.splits import FileEntry
 from detnewton.scheduler.messages import Holding, Inventory, WorkerProgress
 
 
@@ -16,6 +17,8 @@ class Worker:
     inventory: Inventory | None = None
     holdings: list[Holding] = field(default_factory=list)
     """By age; valid while `inventory` is set."""
+    rejected_copies: dict[int, dict[FileEntry, str]] = field(default_factory=dict)
+    """By age: why each is omitted from `holdings`."""
     error: str = ""
     """Why its contributions are not trusted until it reconnects."""
     cached_keys: set[int] = field(default_factory=set)

@@ -9,10 +9,19 @@ from typing import TypeVar
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.formats.reports import Progress
 from detnewton.formats.settings import TimingSettings
-from detnewton.formats.splits import Split, SplitSize
+from detnewton.nodes.coordinator.file_watcher import FileWatcher
 from detnewton.nodes.transport.hub import Hub
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction, Measure, Reply
+from detnewton.retrain.instructions import (
+    Allocate,
+    Broadcast,
+    CloseRound,
+    Fingerprint,
+    Finish,
+    Instruction,
+    Measure,
+    Reply,
+)
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason
@@ -48,7 +57,7 @@ class MachineDriver:
         self._count_rejection = count_rejection
         self._events: list[Event] = []
         self._wakeup = asyncio.Event()
-        self._measurements: asyncio.Queue[Measure] = asyncio.Queue()
+        self._measurements: asyncio.Queue[Measure | Fingerprint] = asyncio.Queue()
         self._progress_time = 0.0
 
     def add_event(self, event: Event) -> None:
@@ -67,9 +76,7 @@ class MachineDriver:
         self._wakeup.set()
         return result
 
-    async def run(
-        self, machine_type: type[RetrainMachine], start: RetrainStart, measure_split: Callable[[str, Split], SplitSize]
-    ) -> None:
+    async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
         """Runs until it is cancelled."""
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
         machine = await asyncio.get_running_loop().run_in_executor(_EXECUTOR, machine_type, *arguments)
@@ -77,7 +84,7 @@ class MachineDriver:
             machine.members.connect_worker(worker.identity, time.monotonic())
         self.machine = machine
         self._hub.set_assignment(machine.assignment)
-        await run_until_first_exit(self._pass_instructions(machine), self._measure_splits(measure_split))
+        await run_until_first_exit(self._pass_instructions(machine), self._read_files(files))
 
     async def _pass_instructions(self, machine: RetrainMachine) -> None:
         while True:
@@ -94,7 +101,7 @@ class MachineDriver:
                         self._hub.set_request(request, reference_blob)
                     case Reply(replies):
                         self._send_replies(replies)
-                    case Measure():
+                    case Measure() | Fingerprint():
                         self._measurements.put_nowait(instruction)
                     case _:
                         self._decision = instruction
@@ -119,10 +126,19 @@ class MachineDriver:
             self._progress_time = now + max(_PROGRESS_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - now))
         return instructions
 
-    async def _measure_splits(self, measure_split: Callable[[str, Split], SplitSize]) -> None:
-        def measure_all(splits: dict[int, tuple[str, Split]]) -> Callable[[RetrainMachine], None]:
-            sizes = list(map_in_threads(lambda item: measure_split(*item), splits.values(), _MEASURING_THREAD_COUNT))
+    async def _read_files(self, files: FileWatcher) -> None:
+        def answer_instruction(instruction: Measure | Fingerprint) -> Callable[[RetrainMachine], None]:
+            if isinstance(instruction, Fingerprint):
+                items = instruction.files
+                values = list(
+                    map_in_threads(lambda item: files.compute_fingerprint(*item), items, _MEASURING_THREAD_COUNT)
+                )
+                return lambda machine: machine.set_file_fingerprints(dict(zip(items, values, strict=True)))
+            splits = instruction.splits
+            sizes = list(
+                map_in_threads(lambda item: files.measure_split(*item), splits.values(), _MEASURING_THREAD_COUNT)
+            )
             return lambda machine: machine.set_split_sizes(dict(zip(splits, sizes, strict=True)))
 
         while True:
-            await self.call_machine(await run_in_daemon_thread(measure_all, (await self._measurements.get()).splits))
+            await self.call_machine(await run_in_daemon_thread(answer_instruction, await self._measurements.get()))

@@ -13,6 +13,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data import listing as data_listing
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.feature_names import find_feature_names, select_schema_files
+from detnewton.data.fingerprint import compute_file_fingerprint
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Window
 from detnewton.formats.splits import FileEntry, Split, SplitSize
@@ -133,6 +134,11 @@ class FileWatcher:
     def measure_split(self, snapshot: str, split: Split) -> SplitSize:
         """Read the size of a split that no worker has loaded. This blocks."""
         return data_listing.measure_catalog_split(self._location, snapshot, split, self._retrain.spec.settings)
+
+    def compute_fingerprint(self, snapshot: str, entry: FileEntry) -> str:
+        """This blocks."""
+        file = data_listing.locate_file(self._location, snapshot, entry)
+        return compute_file_fingerprint(file, self._retrain.spec.settings.label)
 
     async def _list_storage(self) -> tuple[RetrainInput, WindowListing]:
         return await list_retrain_files(self._term, self._config, self._retrain, trusts_cache=False)

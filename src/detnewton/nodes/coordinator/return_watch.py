@@ -38,5 +38,5 @@ async def wait_for_return(
         attempt=0,
         published_model=published.decode_model(),
     )
-    probe = driver.run(ReturnProbe, start, files.measure_split)
+    probe = driver.run(ReturnProbe, start, files)
     return bool(await run_until_first_exit(wait_for_evidence(), probe, files.run(lambda: True)))

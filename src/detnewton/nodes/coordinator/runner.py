@@ -124,9 +124,7 @@ class RetrainRunner:
                 table_blobs=await term.log.read_blobs(table_digests) or {},
                 **msgspec.structs.asdict(resume),
             )
-            await run_until_first_exit(
-                self._driver.run(RetrainMachine, start, files.measure_split), files.run(self._is_stalled)
-            )
+            await run_until_first_exit(self._driver.run(RetrainMachine, start, files), files.run(self._is_stalled))
         except Exception as error:
             self._error = error
 

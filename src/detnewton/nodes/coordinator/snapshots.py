@@ -21,7 +21,7 @@ from detnewton.data.listing import (
     has_marker,
     list_snapshot_files,
 )
-from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, read_manifest_file
+from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
@@ -279,6 +279,12 @@ class SnapshotInspector:
         except DetnewtonError:
             return FileListing()
 
+    def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
+        if not (isinstance(entry, StoredManifestEntry) and entry.files):
+            return None
+        prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
+        return {prefix + path: fingerprint for path, fingerprint in entry.files.items()}
+
     def _build_expectations(
         self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
     ) -> list[ShardExpectation]:
@@ -295,6 +301,7 @@ class SnapshotInspector:
                 size=SplitSize(entry.row_count, entry.weight_sum),
                 is_upper_bound=entry.is_upper_bound,
                 fingerprint=entry.fingerprint,
+                file_fingerprints=self._get_file_fingerprints(entry),
             )
             for entry in manifest
         }

@@ -27,7 +27,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, Inventory, Role, WorkerProgress
+from detnewton.scheduler.messages import Allocation, FingerprintReport, Inventory, Role, WorkerProgress
 from detnewton.security.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -63,7 +63,7 @@ class Relay:
         self._replica_count = replica_count
         self._is_leader_unreachable = False
         self._workers: dict[str, _WorkerState] = {}
-        self._reports: list[Inventory | WorkerProgress] = []
+        self._reports: list[Inventory | FingerprintReport | WorkerProgress] = []
         self._report_deadline = math.inf
         self._aggregator: RoundAggregator | None = None
         self._flush_timer: asyncio.TimerHandle | None = None
@@ -160,7 +160,7 @@ class Relay:
     def handle_message(self, message: WorkerMessage) -> list[Rejection]:
         if isinstance(message, Submission):
             return self._handle_submission(message)
-        is_urgent = isinstance(message, Inventory) or bool(message.failures)
+        is_urgent = not isinstance(message, WorkerProgress) or bool(message.failures)
         delay_seconds = _URGENT_DELAY_SECONDS if is_urgent else _PROGRESS_DELAY_SECONDS
         self._reports.append(message)
         self._report_deadline = min(self._report_deadline, time.monotonic() + delay_seconds)

@@ -13,7 +13,7 @@ from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipe
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import compute_decay
-from detnewton.formats.splits import Split, SplitSize
+from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
 from detnewton.nodes.worker.failures import describe_failure
 from detnewton.nodes.worker.inventory import Listing
@@ -43,6 +43,10 @@ class SplitHost:
         previous: "SplitHost | None",
     ) -> None:
         self.listing = listing
+        self.allocated_files: dict[str, set[FileEntry]] = {snapshot: set() for snapshot in assignment.snapshots}
+        """Every file that has been allocated under this assignment."""
+        self.changed_snapshots: set[str] = set()
+        """Those whose `allocated_files` have grown, until the caller clears it."""
         self._identity = identity
         self._assignment = assignment
         self._pipeline = pipeline
@@ -91,6 +95,10 @@ class SplitHost:
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
         for index, split in splits.items():
+            snapshot = self._assignment.snapshots[split.age]
+            if not self.allocated_files[snapshot].issuperset(split.split.files):
+                self.allocated_files[snapshot].update(split.split.files)
+                self.changed_snapshots.add(snapshot)
             try:
                 sources[index] = self._build_source(split)
             except DetnewtonError as error:

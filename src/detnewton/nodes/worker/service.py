@@ -16,6 +16,7 @@ from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
 from detnewton.nodes.worker.engine import PartResult
 from detnewton.nodes.worker.failures import describe_error
+from detnewton.nodes.worker.fingerprints import FingerprintCache
 from detnewton.nodes.worker.host import SplitHost
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.nodes.worker.session import Session, SessionMemory
@@ -42,6 +43,7 @@ class WorkerService:
         self._preload = preload
         self._state_changed, self._has_event, self._has_failure = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: self._call_on_loop(self._has_event.set))
+        self._fingerprints, self._has_new_files = FingerprintCache(self._pipeline.forget_files), asyncio.Event()
         self._memory = SessionMemory(itertools.count(time.time_ns() // 1000))
         self._host: SplitHost | None = None
         self._session: Session | None = None
@@ -92,7 +94,11 @@ class WorkerService:
         while True:
             self._state_changed.clear()
             if self._is_assigned and (session := self._session) and (host := self._host):
-                work = [self._advance_session(session, host), self._refresh_inventory(session, host)]
+                work = [
+                    self._advance_session(session, host),
+                    self._refresh_inventory(session, host),
+                    self._report_fingerprints(session, host),
+                ]
             else:
                 work = [self._prepare_next_retrain()]
             await run_until_first_exit(*work, self._wait_for_change())
@@ -124,11 +130,14 @@ class WorkerService:
             had_failures, wake_time = host.has_failures, session.advance(time.monotonic())
             if host.has_failures and not had_failures:
                 self._has_failure.set()
+            if host.changed_snapshots:
+                self._has_new_files.set()
             await wait_for_event(self._has_event, None if math.isinf(wake_time) else wake_time - time.monotonic())
 
     async def _refresh_inventory(self, session: Session, host: SplitHost) -> None:
         """List the files, and again from time to time, because copies may arrive or disappear."""
         backoff, cached_keys, assignment = Backoff(), None, session.assignment
+        await run_in_daemon_thread(self._fingerprints.start_assignment, assignment)
         while True:
             self._has_failure.clear()
             start_time = time.monotonic()
@@ -158,8 +167,21 @@ class WorkerService:
                     is_input_error=isinstance(error, InputError),
                 )
             )
+            host.changed_snapshots.update(assignment.snapshots)
+            self._has_new_files.set()
             delay_seconds = _COMPLETE_LISTING_SECONDS if listing.is_complete else backoff.draw_delay()
             await wait_for_event(self._has_failure, max(delay_seconds, pause_seconds))
+
+    async def _report_fingerprints(self, session: Session, host: SplitHost) -> None:
+        while await self._has_new_files.wait():
+            self._has_new_files.clear()
+            files = {snapshot: list(host.allocated_files[snapshot]) for snapshot in host.changed_snapshots}
+            host.changed_snapshots.clear()
+            reports = await run_in_daemon_thread(
+                self._fingerprints.build_reports, session.assignment, host.listing, files
+            )
+            if session is self._session:
+                session.add_fingerprints(reports)
 
     def _find_cached_keys(self, host: SplitHost, is_new_session: bool) -> list[int]:
         memory = self._memory
@@ -187,4 +209,8 @@ class WorkerService:
             self._memory.splits |= host.preload_shard()
             file_count = len(host.listing.snapshots[snapshots[0]].files or ())
             logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
+            await run_in_daemon_thread(self._fingerprints.start_assignment, assignment)
+            await run_in_daemon_thread(
+                self._fingerprints.build_reports, assignment, host.listing, dict.fromkeys(snapshots, ())
+            )
         await self._state_changed.wait()

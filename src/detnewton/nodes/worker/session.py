@@ -18,7 +18,17 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, Holding, Inventory, Role, SplitFailure, Task, WorkerProgress
+from detnewton.scheduler.messages import (
+    Allocation,
+    FingerprintReport,
+    Holding,
+    Inventory,
+    Role,
+    SnapshotFingerprints,
+    SplitFailure,
+    Task,
+    WorkerProgress,
+)
 
 _IDLE_REPORT_FACTOR = 3
 _REPEAT_FACTOR = 3
@@ -46,6 +56,8 @@ class SessionMemory:
     """By key: of the summaries that the leader has accepted."""
     holding_digests: dict[str, str] = field(default_factory=dict)
     """By snapshot: those of the last inventory."""
+    fingerprint_digests: dict[str, str] = field(default_factory=dict)
+    """By snapshot: those that were sent since its holding was last sent in full."""
 
 
 @dataclass
@@ -78,6 +90,7 @@ class Session:
         self._send_message = send_message
         self._first_read_byte_count = engine.get_usage()[0]
         self._inventory: Inventory | None = None
+        self._fingerprints: dict[str, SnapshotFingerprints] = {}
         self._allocation: Allocation | None = None
         self._request: RoundRequest | None = None
         self._reference_blob: bytes | None = None
@@ -100,6 +113,11 @@ class Session:
         if self._inventory is None or replace(inventory, capacity=self._inventory.capacity) != self._inventory:
             self._inventory = inventory
             self._send_inventory()
+
+    def add_fingerprints(self, fingerprints: dict[str, SnapshotFingerprints]) -> None:
+        if any(item != self._fingerprints.get(snapshot) for snapshot, item in fingerprints.items()):
+            self._fingerprints |= fingerprints
+            self._send_fingerprints()
 
     def handle_new_path(self, now: float) -> None:
         """The old path may have lost messages."""
@@ -214,6 +232,22 @@ class Session:
         items = [item.digest if known.get(name) == item.digest else item for name, item in holdings.items()]
         keys = sorted({*inventory.cached_keys, *(self._keys[index] for index in self._splits or ())})
         self._send_message(replace(inventory, holdings=items, cached_keys=keys), False)
+        digests = self._memory.fingerprint_digests.items()
+        self._memory.fingerprint_digests = {
+            name: value for name, value in digests if name in known and name in holdings
+        }
+        self._send_fingerprints()
+
+    def _send_fingerprints(self) -> None:
+        known = self._memory.fingerprint_digests
+        items = {
+            snapshot: replace(item, shards=None) if known.get(snapshot) == item.digest else item
+            for snapshot, item in self._fingerprints.items()
+        }
+        known.update((snapshot, item.digest) for snapshot, item in items.items())
+        if items:
+            report = FingerprintReport(retrain_id=self.assignment.retrain_id, worker=self._worker, snapshots=items)
+            self._send_message(report, False)
 
     def _list_tasks(self, allocation: Allocation, request: RoundRequest) -> dict[Attempt, Task]:
         """A task whose split is unknown waits for the allocation that follows the inventory."""

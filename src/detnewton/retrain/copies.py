@@ -1,0 +1,156 @@
+"""Applies the comparison of copies to one retrain: what a worker may read, and which fingerprints a round awaits."""
+
+from collections import defaultdict
+
+from msgspec.structs import replace
+
+from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.splits import FileEntry
+from detnewton.scheduler.comparison import SnapshotComparison
+from detnewton.scheduler.messages import FingerprintReport, Holding
+from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.workers import Worker
+
+_REPORT_TIMEOUT_FACTOR = 5
+"""In report intervals: how long a retrain waits for the fingerprints of a worker's uncounted copies."""
+
+
+class CopyCheck:
+    def __init__(
+        self, comparisons: dict[str, SnapshotComparison], report_seconds: float, straggler_timeout_seconds: float
+    ) -> None:
+        """`comparisons` are by snapshot, newest first."""
+        self.comparisons = comparisons
+        self.counted_splits: dict[Worker, set[int]] = defaultdict(set)
+        """Those of each worker's accepted parts of the open request."""
+        self._report_timeout = _REPORT_TIMEOUT_FACTOR * report_seconds
+        self._straggler_timeout = straggler_timeout_seconds
+        self._verified_splits: dict[Worker, set[int]] = defaultdict(set)
+        self._holdings: dict[Worker, list[Holding]] = {}
+        """As reported. `Worker.holdings` omit the rejected copies."""
+        self._awaited_snapshots: dict[Worker, set[str]] = {}
+        self.wait_start_times: dict[Worker, float] = {}
+        self._requested_paths: set[tuple[str, str]] = set()
+
+    def add_inventory(self, worker: Worker, table: SplitTable | None) -> None:
+        self._holdings[worker], self._awaited_snapshots[worker] = worker.holdings, set()
+        self._verified_splits.pop(worker, None)
+        for (snapshot, comparison), holding in zip(self.comparisons.items(), worker.holdings, strict=True):
+            if (report := comparison.reports.get(worker.name)) and report.holding_digest != holding.digest:
+                comparison.set_report(worker.name, None)
+            if holding.files is None:
+                comparison.add_shared_reader()
+            elif holding.files:
+                self._awaited_snapshots[worker].add(snapshot)
+        self._restrict_worker(worker, table)
+
+    def add_report(self, worker: Worker, report: FingerprintReport) -> bool:
+        """Return False if it refers to an inventory or to fingerprints that are unknown."""
+        if worker.inventory is None:
+            return False
+        for (snapshot, comparison), holding in zip(self.comparisons.items(), self._holdings[worker], strict=True):
+            if (item := report.snapshots.get(snapshot)) and item.holding_digest == holding.digest:
+                if not ((known := comparison.reports.get(worker.name)) and known.digest == item.digest):
+                    if item.shards is None:
+                        return False
+                    comparison.set_report(worker.name, item)
+                self._awaited_snapshots[worker].discard(snapshot)
+        return True
+
+    def update_verdicts(self) -> set[str]:
+        """Return the snapshots whose verdicts have changed. Their tables must be built again."""
+        snapshots = {snapshot for snapshot, comparison in self.comparisons.items() if comparison.update_verdicts()}
+        for worker in self._holdings if snapshots else ():
+            self._restrict_worker(worker, None)
+        return snapshots
+
+    def forget_absent_workers(self) -> None:
+        """The copies of a worker that has taken no part in this retrain contradict no others."""
+        names = {worker.name for worker in self._holdings}
+        for comparison in self.comparisons.values():
+            for name in comparison.reports.keys() - names:
+                comparison.set_report(name, None)
+
+    def set_table(self, table: SplitTable) -> None:
+        self.counted_splits.clear()
+        self._verified_splits.clear()
+        for worker in self._holdings:
+            if worker.rejected_copies:
+                self._restrict_worker(worker, table)
+
+    def find_split_errors(self, table: SplitTable) -> dict[int, str]:
+        """A file is invalid if its copies conflict, or if the one in the leader's storage contradicts the manifest."""
+        errors = {}
+        for comparison, item, offset in zip(self.comparisons.values(), table.tables, table.offsets, strict=False):
+            for verdict in comparison.verdicts.values():
+                for (path, byte_count), cause in verdict.conflicts.items():
+                    for index in (offset + index for index in item.file_splits.get(path, ())):
+                        if any((f.path, f.byte_count) == (path, byte_count) for f in table.get_split(index).files):
+                            errors[index] = cause
+                for name, causes in verdict.rejections.items():
+                    if not comparison.reports[name].holding_digest:
+                        errors |= {offset + i: c for path, c in causes.items() for i in item.file_splits.get(path, ())}
+        return errors
+
+    def take_requested_files(self) -> list[tuple[str, FileEntry]]:
+        """Return the files that the leader should fingerprint, with their snapshots."""
+        files = [
+            (snapshot, file)
+            for snapshot, comparison in self.comparisons.items()
+            for path, file in comparison.requested_files.items()
+            if (snapshot, path) not in self._requested_paths
+        ]
+        self._requested_paths.update((snapshot, file.path) for snapshot, file in files)
+        return files
+
+    def is_pending(self, readers: Readers, now: float) -> bool:
+        """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts."""
+        is_pending = any(comparison.requested_files for comparison in self.comparisons.values())
+        for worker, snapshots in self._awaited_snapshots.items():
+            is_reachable = worker.is_usable and now < worker.contact_time + self._report_timeout
+            if is_reachable and ((is_required := self._has_unverified_split(worker, readers)) or snapshots):
+                timeout = self._straggler_timeout if is_required else self._report_timeout
+                is_pending |= now < self.wait_start_times.setdefault(worker, now) + timeout
+            elif not snapshots:
+                self.wait_start_times.pop(worker, None)
+        return is_pending
+
+    def discard_unverified_parts(self, readers: Readers, now: float) -> bool:
+        """Return whether the open request must be repeated, because a counted copy can no longer be compared."""
+        workers = [worker for worker in self.counted_splits if self._has_unverified_split(worker, readers)]
+        for worker in workers:
+            if now >= self.wait_start_times.get(worker, now) + self._straggler_timeout:
+                worker.error = f"worker {worker.name!r} has not reported the fingerprints of its files"
+        return bool(workers)
+
+    def _has_unverified_split(self, worker: Worker, readers: Readers) -> bool:
+        """Return whether a counted copy lacks its fingerprint, although there is something to compare it with."""
+        table, verified, awaited = readers.table, self._verified_splits[worker], self._awaited_snapshots[worker]
+        if not awaited and not any(comparison.has_manifest for comparison in self.comparisons.values()):
+            return False
+        for index in self.counted_splits.get(worker, set()) - verified:
+            snapshot = table.snapshots[age := table.get_age(index)]
+            comparison = self.comparisons[snapshot]
+            if snapshot in awaited:
+                if comparison.has_manifest or sum(bool(volume.workers) for volume in readers.get_volumes(index)) > 1:
+                    return True
+                continue
+            if comparison.has_manifest and self._holdings[worker][age].files is None:
+                shards = ((report := comparison.reports.get(worker.name)) and report.shards) or {}
+                if not all(f.shard in shards and f.path in shards[f.shard].files for f in table.get_split(index).files):
+                    return True
+            verified.add(index)
+        return False
+
+    def _restrict_worker(self, worker: Worker, table: SplitTable | None) -> None:
+        worker.holdings, worker.rejected_copies = list(self._holdings[worker]), {}
+        for age, (comparison, holding) in enumerate(zip(self.comparisons.values(), worker.holdings, strict=True)):
+            if comparison.verdicts and holding.files and (causes := comparison.find_rejections(worker.name)):
+                worker.rejected_copies[age] = {f: causes[f.path] for f in holding.files if f.path in causes}
+                files = [file for file in holding.files if file.path not in causes]
+                digest = compute_digest(encode_value((holding.digest, sorted(causes))))
+                # Without the marker, the remaining files are not taken for a whole shard.
+                worker.holdings[age] = replace(holding, files=files, is_marked=False, digest=digest)
+                for item in table.tables[age : age + 1] if table else ():
+                    worker.cached_keys -= {item.keys[i] for path in causes for i in item.file_splits.get(path, ())}

@@ -1,0 +1,111 @@
+"""Compares the workers' copies of one snapshot with its manifest, with the leader's copies and with each other."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from detnewton.formats.catalog import Catalog
+from detnewton.formats.fingerprints import get_byte_count, is_same_content
+from detnewton.formats.splits import FileEntry, ShardExpectation
+from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
+
+
+class Verdict(NamedTuple):
+    """On the copies of one shard."""
+
+    rejections: dict[str, dict[str, str]]
+    """By worker and path: the cause."""
+    conflicts: dict[tuple[str, int], str]
+    """By path and byte count: the cause, for copies that differ with no reference to decide between them."""
+
+
+class SnapshotComparison:
+    """It outlives retrains, and compares a shard again only when a report on it changes. See journal/copies.md."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self.reports: dict[str, SnapshotFingerprints] = {}
+        """By worker."""
+        self.verdicts: dict[str, Verdict] = {}
+        """By shard, unless its copies agree."""
+        self.requested_files: dict[str, FileEntry] = {}
+        """By path: those that await `set_leader_fingerprint`."""
+        self.has_manifest = any(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
+        self.needs_shard_fingerprints = any(s.fingerprint and not s.file_fingerprints for s in catalog.shards)
+        self._shards = {shard.shard: shard for shard in catalog.shards}
+        self._copies: dict[str, dict[str, ShardFingerprints]] = defaultdict(dict)
+        """By shard and worker."""
+        self._leader_fingerprints: dict[str, str] = {}
+        self._changed_shards: set[str] = set()
+        self._has_shared_readers = False
+
+    def set_report(self, worker: str, report: SnapshotFingerprints | None) -> None:
+        previous = self.reports.pop(worker, None)
+        for name in (previous and previous.shards) or ():
+            del self._copies[name][worker]
+            self._changed_shards.add(name)
+        if report is not None:
+            self.reports[worker] = report
+            for name, copy in (report.shards or {}).items():
+                self._copies[name][worker] = copy
+                self._changed_shards.add(name)
+
+    def set_leader_fingerprint(self, path: str, fingerprint: str) -> None:
+        """`fingerprint` is empty if the leader cannot read its copy."""
+        if file := self.requested_files.pop(path, None):
+            self._leader_fingerprints[path] = fingerprint
+            self._changed_shards.add(file.shard)
+
+    def retry_leader_fingerprints(self) -> None:
+        if not all(self._leader_fingerprints.values()):
+            self._leader_fingerprints = {path: value for path, value in self._leader_fingerprints.items() if value}
+            self._changed_shards.update(self._copies)
+
+    def add_shared_reader(self) -> None:
+        """A worker reads the leader's copies, so every other copy must equal those."""
+        if not self._has_shared_readers:
+            self._has_shared_readers = True
+            self._changed_shards.update(self._copies)
+
+    def update_verdicts(self) -> bool:
+        """Return whether one has changed."""
+        names, self._changed_shards, has_changed = self._changed_shards, set(), False
+        for name in filter(self._shards.__contains__, names):
+            verdict = self._compare_copies(self._shards[name], dict(sorted(self._copies[name].items())))
+            has_changed |= verdict != self.verdicts.pop(name, Verdict({}, {}))
+            if any(verdict):
+                self.verdicts[name] = verdict
+        return has_changed
+
+    def find_rejections(self, worker: str) -> dict[str, str]:
+        """Return the causes by path."""
+        return {path: cause for v in self.verdicts.values() for path, cause in v.rejections.get(worker, {}).items()}
+
+    def _compare_copies(self, shard: ShardExpectation, copies: dict[str, ShardFingerprints]) -> Verdict:
+        verdict, listed_files = Verdict({}, {}), {file.path: file for file in shard.files or ()}
+        file_count = len(listed_files or {path for copy in copies.values() for path in copy.files})
+        groups: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
+
+        def reject_copy(worker: str, path: str, reference: str) -> None:
+            cause = f"file {path} has changed: the copy of worker {worker!r} differs from {reference}"
+            verdict.rejections.setdefault(worker, {})[path] = cause
+
+        for worker, copy in copies.items():
+            is_other_shard = copy.file_count >= file_count and shard.fingerprint not in ("", copy.fingerprint)
+            for path, fingerprint in copy.files.items():
+                expected = shard.file_fingerprints.get(path) if shard.file_fingerprints else None
+                if is_other_shard or (expected and fingerprint and not is_same_content(expected, fingerprint)):
+                    reject_copy(worker, path, "the manifest's fingerprint")
+                elif fingerprint and self.reports[worker].holding_digest:
+                    groups[path, get_byte_count(fingerprint)][worker] = fingerprint
+        for (path, byte_count), fingerprints in groups.items():
+            has_conflict, file = len(set(fingerprints.values())) > 1, listed_files.get(path)
+            if file and file.byte_count != byte_count:
+                continue
+            if expected := self._leader_fingerprints.get(path):
+                for worker in (worker for worker, value in fingerprints.items() if value != expected):
+                    reject_copy(worker, path, "the leader's")
+            elif file and expected is None and (has_conflict or self._has_shared_readers):
+                self.requested_files[path] = file
+            elif has_conflict:
+                names = " and ".join(map(repr, {value: worker for worker, value in fingerprints.items()}.values()))
+                verdict.conflicts[path, byte_count] = f"file {path}: workers {names} have different copies"
+        return verdict

@@ -1,0 +1,50 @@
+"""The fingerprint of a large Parquet file, which is sampled."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.data.fingerprint import FULL_PARQUET_HASH_BYTES, compute_file_fingerprint
+from detnewton.data.snapshots import find_shard_files
+from detnewton.formats.fingerprints import get_byte_count, is_same_content
+from tests.support.shards import build_columns
+
+COLUMNS = build_columns(60_000, 20)
+
+
+def write_file(directory, name, columns):
+    options = {"compression": None, "use_dictionary": False, "write_statistics": False, "row_group_size": 20_000}
+    pq.write_table(pa.table(columns), directory / f"{name}.parquet", **options)
+    (file,) = find_shard_files(str(directory), name)
+    assert file.size > FULL_PARQUET_HASH_BYTES
+    return file
+
+
+@pytest.mark.parametrize("label", ["label", "LABEL"])
+@pytest.mark.parametrize("row_index", [0, 31_234, 59_999])
+def test_one_changed_label_changes_the_fingerprint(tmp_path, row_index, label):
+    labels = COLUMNS["label"].copy()
+    labels[row_index] ^= 1
+    original, copy, stale = (
+        compute_file_fingerprint(write_file(tmp_path, name, columns), label)
+        for name, columns in {"original": COLUMNS, "copy": COLUMNS, "stale": COLUMNS | {"label": labels}}.items()
+    )
+    assert get_byte_count(original) == get_byte_count(stale)
+    assert is_same_content(original, copy) and not is_same_content(original, stale)
+
+
+def test_fingerprints_for_different_labels_still_compare_the_samples(tmp_path):
+    file, stale = write_file(tmp_path, "a", COLUMNS), write_file(tmp_path, "b", COLUMNS | {"x7": COLUMNS["x8"]})
+    for label in ("x0", "absent"):
+        expected = compute_file_fingerprint(file, label)
+        assert is_same_content(expected, compute_file_fingerprint(file, "label"))
+        assert not is_same_content(expected, compute_file_fingerprint(stale, "label"))
+
+
+def test_corrupt_copy_differs_and_absent_copy_has_no_fingerprint(tmp_path):
+    file = write_file(tmp_path, "a", COLUMNS)
+    (tmp_path / "b.parquet").write_bytes(bytes(file.size))
+    fingerprint = compute_file_fingerprint(*find_shard_files(str(tmp_path), "b"), "label")
+    assert fingerprint and not is_same_content(fingerprint, compute_file_fingerprint(file, "label"))
+    (tmp_path / "a.parquet").unlink()
+    assert compute_file_fingerprint(file, "label") == ""
