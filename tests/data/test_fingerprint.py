@@ -5,6 +5,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from detnewton.data.fingerprint import FULL_PARQUET_HASH_BYTES, compute_file_fingerprint
+from detnewton.data.parquet_pages import find_chunk_ranges
 from detnewton.data.snapshots import find_shard_files
 from detnewton.formats.fingerprints import get_byte_count, is_same_content
 from tests.support.shards import build_columns
@@ -39,6 +40,15 @@ def test_fingerprints_for_different_labels_still_compare_the_samples(tmp_path):
         expected = compute_file_fingerprint(file, label)
         assert is_same_content(expected, compute_file_fingerprint(file, "label"))
         assert not is_same_content(expected, compute_file_fingerprint(stale, "label"))
+
+
+@pytest.mark.parametrize("options", [{}, {"use_dictionary": False, "write_page_index": True, "compression": "zstd"}])
+def test_chunk_ranges_are_those_that_arrow_reads(tmp_path, options):
+    pq.write_table(pa.table(COLUMNS), path := tmp_path / "a.parquet", row_group_size=7000, **options)
+    metadata = pq.read_metadata(path)
+    chunks = [metadata.row_group(index).column(1) for index in range(metadata.num_row_groups)]
+    expected = [(c.dictionary_page_offset or c.data_page_offset, c.total_compressed_size) for c in chunks]
+    assert list(find_chunk_ranges(path.read_bytes()[-8 - metadata.serialized_size : -8], "x1")) == expected
 
 
 def test_corrupt_copy_differs_and_absent_copy_has_no_fingerprint(tmp_path):

@@ -8,15 +8,16 @@ the tail and samples of a larger one. The revision notices what those miss, but 
 """
 
 import os
+from collections.abc import Iterator
 from contextlib import suppress
 
 import xxhash
 
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import FileFormat
+from detnewton.data.parquet_pages import find_chunk_ranges
 from detnewton.data.snapshots import DataFile
-from detnewton.data.tables import find_column_ranges
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError
 from detnewton.formats.fingerprints import format_fingerprint
 
 FULL_HASH_BYTES = 64 * 2**20
@@ -26,22 +27,24 @@ _SAMPLE_BYTES = 64 * 2**10
 FULL_PARQUET_HASH_BYTES = 4 * 2**20
 _PAGE_COUNT = 64
 _PAGE_BYTES = 4096
+_TRAILER_BYTES = 8
 _READ_BYTES = 2**20
 
 
 def compute_file_fingerprint(file: DataFile, label: str) -> str:
     """Return "" if the file cannot be read, or is no longer the listed version."""
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
-        ranges, label_ranges = [(0, file.size)], []
+        ranges, footer, label_hash = [(0, file.size)], b"", ""
         if file.format is FileFormat.PARQUET and file.size > FULL_PARQUET_HASH_BYTES:
-            page_count = file.size // _PAGE_BYTES
+            page_count, footer = file.size // _PAGE_BYTES, _read_footer(file)
             ranges = [(page_count * index // _PAGE_COUNT * _PAGE_BYTES, _PAGE_BYTES) for index in range(_PAGE_COUNT)]
-            with suppress(InputError), translate_read_errors(f"file {file.path}"):  # A corrupt copy differs too.
-                footer_range, *label_ranges = find_column_ranges(file, label)
-                ranges.append(footer_range)
-        hashes = _hash_ranges(file, ranges), label, _hash_ranges(file, label_ranges) if label_ranges else ""
+            chunks = [
+                (start, size) for start, size in find_chunk_ranges(footer, label) if 0 < size <= file.size - start
+            ]
+            label_hash = _hash_ranges(file, chunks) if chunks else ""
+        content_hash = _hash_ranges(file, ranges, footer)
         file.check_unchanged()
-        return format_fingerprint(file.size, *hashes)
+        return format_fingerprint(file.size, content_hash, label, label_hash)
     return ""
 
 
@@ -71,22 +74,33 @@ def compute_revision(files: list[DataFile]) -> str:
     return xxhash.xxh3_64_hexdigest(str(times).encode()) if times else ""
 
 
-def _hash_ranges(file: DataFile, ranges: list[tuple[int, int]]) -> str:
+def _read_footer(file: DataFile) -> bytes:
+    """Return no bytes if the length is invalid. Whoever loads the file reports that."""
+    stop = file.size - _TRAILER_BYTES
+    byte_count = int.from_bytes(b"".join(_read_ranges(file, [(stop, 4)])), "little")
+    return b"".join(_read_ranges(file, [(stop - byte_count, byte_count)])) if byte_count <= stop else b""
+
+
+def _hash_ranges(file: DataFile, ranges: list[tuple[int, int]], prefix: bytes = b"") -> str:
+    digest = xxhash.xxh3_64(prefix)
+    for block in _read_ranges(file, ranges):
+        digest.update(block)
+    return digest.hexdigest()
+
+
+def _read_ranges(file: DataFile, ranges: list[tuple[int, int]]) -> Iterator[bytes | memoryview]:
     """`ranges` are offsets and byte counts. Local ones are requested together, and without read-ahead."""
-    digest = xxhash.xxh3_64()
     if not file.is_local:
         for start, byte_count in ranges:
-            for block in file.read_blocks(start, start + byte_count) if byte_count else ():
-                digest.update(block)
-        return digest.hexdigest()
+            yield from file.read_blocks(start, start + byte_count) if byte_count else ()
+        return
     with open(file.path.encode(), "rb", buffering=0) as source:
         os.posix_fadvise(source.fileno(), 0, 0, os.POSIX_FADV_RANDOM)
         for start, byte_count in ranges[1:]:
             os.posix_fadvise(source.fileno(), start, byte_count, os.POSIX_FADV_WILLNEED)
         for start, byte_count in ranges:
             for offset in range(0, byte_count, _READ_BYTES):
-                digest.update(os.pread(source.fileno(), min(_READ_BYTES, byte_count - offset), start + offset))
-    return digest.hexdigest()
+                yield os.pread(source.fileno(), min(_READ_BYTES, byte_count - offset), start + offset)
 
 
 def _select_ranges(size: int) -> list[tuple[int, int]]:

@@ -43,13 +43,6 @@ class ParquetLayout:
             self._jobs = self._build_jobs()
         return self._jobs
 
-    def list_ranges(self, name: str) -> list[tuple[int, int]]:
-        """Return the offset and the byte count of the footer, and then of each chunk of the column `name`."""
-        chunks = self.get_jobs()[:, self.leaf_indexes[name]].reshape(-1, len(Job))
-        footer_bytes, size = self.metadata.serialized_size + _TRAILER_BYTES, self.file.size
-        ranges = [(size - footer_bytes, footer_bytes), *chunks[:, [Job.SOURCE_ADDRESS, Job.BYTE_COUNT]].tolist()]
-        return [(start, byte_count) for start, byte_count in ranges if 0 <= start < start + byte_count <= size]
-
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
         footer_bytes, metadata = self.metadata.serialized_size + _TRAILER_BYTES, self.metadata
@@ -135,6 +128,19 @@ class SpanPages:
         if len(buffer) != stop - start:
             raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")
         return buffer
+
+
+def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
+    """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
+
+    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses only
+    the fields that follow, whose ids are therefore lower by 3.
+    """
+    pattern, folded, end = b"\x19\x18%c%b" % (len(name.encode()) % 256, name.encode().lower()), footer.lower(), 0
+    while (start := folded.find(pattern, end)) >= 0:
+        end = start + len(pattern)
+        for size, *offsets in _read_records(np.frombuffer(footer, np.uint8)[end:], (), [(4,), (6,), (8,)], 1).tolist():
+            yield min((offset for offset in offsets if offset > 0), default=0), size
 
 
 def _read_records(

@@ -91,16 +91,6 @@ def count_rows(file: DataFile) -> int:
     return sum(span.row_count for span in open_stored_table(file).read_spans([]))
 
 
-def find_column_ranges(file: DataFile, name: str) -> list[tuple[int, int]]:
-    """Return the offset and the byte count of a Parquet file's footer, and then of each chunk of the column `name`."""
-    footer, tail = _read_footer(file)
-    metadata, names = footer.metadata, [path[0] for path in footer.column_paths]
-    if name not in names:
-        name = _open_parquet(file, int).resolve_name(name)
-    layout = ParquetLayout(file, tail, metadata, {name: [i for i, other in enumerate(names) if other == name]}, int)
-    return layout.list_ranges(name)
-
-
 def _find_vector_lengths(file: DataFile, schema: pa.Schema) -> dict[str, int]:
     """Return the length of each vector column that can be expanded.
 
