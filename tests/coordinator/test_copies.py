@@ -1,12 +1,15 @@
 """No published model has rows of a stale copy. On real processes."""
 
+import contextlib
 import json
 import os
 import shutil
+import subprocess
 
+import psutil
 import pytest
 
-from tests.support.commands import run_command
+from tests.support.commands import run_command, suspend_process
 from tests.support.deployment import run_deployment
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns
@@ -59,6 +62,43 @@ def test_window_on_the_disks_of_a_pool_omits_the_stale_copies_of_an_older_hour(t
             status = run_retrain(client, "hour-2", window=2, l2=l2)
             assert status.state == "published", status.reason
             assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
+def test_stale_copy_that_was_loaded_first_is_replaced_when_the_other_holder_returns(tmp_path, start_cluster):
+    paths = write_hour(tmp_path / "data", 1)
+    write_hour(tmp_path / "stale", 1, [0, 1], stale_indices=[0, 1])
+    write_hour(tmp_path / "valid", 1)
+    cluster = start_cluster(tmp_path / "data", "--workers", 1, replica_count=1)
+    client, (worker,) = cluster.client, cluster.read_description()["workers"]
+    psutil.Process(worker["pid"]).kill()
+    wait_until(lambda: not any(item.state == "connected" for item in client.get_status().workers))
+    with contextlib.ExitStack() as stack:
+
+        def start_holder(disk):
+            options = [f"--data-directory={tmp_path / disk}", f"--worker-name={disk}"]
+            process = stack.enter_context(subprocess.Popen([*worker["command"], *options]))
+            stack.callback(process.kill)
+            return psutil.Process(process.pid)
+
+        stale_holder = start_holder("stale")
+        retrain_id = client.submit_retrain("hour-1")
+        wait_until(lambda: (progress := client.get_retrain(retrain_id).progress) and progress.coverage > 0)
+        start_holder("valid")
+        assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
+        assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+        # The next leader knows no fingerprint, and the stale rows are still cached.
+        cluster.kill_node("replica-0")
+        cluster.restart_node("replica-0")
+        cluster.get_leader()
+        wait_until(lambda: sum(item.state == "connected" for item in client.get_status().workers) == 2)
+        assert run_retrain(client, "hour-1", l2=1e-3).state == "published"
+        assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+        suspend_process(stale_holder)
+        paths, *_ = (write_hour(tmp_path / disk, 2) for disk in ("data", "stale", "valid"))
+        assert run_retrain(client, "hour-2").state == "published"
+        assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
 @pytest.mark.parametrize("manifest_kind", ["shard", "file"])

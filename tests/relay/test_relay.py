@@ -8,8 +8,8 @@ import pytest
 
 from detnewton.formats.settings import Curvature
 from detnewton.retrain.messages import Rejection, RejectionReason, Submission
-from detnewton.scheduler.messages import Inventory, WorkerProgress
 from detnewton.retrain.replay import verify_record
+from detnewton.scheduler.messages import Inventory, WorkerProgress
 from tests.network_faults.harness import build_allocation, build_assignment, build_request
 from tests.network_faults.leader import InMemoryLeader
 from tests.network_faults.tcp_proxy import TcpProxy

@@ -13,6 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import detnewton.retrain.stealing  # noqa: F401  Only that release has this module.
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -27,8 +28,6 @@ from fixture_writing import (
     write_rejection_and_revert,
     write_responses,
 )
-
-import detnewton.retrain.stealing  # noqa: F401  Only that release has this module.
 
 OUTPUT_DIRECTORY = Path(__file__).parent / "release_0_2"
 MODEL_NAMES = ("windowed", "encoded")

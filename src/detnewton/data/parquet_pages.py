@@ -1,6 +1,7 @@
 """Reads the column chunks of a Parquet file for the page decoder in `numerics.parquet`."""
 
 import itertools
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -133,13 +134,13 @@ class SpanPages:
 def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
     """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
 
-    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses only
-    the fields that follow, whose ids are therefore lower by 3.
+    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses
+    only the fields that follow, whose ids are therefore lower by 3.
     """
-    pattern, folded, end = b"\x19\x18%c%b" % (len(name.encode()) % 256, name.encode().lower()), footer.lower(), 0
-    while (start := folded.find(pattern, end)) >= 0:
-        end = start + len(pattern)
-        for size, *offsets in _read_records(np.frombuffer(footer, np.uint8)[end:], (), [(4,), (6,), (8,)], 1).tolist():
+    pattern = rb"\x19\x18[\x80-\xff]*[\x00-\x7f]%b(?=\x15)" % re.escape(name.encode())
+    for match in re.finditer(pattern, footer, re.IGNORECASE):
+        remainder = np.frombuffer(footer, np.uint8, offset=match.end())
+        for size, *offsets in _read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
             yield min((offset for offset in offsets if offset > 0), default=0), size
 
 

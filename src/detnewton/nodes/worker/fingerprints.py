@@ -17,8 +17,8 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.retrain.messages import Assignment
 from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
 
-_THREAD_COUNT = 8
-"""Each small read queues behind the loads' large ones, so several files wait together."""
+_REMOTE_THREAD_COUNT = 8
+"""Local files are read by one thread: more would only contend for the GIL."""
 _RETAINED_SNAPSHOT_COUNT = 64
 """Beyond the window, for the retrains of other models."""
 
@@ -97,7 +97,8 @@ class FingerprintCache:
         if is_shared and snapshot not in assignment.manifest_digests:
             state.inode_versions |= {f: read_inode_version(f) for f in files.values() if f not in state.inode_versions}
             return None
-        fingerprints = map_in_threads(lambda file: state.get_fingerprint(file, label), files.values(), _THREAD_COUNT)
+        thread_count = 1 if listing.location.is_local else _REMOTE_THREAD_COUNT
+        fingerprints = map_in_threads(lambda file: state.get_fingerprint(file, label), files.values(), thread_count)
         groups: dict[str, dict[FileEntry, str]] = defaultdict(dict)
         for entry, fingerprint in zip(files, fingerprints, strict=True):
             groups[entry.shard][entry] = fingerprint

@@ -1,0 +1,112 @@
+"""Which copies the leader rejects, and how long it waits for fingerprints. In memory."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from detnewton.formats.catalog import Catalog, Window
+from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.splits import FileEntry, ShardExpectation
+from detnewton.retrain.copies import CopyCheck
+from detnewton.scheduler.messages import FingerprintReport, Holding, Inventory, ShardFingerprints, SnapshotFingerprints
+from detnewton.scheduler.planning import Planner
+from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.workers import Worker
+
+FILE = FileEntry(0, "part", "part.parquet", 100, False)
+VALID, STALE = "100:valid", "100:stale"
+STRAGGLER_TIMEOUT_SECONDS = 120.0
+
+
+def start_retrain(worker_names="ab", manifest=None, planner=None):
+    planner, settings = planner or Planner(), TrainingSettings()
+    shard = ShardExpectation(age=0, shard=FILE.shard, files=[FILE], file_fingerprints=manifest)
+    catalog = Catalog(snapshot="hour", shards=[shard], digest="catalog")
+    comparison = planner.get_comparison(catalog, settings.label)
+    check = CopyCheck({"hour": comparison}, 0.2, STRAGGLER_TIMEOUT_SECONDS)
+    workers = {name: Worker(name, "site", None, is_connected=True) for name in worker_names}
+    for name, worker in workers.items():
+        holdings = [Holding([FILE], True, name)]
+        worker.set_inventory(Inventory(retrain_id="", assignment_number=1, worker=name, holdings=holdings), holdings)
+        check.add_inventory(worker, None)
+    check.forget_absent_workers()
+    tables = planner.plan_tables(Window(catalogs=[catalog]), settings.get_data_settings(), list(workers.values()), ())
+    readers = Readers(SplitTable(tables, ["hour"], settings), workers)
+    return SimpleNamespace(check=check, comparison=comparison, workers=workers, readers=readers, planner=planner)
+
+
+def send_report(retrain, name, fingerprint, is_full=True):
+    shards = {FILE.shard: ShardFingerprints({FILE.path: fingerprint})} if is_full else None
+    snapshots = {"hour": SnapshotFingerprints(name, fingerprint, shards)}
+    return retrain.check.add_report(
+        retrain.workers[name], FingerprintReport(retrain_id="", worker=name, snapshots=snapshots)
+    )
+
+
+def is_pending(retrain, now, silent_workers=""):
+    for name in retrain.workers.keys() - set(silent_workers):
+        retrain.workers[name].record_contact(now)
+    return retrain.check.is_pending(retrain.readers, now)
+
+
+def start_conflict(leader_fingerprint):
+    retrain = start_retrain()
+    send_report(retrain, "a", VALID)
+    send_report(retrain, "b", STALE)
+    assert not retrain.check.update_verdicts() and is_pending(retrain, 0.0)
+    assert retrain.check.take_requested_files() == [("hour", FILE)]
+    retrain.comparison.set_leader_fingerprint(FILE.path, leader_fingerprint)
+    assert retrain.check.update_verdicts() == {"hour"} and not is_pending(retrain, 0.0)
+    return retrain
+
+
+def test_equal_copies_cost_the_leader_no_read_and_are_sent_once():
+    retrain = start_retrain()
+    assert not send_report(retrain, "a", VALID, is_full=False)
+    assert send_report(retrain, "a", VALID) and send_report(retrain, "b", VALID)
+    assert not (retrain.check.update_verdicts() or retrain.check.take_requested_files() or is_pending(retrain, 0.0))
+    assert send_report(start_retrain(planner=retrain.planner), "a", VALID, is_full=False)
+
+
+@pytest.mark.parametrize("worker_names", ["ab", "b"])
+def test_rejected_copy_stays_rejected_in_the_next_retrain(worker_names):
+    retrain = start_retrain(worker_names, planner=start_conflict(VALID).planner)
+    assert not retrain.check.update_verdicts()
+    assert {worker.name for worker in retrain.readers.list_readers(0)} == set(worker_names) - {"b"}
+    assert "worker 'b' differs from the leader's" in retrain.readers.find_error(0)
+
+
+def test_conflict_without_a_reference_ends_when_a_holder_is_removed():
+    retrain = start_conflict("")
+    assert "workers 'a' and 'b'" in retrain.check.find_split_errors(retrain.readers.table)[0]
+    retrain = start_retrain("a", planner=retrain.planner)
+    assert retrain.check.update_verdicts() and not retrain.check.find_split_errors(retrain.readers.table)
+
+
+@pytest.mark.parametrize(("worker_names", "counted_worker"), [("ab", "a"), ("b", "b")], ids=["uncounted", "sole"])
+def test_slow_holder_is_awaited_for_one_second(worker_names, counted_worker):
+    retrain = start_retrain(worker_names)
+    for name in set(worker_names) - {"b"}:
+        send_report(retrain, name, VALID)
+    retrain.check.counted_splits[retrain.workers[counted_worker]].add(0)
+    assert [is_pending(retrain, now) for now in (5.0, 5.9, 6.0, 6.5)] == [True, True, False, False]
+    assert not retrain.check.discard_unverified_parts(retrain.readers, 6.5)
+
+
+def test_frozen_holder_is_not_awaited():
+    retrain = start_retrain()
+    send_report(retrain, "a", VALID)
+    assert not is_pending(retrain, 5.0, silent_workers="b")
+
+
+@pytest.mark.parametrize(("worker_names", "manifest"), [("ab", None), ("b", {FILE.path: VALID})])
+def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(worker_names, manifest):
+    retrain = start_retrain(worker_names, manifest)
+    retrain.check.counted_splits[retrain.workers["b"]].add(0)
+    assert is_pending(retrain, 0.0) and is_pending(retrain, 30.0)
+    assert not is_pending(retrain, 32.0, silent_workers="b")
+    assert retrain.check.discard_unverified_parts(retrain.readers, 32.0) and retrain.workers["b"].is_usable
+    assert not is_pending(retrain, STRAGGLER_TIMEOUT_SECONDS)
+    assert retrain.check.discard_unverified_parts(retrain.readers, STRAGGLER_TIMEOUT_SECONDS)
+    assert not retrain.workers["b"].is_usable
