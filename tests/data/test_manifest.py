@@ -5,7 +5,6 @@ import json
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from msgspec import to_builtins
 
 from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.errors import InputError
@@ -55,7 +54,7 @@ def test_stored_manifest_takes_precedence_over_the_files(tmp_path):
     entries = [*build_manifest(str(tmp_path), WEIGHTED), ManifestEntry(shard="remote", row_count=5, weight_sum=2.5)]
     write_manifest(str(tmp_path), WEIGHTED, entries)
 
-    assert to_builtins(read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED)) == to_builtins(entries)
+    assert read_manifest_file(str(tmp_path)).decode_entries(WEIGHTED) == entries
     assert sorted(path.name for path in tmp_path.iterdir()) == ["_manifest.json", "a.parquet"]
 
 

@@ -32,6 +32,7 @@ class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
 
 
 _ENTRY_DECODER = msgspec.json.Decoder(StoredManifestEntry)
+_PLAIN_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
@@ -121,7 +122,7 @@ def _decode_manifest(content: bytes, settings: DataSettings) -> list[ManifestEnt
         except msgspec.DecodeError as error:
             raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
         validate_name("shard", entry.shard)
-        entries[entry.shard] = entry
+        entries[entry.shard] = _PLAIN_ENTRY_DECODER.decode(encoded) if entry.files is msgspec.UNSET else entry
     if not entries or len(entries) < len(manifest.shards):
         raise InputError("`shards` must list at least one shard, and each shard only once")
     return list(entries.values())
