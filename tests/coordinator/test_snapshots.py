@@ -18,6 +18,7 @@ from detnewton.formats.settings import DataSettings, ManifestEntry, RetrainSpec,
 from detnewton.nodes.coordinator.schedule import compute_due_time, format_snapshot
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError
 from detnewton.nodes.coordinator.window import list_window
+from detnewton.verdicts.ledger import Verdict
 
 
 def create_files(directory, *names):
@@ -218,7 +219,8 @@ def test_window_of_a_root_with_only_manifests_skips_nothing(tmp_path):
 def test_window_reaches_back_at_most_twice_its_size(tmp_path, accepted, expected):
     spec = RetrainSpec(snapshot="hour-9", manifest=[], settings=TrainingSettings(window=2))
     config = create_hours(tmp_path, 10)
-    listing = list_window(config, spec, "", lambda catalog: None if catalog.snapshot == accepted else "rejected")
+    verdict = Verdict("", "rejected", is_replaced=True)
+    listing = list_window(config, spec, "", lambda catalog: None if catalog.snapshot == accepted else verdict)
     assert get_names(listing) == expected
 
 
