@@ -15,7 +15,7 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, WorkerIdentity
-from detnewton.scheduler.messages import Allocation, Holding, Inventory, SplitFailure
+from detnewton.scheduler.messages import Allocation, Holding, Inventory, SnapshotFingerprints, SplitFailure
 
 FULL_SHARE_BYTES = 3_300_000_000
 """2.5M rows of 400 features. The times below are the medians for that share on 200 machines with 2 vCPUs."""
@@ -152,6 +152,8 @@ class SimulatedWorker:
                 capacity=round(self._capacity),
             )
         )
+        pairs = zip(assignment.snapshots, holdings, strict=True)
+        self.session.add_fingerprints({name: SnapshotFingerprints(h.digest, "", {}) for name, h in pairs if h.files})
 
     def _send_message(self, message, is_repeat):
         self._cluster.send_to_leader(self, message, is_repeat)
