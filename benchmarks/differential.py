@@ -1,6 +1,6 @@
 """Compare the optimizer with a plain damped Newton solver in extended precision, on seeded difficult problems.
 
-python -m benchmarks.differential --count 5000 [--table FILE] [--schedule all]
+python -m benchmarks.differential --count 5000 [--table FILE] [--schedule all] [--l1 1e-3]
 """
 
 import argparse
@@ -13,16 +13,20 @@ from functools import partial
 from pathlib import Path
 
 from tests.differential.absences import SCHEDULES
-from tests.differential.comparison import Comparison, compare_problem
+from tests.differential.comparison import Comparison, compare_lasso, compare_problem
 from tests.differential.problems import generate_problem, generate_real_problem
 
 
-def run_problem(table, schedule, curvature, seed):
-    problem = generate_real_problem(table, seed) if table else generate_problem(seed)
+def run_problem(arguments, seed):
+    table, schedule, curvature = arguments.table, arguments.schedule, arguments.curvature
+    problem = generate_real_problem(table, seed) if table else generate_problem(seed, arguments.exclude_tags)
     absences = [name for name in SCHEDULES if name != "none"]
     names = ["none", absences[seed // 25 % len(absences)]] if schedule == "all" else [schedule]
     try:
-        comparisons = [item for name in names for item in compare_problem(problem, name, curvature=curvature)]
+        if arguments.l1:
+            comparisons = list(compare_lasso(problem, arguments.l1))
+        else:
+            comparisons = [item for name in names for item in compare_problem(problem, name, curvature=curvature)]
     except Exception:
         comparisons = [Comparison(f"seed {seed}: {traceback.format_exc()}", ["exception"])]
     return sorted(problem.tags), comparisons
@@ -35,8 +39,10 @@ def main():
     parser.add_argument("--table", type=Path, help="draw the problems from this Parquet or CSV file")
     parser.add_argument("--schedule", choices=[*SCHEDULES, "all"], default="all", help="all: none, and one other")
     parser.add_argument("--curvature", default="auto")
+    parser.add_argument("--l1", type=float, default=0.0, help="check the elastic net instead, without absences")
+    parser.add_argument("--exclude-tags", nargs="+", default=[], help="kinds of difficult data to leave out")
     arguments = parser.parse_args()
-    run_seed = partial(run_problem, arguments.table, arguments.schedule, arguments.curvature)
+    run_seed = partial(run_problem, arguments)
     violation_counts, retrain_count, round_count = Counter(), 0, 0
     with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)

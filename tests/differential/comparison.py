@@ -11,6 +11,8 @@ from detnewton.errors import InputError
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from tests.differential.absences import SCHEDULES
+from tests.differential.objective import Objective
+from tests.differential.plain_lasso import compute_lasso_gap
 from tests.differential.plain_newton import GAP_TOLERANCE, compute_gap, solve_newton
 from tests.differential.representability import check_representability
 from tests.optimizer.driver import Driver, Shard, describe_rounds
@@ -27,7 +29,8 @@ SMALL_SHARD_ROUND_LIMITS = {"warm": 7, "cold": 11}
 class Comparison:
     description: str
     violations: list
-    """Of "wrong_convergence", "objective_rise", "no_convergence", "unnamed_column" and "round_count"."""
+    """Of "wrong_convergence", "objective_rise", "no_convergence", "unnamed_column", "round_count" and
+    "unscorable_optimum", which is an unconverged retrain whose optimum float64 scoring does not reproduce."""
     round_count: int = 0
     plain_count: int | None = None
     delay_count: int = 0
@@ -38,6 +41,38 @@ def compare_problem(problem, schedule="none", **settings):
     driver = Driver()
     for index, hour in enumerate(problem.hours):
         yield _compare_hour(driver, hour, schedule, problem.seed, f"seed {problem.seed}, hour {index}", settings)
+
+
+def compare_lasso(problem, l1):
+    """Yield a `Comparison` for each hour. Odd seeds have no L2 penalty. Every unconverged retrain is a violation."""
+    driver, l2 = Driver(), problem.l2 * (problem.seed % 2 == 0)
+    for index, hour in enumerate(problem.hours):
+        subject = f"seed {problem.seed}, hour {index}, l2 = {l2}"
+        try:
+            result = driver.run_retrain([_load_shard(hour, shard) for shard in hour.shards], l1=l1, l2=l2)
+        except InputError as error:
+            yield Comparison(f"{subject}: {error}", ["no_convergence"] * ("integers" not in str(error)))
+            continue
+        model, violations, failure = result.model, ["no_convergence"], result.updates[-1].failure
+        if model.converged:
+            gap = compute_lasso_gap(hour.shards, l1, l2, model.coefficients, model.intercept)
+            violations = ["wrong_convergence"] * _is_bound_false(hour, model, gap)
+            failure = f"gap {gap:.3g}, bound {model.gap_bound:.3g}"
+        yield Comparison(f"{subject}: {failure} {describe_rounds(result)}", violations, model.round_count)
+
+
+def _is_bound_false(hour, model, exact_gap):
+    scored_gap = exact_gap + _compute_scoring_error(hour, model.coefficients, model.intercept)
+    return exact_gap > model.gap_bound + GAP_TOLERANCE / 100 or scored_gap > GAP_TOLERANCE
+
+
+def _compute_scoring_error(hour, coefficients, intercept):
+    """Return the relative change of the objective when each margin is summed in float64, one column at a time."""
+    objective, coefficients, intercept = Objective(hour.shards, 0.0), list(map(float, coefficients)), float(intercept)
+    terms = objective.raw_design.astype(float) * np.array([*coefficients, intercept])[:, None]
+    scored_loss = objective.compute_row_losses(objective.signs * (sum(terms) + objective.offsets)).sum()
+    loss = objective.evaluate_model(coefficients, intercept)
+    return float(abs(scored_loss - loss) / (loss + hour.l2 / 2 * np.square(coefficients).sum()))
 
 
 def _compare_hour(driver, hour, schedule, seed, subject, settings):
@@ -65,13 +100,14 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
         violations.append("objective_rise")
     if model.converged:
         gap = compute_gap(hour.shards, hour.l2, model.coefficients, model.intercept, optimum)
-        if optimum.converged and gap > min(GAP_TOLERANCE, model.gap_bound + GAP_TOLERANCE / 100):
+        if optimum.converged and _is_bound_false(hour, model, gap):
             violations.append("wrong_convergence")
             failure = f"gap {gap:.3g}, bound {model.gap_bound:.3g}"
         if schedule == "none" and plain.converged and model.round_count > _get_round_limit(result, plain, start):
             violations.append("round_count")
     elif optimum.converged and _is_representable(hour, optimum) and _is_attained(hour, optimum):
-        violations.append("no_convergence")
+        is_scorable = _compute_scoring_error(hour, optimum.coefficients, optimum.intercept) < GAP_TOLERANCE / 10
+        violations.append("no_convergence" if is_scorable else "unscorable_optimum")
     elif optimum.converged and "column 'x" not in failure:
         violations.append("unnamed_column")
     description = f"{subject}, {schedule}, plain {plain.evaluation_count}: {failure or ''} {describe_rounds(result)}"

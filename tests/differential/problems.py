@@ -165,16 +165,16 @@ def assemble_problem(seed, generator, tags, source, feature_names, max_row_count
     return Problem(seed, hours, l2, frozenset(tags or {"plain"}), "; ".join([summary, *details]))
 
 
-def generate_problem(seed):
+def generate_problem(seed, excluded_tags=()):
     """Return a synthetic problem. Any len(TAGS) + 2 consecutive seeds include every tag, and plain data twice."""
-    generator = np.random.default_rng([seed, 0])
-    tag_index = seed % (len(TAGS) + 2)
+    generator, all_tags = np.random.default_rng([seed, 0]), [tag for tag in TAGS if tag not in excluded_tags]
+    tag_index = seed % (len(all_tags) + 2)
     tags = set()
-    if tag_index < len(TAGS):
-        tags = {TAGS[tag_index], *generator.choice(TAGS, generator.choice([0, 0, 1, 1, 2, 4])).tolist()}
+    if tag_index < len(all_tags):
+        tags = {all_tags[tag_index], *generator.choice(all_tags, generator.choice([0, 0, 1, 1, 2, 4])).tolist()}
         tags |= {"tiny_l2"} if generator.random() < 0.15 else set()
         if {"tiny_l2", "zero_l2"} <= tags:
-            tags.remove("zero_l2" if TAGS[tag_index] == "tiny_l2" else "tiny_l2")
+            tags.remove("zero_l2" if all_tags[tag_index] == "tiny_l2" else "tiny_l2")
     distribution = generator.choice(["normal", *DISTRIBUTIONS])
     feature_count = draw_log_uniform_integer(generator, 2, 40)
     feature_type = np.float32 if generator.random() < 0.3 else np.float64

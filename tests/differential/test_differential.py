@@ -3,8 +3,8 @@
 import pytest
 
 from tests.differential.absences import SCHEDULES
-from tests.differential.comparison import compare_problem
-from tests.differential.problems import generate_problem
+from tests.differential.comparison import compare_lasso, compare_problem
+from tests.differential.problems import TAGS, generate_problem
 
 ABSENCE_SCHEDULES = [name for name in SCHEDULES if name != "none"]
 
@@ -15,7 +15,13 @@ def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(se
     problem = generate_problem(seed)
     for schedule in ("none", ABSENCE_SCHEDULES[seed % len(ABSENCE_SCHEDULES)]):
         for comparison in compare_problem(problem, schedule):
-            assert set(comparison.violations) <= {"round_count"}, comparison.description
+            assert set(comparison.violations) <= {"round_count", "unscorable_optimum"}, comparison.description
+
+
+@pytest.mark.parametrize("seed", range(len(TAGS) + 2))
+def test_the_plain_solver_cannot_improve_a_converged_lasso(seed):
+    for comparison in compare_lasso(generate_problem(seed), 1e-3):
+        assert not comparison.violations, comparison.description
 
 
 @pytest.mark.parametrize(
@@ -28,5 +34,8 @@ def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(se
     ],
 )
 def test_extreme_problems_end_correct_or_name_a_column(seed, schedule):
-    for comparison in compare_problem(generate_problem(seed), schedule):
-        assert set(comparison.violations) <= {"round_count", "no_convergence"}, comparison.description
+    """These seeds select their problems from the tags that existed when they were found."""
+    for comparison in compare_problem(generate_problem(seed, ["sum_column", "shared_sentinel"]), schedule):
+        assert set(comparison.violations) <= {"round_count", "unscorable_optimum", "no_convergence"}, (
+            comparison.description
+        )

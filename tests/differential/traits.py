@@ -224,6 +224,31 @@ def add_timestamp_pair(rows, structure, noise):
     return f"columns {[first, second]}, {unit} ticks a second, over {span} s"
 
 
+def add_sum_column(rows, structure, noise):
+    """Without a third column, the sum replaces the duration."""
+    first, second, *others = rows.select_columns(structure, 3)
+    unit, span = int(structure.choice([1, 10**3, 10**6, 10**9])), int(structure.choice([600, 86400, 2_600_000]))
+    base, scale = (
+        int(structure.choice([0, 1_800_000_000])) if unit < 10**9 else 1_800_000_000,
+        structure.choice([5, 60]),
+    )
+    starts = (base + 3600 * rows.hour_index) * unit + noise.integers(0, span * unit, rows.row_count)
+    durations = (scale * unit * np.exp(np.clip(rows.get_bounded_column(second), -4, 4))).astype(np.int64)
+    rows.set_column(first, starts, np.int64)
+    rows.set_column(second, durations, np.int64)
+    rows.set_column([second, *others][-1], starts + durations, np.int64)
+    return f"columns {[first, second, *others]}, {unit} ticks a second, over {span} s from {base}, about {scale} s long"
+
+
+def add_shared_sentinel(rows, structure, noise):
+    columns = rows.select_columns(structure, structure.integers(2, 4))
+    value, share = int(structure.choice([-9999, 999_999_999, 2**31 - 1, 2**32 - 1])), structure.choice([0.01, 0.1, 0.6])
+    is_missing = noise.random(rows.row_count) < share
+    for column in columns:
+        rows.set_column(column, np.where(is_missing, value, np.rint(10 * rows.get_bounded_column(column))), np.int64)
+    return f"{value} in columns {columns} of {share:.0%} of the rows"
+
+
 def add_near_duplicate_columns(rows, structure, noise):
     first, second = rows.select_columns(structure, 2)
     distance, factor = 10 ** structure.uniform(-13, -3), structure.choice([1, 1, -2.5])
@@ -295,6 +320,8 @@ SAMPLE_TRAITS = {
     "constant_columns": add_constant_columns,
     "large_column_offset": add_large_column_offset,
     "timestamp_pair": add_timestamp_pair,
+    "sum_column": add_sum_column,
+    "shared_sentinel": add_shared_sentinel,
     "near_duplicate_columns": add_near_duplicate_columns,
     "duplicate_columns": add_duplicate_columns,
     "sentinels": add_sentinels,

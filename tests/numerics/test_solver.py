@@ -49,7 +49,9 @@ def test_the_lasso_solution_meets_the_optimality_conditions(seed):
     design = generator.normal(size=(60, 30)) + 3 * generator.normal(size=(60, 1))
     matrix, gradient, l1 = design.T @ design / 60, generator.normal(size=30), np.append(np.full(29, 0.7), 0)
     point = generator.normal(size=30) * (generator.random(30) < 0.5)
-    move = solve_lasso(matrix, matrix.__matmul__, gradient, point, l1)
+    move = solve_lasso(
+        matrix.dot, lambda mask, target: np.linalg.solve(matrix[mask][:, mask], target), gradient, point, l1
+    )
     slopes, is_zero = gradient + matrix @ move, point + move == 0
     assert 0 < is_zero.sum() < 29
     assert (np.abs(slopes[is_zero]) <= l1[is_zero]).all()

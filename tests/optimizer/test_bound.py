@@ -145,14 +145,15 @@ def replace_certificate(point, **changes):
 
 def test_the_bound_is_at_least_the_closed_form_and_ends_before_it_fails(optimum):
     frame, reference, point = optimum
+    model = CurvatureModel(frame, reference)
     weight_sum = point.sums[""][Term.WEIGHT]
     objective = point.sums[""][Term.LOSS] / weight_sum + frame.penalty.compute_value(point.coefficients)
-    decrement = 2 * objective * bound_gap(frame, reference, replace_certificate(point, leverage=0.0))
+    decrement = 2 * objective * bound_gap(model, replace_certificate(point, leverage=0.0))
     unit_leverage = compute_floor(frame, point, weight_sum) / decrement
     for m in (0.1, 0.4, 0.69):
-        gap_bound = bound_gap(frame, reference, replace_certificate(point, leverage=m**2 * unit_leverage))
+        gap_bound = bound_gap(model, replace_certificate(point, leverage=m**2 * unit_leverage))
         assert gap_bound * objective >= (m + (1 - m) * math.log1p(-m)) / m**2 * decrement
-    assert bound_gap(frame, reference, replace_certificate(point, leverage=0.999 * unit_leverage)) == math.inf
+    assert bound_gap(model, replace_certificate(point, leverage=0.999 * unit_leverage)) == math.inf
 
 
 def test_a_penalty_that_has_fallen_lowers_the_floor(optimum):

@@ -41,7 +41,7 @@ class CholeskySolver:
         self.matrix = matrix.copy()
         while True:
             np.fill_diagonal(self.matrix, diagonal * (1 + damping))
-            self._factor, status = lapack.dpotrf(self.matrix.T, lower=True)
+            self.factor, status = lapack.dpotrf(self.matrix.T, lower=True)
             if status == 0:
                 break
             if not np.isfinite(self.matrix).all():
@@ -50,12 +50,12 @@ class CholeskySolver:
         self.damping = damping
 
     def compute_log_determinant(self) -> float:
-        return 2 * float(np.log(np.diag(self._factor)).sum())
+        return 2 * float(np.log(np.diag(self.factor)).sum())
 
     @cached_property
     def inverse_factor(self) -> np.ndarray:
         """The lower triangular T for which `T @ matrix @ T.T` is the identity."""
-        return np.asarray(lapack.dtrtri(self._factor, lower=True)[0])
+        return np.asarray(lapack.dtrtri(self.factor, lower=True)[0])
 
     def compute_inflations(self) -> np.ndarray:
         """Return each column's variance inflation factor: its curvature, over the part that no other column has."""
@@ -63,7 +63,7 @@ class CholeskySolver:
 
     def compute_floor(self, other: np.ndarray) -> float:
         """Return the largest c for which `other - c * matrix` is positive semidefinite."""
-        whitened = lapack.dsygst(other, self._factor, lower=True)[0]
+        whitened = lapack.dsygst(other, self.factor, lower=True)[0]
         if not np.isfinite(whitened).all():
             return 0.0
         smallest = eigh(whitened, eigvals_only=True, subset_by_index=(0, 0), check_finite=False)[0]
@@ -72,7 +72,7 @@ class CholeskySolver:
 
     def solve(self, targets: np.ndarray) -> np.ndarray:
         """Solve for one vector, or for each row of a matrix."""
-        solutions: np.ndarray = cho_solve((self._factor, True), targets.T, check_finite=False).T
+        solutions: np.ndarray = cho_solve((self.factor, True), targets.T, check_finite=False).T
         return solutions
 
     def solve_refined(self, target: np.ndarray) -> np.ndarray:

@@ -11,6 +11,11 @@ from detnewton.numerics.summation import compute_dot
 
 _CONSTANT_COLUMN_L2 = 1e-6
 """The intercept can replace a constant column, so any penalty on it leaves the optimal value as it is."""
+_MIN_RELATIVE_DEVIATION = 1e-10
+"""A smaller deviation from the mean is rounding error, which `standardize` must not scale up."""
+LASSO_RIDGE = 1e-9
+"""`l2` is at least this times `l1` squared, which makes the optimum unique on collinear columns. It raises the optimal
+objective by at most half this times its square."""
 
 
 class Penalty(msgspec.Struct, frozen=True, eq=False):
@@ -21,15 +26,13 @@ class Penalty(msgspec.Struct, frozen=True, eq=False):
 
     @classmethod
     def from_settings(cls, settings: TrainingSettings, moments: ColumnMoments) -> Self:
-        variances = moments.variances if settings.standardize else np.ones_like(moments.variances)
-        l2 = settings.l2 * variances
+        variances = np.ones_like(moments.variances)
+        if settings.standardize:
+            is_constant = moments.variances < np.square(_MIN_RELATIVE_DEVIATION * moments.means)
+            variances = np.maximum(moments.variances, is_constant)
+        l2, l1 = settings.l2 * variances, settings.l1 * np.sqrt(variances)
         l2[(moments.minima == moments.maxima) & (l2 == 0)] = _CONSTANT_COLUMN_L2
-        return cls(np.append(l2, 0.0), np.append(settings.l1 * np.sqrt(variances), 0.0))
+        return cls(np.append(np.maximum(l2, LASSO_RIDGE * l1**2), 0.0), np.append(l1, 0.0))
 
     def compute_value(self, point: np.ndarray) -> float:
         return compute_dot(self.l2 * point / 2 + self.l1 * np.sign(point), point)
-
-    def add_subgradient(self, point: np.ndarray, loss_gradient: np.ndarray) -> np.ndarray:
-        """Return the objective's subgradient that has the smallest entries."""
-        smooth = loss_gradient + self.l2 * point
-        return np.asarray(smooth + np.where(point == 0, np.clip(-smooth, -self.l1, self.l1), self.l1 * np.sign(point)))

@@ -11,11 +11,12 @@ import numpy as np
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.linear_solver import CholeskySolver
 from detnewton.numerics.summation import compute_dot
+from detnewton.objective.penalty import LASSO_RIDGE
 from detnewton.optimizer.local_hessian import SHARED_CURVATURE
 from detnewton.optimizer.missing_splits import estimate_value, sum_terms
-from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.responses import Responses
-from detnewton.optimizer.state import Certificate, Point
+from detnewton.optimizer.state import Certificate, GradientRounding, Point
 from detnewton.optimizer.task import VACANT_SHARE, CurvatureField, Frame, Term
 
 GAP_TOLERANCE = 1e-8
@@ -23,7 +24,9 @@ _MAX_MARGIN_CHANGE = 0.7
 """The bound holds up to 1, but an extreme row that hides a large gap gives 1 to within rounding."""
 
 
-def build_certificate(responses: Responses, requested: CurvatureModel, pooled: CurvatureModel | None) -> Certificate:
+def build_certificate(
+    responses: Responses, requested: CurvatureModel, pooled: CurvatureModel | None, rounding: GradientRounding
+) -> Certificate:
     """Combine the workers' floors. They measured leverage in `requested`, which `pooled` replaces in a pooled round."""
     curvatures, frame = responses.stack_curvatures(), (pooled or requested).frame
     assert responses.task.hessian_point is not None and (pooled is not None) == (
@@ -52,6 +55,7 @@ def build_certificate(responses: Responses, requested: CurvatureModel, pooled: C
         frame=frame,
         floor_weight=max(0.0, floor_weight - lost_weight),
         leverage=leverage,
+        rounding=rounding,
     )
 
 
@@ -67,17 +71,52 @@ def compute_floor(frame: Frame, point: Point, weight_sum: float) -> float:
     )
 
 
-def bound_gap(frame: Frame, reference: Reference | None, point: Point) -> float:
-    """Return an upper bound on the gap at the complete `point`; infinity if there is none."""
-    floor = compute_floor(frame, point, sum_terms(point)[Term.WEIGHT])
-    if floor == 0 or point.certificate is None:
+def bound_gap(model: CurvatureModel, point: Point) -> float:
+    """Return an upper bound on the gap at the complete `point`, in exact arithmetic; infinity if there is none."""
+    frame, certificate, coefficients = model.frame, point.certificate, point.coefficients
+    floor, penalty = compute_floor(frame, point, sum_terms(point)[Term.WEIGHT]), frame.penalty
+    if floor == 0 or certificate is None:
         return math.inf
-    loss, loss_gradient = estimate_value(frame, [point])
-    model = CurvatureModel(point.certificate.frame, reference)
-    gradient = model.transform @ frame.penalty.add_subgradient(point.coefficients, loss_gradient)
-    decrement = abs(compute_dot(gradient, model.solver.solve_refined(gradient))) / floor
-    margin_change = math.sqrt(decrement * point.certificate.leverage / floor)
+    loss, gradient = estimate_value(frame, [point])
+    model, objective = model.change_frame(certificate.frame), loss + penalty.compute_value(coefficients)
+    for direction, error in zip(certificate.rounding.null_directions, certificate.rounding.null_errors, strict=True):
+        gradient = gradient - error * np.clip(compute_dot(direction, gradient), -1, 1)
+    gradient, excess = gradient + penalty.l2 * coefficients, 0.0
+    if penalty.l1.any():
+        slopes = _choose_l1_slopes(model, penalty.l1, coefficients, gradient)
+        excess = compute_dot(penalty.l1 * np.sign(coefficients) - slopes, coefficients) + LASSO_RIDGE * objective**2 / 2
+        gradient += slopes
+    gradient = model.transform @ gradient
+    norm = math.sqrt(abs(compute_dot(gradient, model.solver.solve_refined(gradient))))
+    decrement = np.square(norm + math.sqrt(certificate.rounding.decrement)) / floor
+    margin_change = np.sqrt(decrement * certificate.leverage / floor)
     # The series of the bound is 1/2 + m/6 + m**2/12 + ..., and sums to 1 at m = 1.
-    excess = decrement * (1 / 2 + margin_change / 6 + margin_change**2 / 3)
-    optimum = loss + frame.penalty.compute_value(point.coefficients) - excess
-    return excess / optimum if margin_change <= _MAX_MARGIN_CHANGE and optimum > 0 else math.inf
+    excess += float(decrement * (1 / 2 + margin_change / 6 + margin_change**2 / 3))
+    return excess / (objective - excess) if margin_change <= _MAX_MARGIN_CHANGE and excess < objective else math.inf
+
+
+def _choose_l1_slopes(model: CurvatureModel, l1: np.ndarray, point: np.ndarray, gradient: np.ndarray) -> np.ndarray:
+    """Any slopes within `l1` give a linear lower bound on the L1 penalty.
+
+    Those of the negligible coefficients are fitted to cancel `gradient`, above all in directions without curvature.
+    """
+    is_free = (l1 > 0) & (l1 * np.abs(point) < GAP_TOLERANCE / 30)
+    slopes, whitening = l1 * np.sign(point) * ~is_free, model.solver.inverse_factor @ model.transform
+    # The ridge keeps the slopes that hardly matter from being clipped, and costs at most its square for each.
+    orthonormal, upper = np.linalg.qr(np.vstack([(whitening * l1)[:, is_free], 1e-6 * np.eye(is_free.sum())]))
+    shares = np.linalg.solve(upper, whitening @ (gradient + slopes) @ orthonormal[: len(point)])
+    slopes[is_free] = -l1[is_free] * np.clip(shares, -1, 1)
+    return np.asarray(slopes)
+
+
+def bound_scoring_error(model: CurvatureModel, point: Point, row_count: float) -> float:
+    """Return the share of the loss by which a reader's float64 margins may change it, in any order of summation.
+
+    Each addition rounds a partial sum. The errors are independent of the labels, so their first-order effect averages
+    over the rows, and is counted at twice this upper bound on its deviation.
+    """
+    diagonal, terms = model.raw_diagonal, sum_terms(point)
+    magnitudes = diagonal + diagonal[-1] * np.append(model.frame.basis.origins, 0.0) ** 2
+    variance = model.dimension / 6 * float(magnitudes @ np.square(2.0**-53 * point.coefficients))
+    objective = terms[Term.LOSS] / terms[Term.WEIGHT] + model.frame.penalty.compute_value(point.coefficients)
+    return float((2 * math.sqrt(variance / row_count) + variance / 2) / objective)

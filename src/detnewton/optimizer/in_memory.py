@@ -54,5 +54,6 @@ class InMemoryWorkers:
         absent_weights: dict[str, float] = {}
         for site, chunks in (self._splits[index] for index in absent_splits):
             absent_weights[site] = absent_weights.get(site, 0.0) + sum(chunk.moments.weight_sum for chunk in chunks)
-        row_count = sum(chunk.training_row_count for split in self._splits for chunk in split.chunks)
-        return RoundInputs(responses, hessian_sums, sorted(map(int, absent_splits)), absent_weights, row_count)
+        chunks = [chunk for split in self._splits for chunk in split.chunks]
+        sizes = sum(chunk.training_row_count for chunk in chunks), sum(chunk.squared_weight_sum for chunk in chunks)
+        return RoundInputs(responses, hessian_sums, sorted(map(int, absent_splits)), absent_weights, *sizes)

@@ -6,14 +6,15 @@ from msgspec.structs import replace
 from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.reference import CurvatureModel
+from detnewton.optimizer.state import GradientRounding
 
 ILL_CONDITIONED_DAMPING = 4e-6
 """For the step of a round that changes the basis. It hides rounding errors, and keeps the step reproducible."""
 _MAX_INFLATION = 3e4
 """At this variance inflation, the rounding allowance of a float32 Hessian is about an eighth of its curvature."""
 _MAX_DIAGONAL_RATIO = 1e15
-_MAX_RAW_INFLATION = 1e22
-"""Cells are stored with 48 bits, so beyond this a column differs from a combination of others only by rounding."""
+_CELL_ROUNDING = 2.0**-49
+"""Cells are stored with 48 bits."""
 
 
 def is_ill_conditioned(model: CurvatureModel) -> bool:
@@ -42,13 +43,47 @@ def improve_basis(model: CurvatureModel, is_beyond_precision: bool) -> Curvature
     return CurvatureModel(model.frame, replace(model.reference, transform=pack_symmetric(transform), hessians=hessians))
 
 
-def find_dependent_column(model: CurvatureModel) -> int | None:
-    """Return a column that others reproduce to within rounding, if the penalty does not settle it."""
-    if not model.is_precise:
-        return None
-    inverse = model.restore_gradient(np.eye(model.dimension))
-    inflations = (model.compute_variances() * ((inverse @ model.solver.matrix) * inverse).sum(axis=1))[:-1]
-    return int(inflations.argmax()) if inflations.max(initial=0.0) > _MAX_RAW_INFLATION else None
+def choose_raw_damping(model: CurvatureModel, row_count: float) -> float:
+    """Return the `Decision.raw_damping` at which rounding errors change a term of a margin by about 1e6 at most."""
+    return 1e-22 / row_count**0.5 if model.is_precise else 0.0
+
+
+def assess_rounding(
+    model: CurvatureModel, moments: ColumnMoments | None, row_count: float
+) -> tuple[GradientRounding, int]:
+    """Return the gradient's rounding error, and the column that adds most to it.
+
+    With `moments`, exact dependences are set apart. Integers are stored exactly, so a combination of them that has no
+    more curvature than float64 products would give it is 0 in every row.
+    """
+    if not model.is_precise or model.dimension == 1:
+        return GradientRounding(), 0
+    diagonal, whitening = model.raw_diagonal, model.solver.inverse_factor @ model.transform
+    resolutions = np.maximum(np.spacing(np.abs(np.append(model.frame.basis.origins, 0.0))), 1.0)
+    # Integers beyond 2**53 were rounded when they were read.
+    read_errors = np.minimum(diagonal[-1] * (resolutions > 1) * resolutions**2 / 4, 1e-12 * diagonal)
+    errors, directions = (_CELL_ROUNDING**2 * diagonal + read_errors) / row_count, np.zeros((0, model.dimension))
+    product_errors = (_CELL_ROUNDING / 4) ** 2 * diagonal + read_errors
+    if moments is not None and (np.square(whitening) @ errors).sum() > 1e-12:
+        is_integer = (moments.minima % 1 == 0) & (moments.maxima % 1 == 0)
+        product_errors[:-1] *= is_integer & ((moments.maxima - moments.minima) * _CELL_ROUNDING < resolutions[:-1] / 2)
+        directions = _find_null_directions(model, whitening, product_errors)
+    null_errors = directions * product_errors
+    decrements = np.square(whitening - whitening @ null_errors.T @ directions).sum(axis=0) * errors
+    return GradientRounding(float(decrements.sum()), list(directions), list(null_errors)), int(decrements[:-1].argmax())
+
+
+def _find_null_directions(model: CurvatureModel, whitening: np.ndarray, errors: np.ndarray) -> np.ndarray:
+    """Return the steps along which the loss has less curvature than the diagonal `errors`, orthonormal in those."""
+    factor = model.solver.inverse_factor
+    excesses, axes = np.linalg.eigh(factor @ model.loss_hessian @ factor.T - whitening * errors @ whitening.T)
+    directions = axes[:, excesses < -model.rounding].T @ whitening
+    directions /= np.sqrt(np.maximum(np.square(directions) @ errors, model.rounding))[:, None]
+    directions *= (
+        np.square(directions) * model.raw_diagonal > 1
+    )  # Other columns only correlate with the error by chance.
+    norms, axes = np.linalg.eigh(directions * errors @ directions.T)
+    return np.asarray((axes[:, norms > 0.5] / np.sqrt(norms[norms > 0.5])).T @ directions)
 
 
 def find_extreme_column(model: CurvatureModel, moments: ColumnMoments) -> int:

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 from scipy.linalg import solve_triangular
 
+from detnewton.formats.codec import encode_value
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
 from detnewton.objective.basis import Basis
 from detnewton.optimizer.task import Frame
@@ -52,10 +53,30 @@ class CurvatureModel:
         """Of the penalized Hessian of all groups."""
         return CholeskySolver(self.sum_hessians(self.hessians))
 
-    def sum_hessians(self, replacements: dict[str, np.ndarray]) -> np.ndarray:
+    @cached_property
+    def loss_hessian(self) -> np.ndarray:
+        """Of all groups, without the penalty."""
+        return np.asarray(sum(share * self.hessians[group] for group, share in sorted(self.frame.group_shares.items())))
+
+    @cached_property
+    def raw_diagonal(self) -> np.ndarray:
+        """Of `loss_hessian`, for the columns less their origins."""
+        return np.asarray(np.abs(np.diag(self.restore_gradient(self.restore_gradient(self.loss_hessian).T))))
+
+    def sum_hessians(self, replacements: dict[str, np.ndarray], damping: np.ndarray | float = 0.0) -> np.ndarray:
         """Return the penalized Hessian of all groups, with `replacements` in place of those groups' own."""
-        hessians = self.hessians | replacements
-        return sum((share * hessians[group] for group, share in sorted(self.frame.group_shares.items())), self.penalty)
+        total, hessians = self.penalty + damping, self.hessians | replacements
+        for group, share in sorted(self.frame.group_shares.items()):
+            total += share * hessians[group]
+        return np.asarray(total)
+
+    def build_damping(self, raw_damping: float) -> np.ndarray | float:
+        """Return the curvature that resists large terms in a margin, and so matters only where they cancel."""
+        if not raw_damping:
+            return 0.0
+        diagonal, columns = self.raw_diagonal, self.transform[:, :-1]
+        magnitudes = diagonal[:-1] + diagonal[-1] * self.frame.basis.origins**2
+        return np.asarray(columns * np.minimum(raw_damping * magnitudes, 1e-6 * diagonal[:-1]) @ columns.T)
 
     def convert_step(self, step: np.ndarray) -> np.ndarray:
         """Return `step` in the basis. `transform.T` takes it back."""
@@ -63,7 +84,10 @@ class CurvatureModel:
 
     def restore_gradient(self, gradient: np.ndarray) -> np.ndarray:
         """Take `gradient`, or each column of a matrix, back from the basis."""
-        return np.asarray(solve_triangular(self.transform, gradient, check_finite=False))
+        if self.is_precise:
+            return np.asarray(solve_triangular(self.transform, gradient, check_finite=False))
+        last_column = np.append(self.transform[:-1, -1], 0.0)
+        return np.asarray((gradient.T - np.multiply.outer(gradient[-1], last_column)) / np.diag(self.transform)).T
 
     def compute_variances(self) -> np.ndarray:
         """Return the diagonal of the inverse of the penalized Hessian, in the units of a step."""
@@ -71,6 +95,10 @@ class CurvatureModel:
 
     def subtract_rounding(self, hessian: np.ndarray) -> np.ndarray:
         return np.asarray(hessian - np.diag(self.rounding * np.diag(hessian)))
+
+    def change_frame(self, frame: Frame) -> "CurvatureModel":
+        """Return the same reference in `frame`. The frame rarely changes, and the factorization is then shared."""
+        return self if encode_value(frame) == encode_value(self.frame) else CurvatureModel(frame, self.reference)
 
     def replace_hessians(self, packed_means: dict[str, np.ndarray]) -> "CurvatureModel":
         """Return the model with these groups' Hessians in place of its own."""

@@ -11,7 +11,15 @@ from detnewton.formats.reports import RoundKind
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.summation import sum_rows
 from detnewton.objective.basis import choose_origins
-from detnewton.optimizer.task import Contribution, ContributionLayout, Frame, RoundTask, Term, decode_moments
+from detnewton.optimizer.task import (
+    Contribution,
+    ContributionLayout,
+    CurvatureField,
+    Frame,
+    RoundTask,
+    Term,
+    decode_moments,
+)
 
 
 class Response(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -30,6 +38,8 @@ class RoundInputs(msgspec.Struct, frozen=True, eq=False):
     """By site: an estimate of their training weight. It affects only speculation."""
     row_count: int = 0
     """The training rows that have been loaded. It affects the line search, but not the step."""
+    squared_weight_sum: float = 0.0
+    """Of those rows, after decay; 0 if unknown. It affects the allowance for rounding errors."""
 
 
 def get_part_key(response: Response) -> tuple[str, int]:
@@ -88,6 +98,16 @@ class Responses:
     @property
     def pools_every_split(self) -> bool:
         return self.task.kind is RoundKind.POOLED and not self.inputs.absent_splits
+
+    @property
+    def pools_every_row(self) -> bool:
+        return self.pools_every_split and self.stack_curvatures()[:, CurvatureField.FLOOR].min() == 1
+
+    @cached_property
+    def effective_row_count(self) -> float:
+        """The number of rows of equal weight over which independent errors would average as well."""
+        weight_sum, squared_sum = sum(self.sum_site_weights().values()), self.inputs.squared_weight_sum
+        return max(1.0, min(self.inputs.row_count, weight_sum / squared_sum * weight_sum if squared_sum else math.inf))
 
     def list_moments(self) -> list[ColumnMoments]:
         return list(self._moments)

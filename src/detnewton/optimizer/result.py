@@ -60,6 +60,10 @@ def find_failure(state: OptimizerState, model: CurvatureModel, objective: float 
         return f"{reason}: the workers' Hessians do not support the steps; use curvature 'auto'"
     if is_stalled or state.setback_count:
         name = state.feature_names[find_extreme_column(model, state.moments)]
-        remedy = "subtract its offset or clip it" if settings.l2 else "with l2 = 0 it may separate the labels; raise l2"
+        remedy = (
+            "subtract its offset or clip it"
+            if settings.l2 + settings.l1
+            else "with l2 = 0 it may separate the labels; raise l2"
+        )
         return f"{reason}: column {name!r} has values too extreme for the gap to be verified in float64; {remedy}"
     return reason

@@ -9,6 +9,17 @@ from detnewton.numerics.moments import ColumnMoments
 from detnewton.optimizer.task import Frame
 
 
+class GradientRounding(msgspec.Struct, frozen=True, eq=False):
+    """What the rounding of cells and sums can add to a gradient, relative to a reference."""
+
+    decrement: float = 0.0
+    """The squared norm of the error in the inverse of the reference, outside `null_directions`."""
+    null_directions: list[np.ndarray] = []
+    """Steps that change no margin, because they combine integer columns to 0. The loss has no slope along them."""
+    null_errors: list[np.ndarray] = []
+    """For each of those, the largest error of a gradient. Its slope is 1 along that direction, and 0 along the rest."""
+
+
 class Certificate(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """What this snapshot's rows prove about the curvature at `point`, relative to the reference in `frame`."""
 
@@ -18,6 +29,7 @@ class Certificate(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The penalized Hessian of the rows that count, summed by sample weight, is at least this times the reference."""
     leverage: float
     """The largest among the rows that count."""
+    rounding: GradientRounding = GradientRounding()
 
 
 class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):

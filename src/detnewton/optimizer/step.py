@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from scipy.linalg import cho_solve
 
 from detnewton.numerics.lasso import solve_lasso
 from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver
@@ -33,6 +34,8 @@ class Decision(msgspec.Struct, frozen=True, kw_only=True):
     pair_count: int = 0
     """The number of newest secant pairs that update the reference."""
     damping: float = MIN_DAMPING
+    raw_damping: float = 0.0
+    """Relative to the raw columns. It keeps a step from following the gradient's rounding error where they cancel."""
     exponents: dict[str, float] = {}
     """For each group whose local steps are averaged."""
     corrects_secant: bool = False
@@ -68,10 +71,27 @@ class QuadraticModel:
             step = model.convert_step(pair.step)
             for group, change in pair.changes.items():
                 self.hessians[group] = update_bfgs(self.hessians[group], step, model.transform @ change)
-        is_unchanged = not pairs and decision.damping == MIN_DAMPING
-        self.solver = (
-            model.solver if is_unchanged else CholeskySolver(model.sum_hessians(self.hessians), decision.damping)
-        )
+        self._is_ill_conditioned = decision.raw_damping > 0
+        self.damping = model.build_damping(decision.raw_damping)
+        if not pairs and decision.damping == MIN_DAMPING and not decision.raw_damping:
+            self.solver = model.solver
+        else:
+            self.solver = CholeskySolver(model.sum_hessians(self.hessians, self.damping), decision.damping)
+
+    def solve_lasso(self, smooth_gradient: np.ndarray, point: np.ndarray) -> np.ndarray:
+        """Return the move to the minimum with the L1 penalty, which is separable only in raw units."""
+        root = self.model.restore_gradient(self.solver.factor)
+        matrix = root @ root.T
+
+        def multiply(move: np.ndarray) -> np.ndarray:
+            return self.model.restore_gradient(self.solver.matrix @ self.model.convert_step(move))
+
+        def solve_subset(mask: np.ndarray, target: np.ndarray) -> np.ndarray:
+            if self._is_ill_conditioned:  # The condition number of `matrix` is the square of `root`'s.
+                return np.asarray(cho_solve((np.linalg.qr(root[mask].T, mode="r"), False), target, check_finite=False))
+            return CholeskySolver(matrix[np.ix_(mask, mask)], 0.0).solve_refined(target)
+
+        return solve_lasso(multiply, solve_subset, smooth_gradient, point, self.model.frame.penalty.l1)
 
 
 def compute_step(
@@ -90,18 +110,13 @@ def compute_step(
         total_pairs = [_convert_pair(model, pair) for pair in pairs]
         return np.asarray(apply_inverse_bfgs(gradient, total_pairs, decision.initial_scale) @ model.transform)
     if penalty.l1.any():
-        matrix = model.restore_gradient(model.restore_gradient(solver.matrix).T)
-
-        def multiply(move: np.ndarray) -> np.ndarray:
-            return model.restore_gradient(solver.matrix @ model.convert_step(move))
-
-        return -solve_lasso(matrix, multiply, smooth_gradient, point, penalty.l1)
+        return -quadratic.solve_lasso(smooth_gradient, point)
     step = solver.solve_refined(gradient)
     for group, exponent in decision.exponents.items():
         assert local_steps is not None
         average, target = _average_local_steps(model, local_steps, group, exponent)
         if len(hessians) > 1:
-            solver = CholeskySolver(model.sum_hessians({group: hessians[group]}), decision.damping)
+            solver = CholeskySolver(model.sum_hessians({group: hessians[group]}, quadratic.damping), decision.damping)
         # The average solves for `target` with the group's true Hessian, and replaces the reference's solution.
         step += average - solver.solve_refined(target)
     if decision.corrects_secant:

@@ -17,11 +17,11 @@ from detnewton.optimizer import convergence, line_search, missing_splits, planni
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.request import build_task
+from detnewton.optimizer.request import EXACT_SETBACK_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
 from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
 from detnewton.optimizer.selection import compare_points, select_candidate
-from detnewton.optimizer.state import OptimizerState, Point, SecantPair
+from detnewton.optimizer.state import GradientRounding, OptimizerState, Point, SecantPair
 from detnewton.optimizer.step import (
     Decision,
     LocalSteps,
@@ -77,6 +77,7 @@ class _RoundUpdate:
         self._model = CurvatureModel(self._frame, reference)
         self._decision = Decision(uses_reference=reference is not None)
         self._step = np.zeros(self._task.dimension)
+        self._row_count = responses.effective_row_count
         self._is_beyond_precision = False
         self._gap_estimate: float | None = None
         self._diagnostics: WeightDiagnostics | None = None
@@ -99,6 +100,8 @@ class _RoundUpdate:
             return update
         if self._task.is_hessian_new:
             self._take_hessians()
+        elif self._task.frame is None:
+            self._check_columns()
         if update := self._accept_points(self._state.points[-1:]):
             return update
         self._discard_speculation()
@@ -139,9 +142,14 @@ class _RoundUpdate:
             if (accepted := self._state.accepted) and compare_points(self._frame, [point], [accepted]) > 0:
                 continue
             self._update_state(accepted=point)
-            gap_bound = convergence.bound_gap(self._frame, self._model.reference, point)
-            if gap_bound <= GAP_TOLERANCE:
-                return self._finish_at(point, gap_bound)
+            gap_bound = convergence.bound_gap(self._model, point)
+            if gap_bound > GAP_TOLERANCE:
+                continue
+            scoring_error = convergence.bound_scoring_error(self._model, point, self._row_count)
+            if gap_bound + scoring_error <= GAP_TOLERANCE:
+                return self._finish_at(point, gap_bound + scoring_error)
+            if scoring_error > GAP_TOLERANCE:
+                self._update_state(max_length=0.0)
         return None
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
@@ -160,12 +168,11 @@ class _RoundUpdate:
         """Let the round's Hessians replace the reference where that is of use, and record what they prove."""
         task, lengths = self._task, self._state.plan.lengths
         assert task.frame is not None and task.hessian_point is not None
-        requested, index = CurvatureModel(task.frame, self._model.reference), self._decision.candidate
+        requested, index = self._model.change_frame(task.frame), self._decision.candidate
         if not lengths or index is not None or self._model.reference is None:
             self._adopt_hessians()
-        is_pooled, certificate = task.kind is RoundKind.POOLED, None
+        is_pooled, certificate, rounding = task.kind is RoundKind.POOLED, None, self._check_columns()
         if self._decision.adopts_hessians:
-            self._check_columns()
             self._drop_certificates()
             newton_point = task.hessian_point if self._responses.pools_every_split else None
             self._update_state(has_pooled=is_pooled, newton_point=newton_point)
@@ -173,7 +180,9 @@ class _RoundUpdate:
                 self._update_state(pairs=[])
         responses, is_usable = self._responses.with_curvature, index is not None and not self._is_beyond_precision
         if is_usable and responses.workers and is_pooled == self._decision.adopts_hessians:
-            certificate = convergence.build_certificate(responses, requested, self._model if is_pooled else None)
+            certificate = convergence.build_certificate(
+                responses, requested, self._model if is_pooled else None, rounding
+            )
         *older, newest = self._state.points
         if np.array_equal(task.hessian_point, newest.coefficients):
             newest = replace(newest, sums={g: s * (np.arange(len(s)) != Term.MOVEMENT) for g, s in newest.sums.items()})
@@ -182,21 +191,34 @@ class _RoundUpdate:
         points = [*older, replace(newest, certificate=certificate)]
         self._update_state(points=points, certificate=certificate, hessian_point=task.hessian_point)
 
-    def _check_columns(self) -> None:
-        column = precision.find_dependent_column(self._model)
-        self._is_beyond_precision = column is not None
-        if column is None or not self._responses.pools_every_split:
-            return
-        self._update_state(dependent_column=self._state.feature_names[column])
-        if self._state.settings.l2 == 0:
+    def _check_columns(self) -> GradientRounding:
+        """Find columns that others reproduce, exactly or to within rounding."""
+        state = self._state
+        is_penalized = state.settings.l2 + state.settings.l1 > 0
+        moments = self._moments if is_penalized and self._method.may_pool else None
+        rounding, column = precision.assess_rounding(self._model, moments, self._row_count)
+        self._is_beyond_precision = rounding.decrement > GAP_TOLERANCE / 4
+        if rounding.null_directions and not self._responses.pools_every_row:
+            self._update_state(
+                setback_count=max(state.setback_count, EXACT_SETBACK_COUNT),
+                pooling_reason=state.pooling_reason or "a column may be dependent",
+                awaits_all=True,
+            )
+            return GradientRounding(math.inf)
+        if not (self._is_beyond_precision and self._responses.pools_every_split):
+            return rounding
+        self._update_state(dependent_column=state.feature_names[column])
+        if not is_penalized:
             raise InputError(
                 f"column {self._state.dependent_column!r} is a linear combination of other columns, so the "
                 "optimum is not unique with l2 = 0: set l2 above 0, or remove the column"
             )
+        return rounding
 
     def _confirm_dependence(self) -> Update | None:
         """Without a penalty, a step along a dependent column is unbounded. Only all rows show whether it is one."""
-        if not (self._is_beyond_precision and self._state.settings.l2 == 0 and self._method.may_pool):
+        settings = self._state.settings
+        if not (self._is_beyond_precision and settings.l2 + settings.l1 == 0 and self._method.may_pool):
             return None
         origin = self._state.points[-1]
         self._state = planning.plan_awaited_round(self._state, origin.coefficients, "a column may be dependent")
@@ -289,6 +311,7 @@ class _RoundUpdate:
         changes_basis = is_new_reference and (self._is_beyond_precision or precision.is_ill_conditioned(self._model))
         if changes_basis:
             self._decide(damping=precision.ILL_CONDITIONED_DAMPING, changes_basis=True)
+        self._decide(raw_damping=precision.choose_raw_damping(self._model, self._row_count))
         pairs, local_steps = self._choose_pairs(objective), self._choose_exponents(point)
         quadratic = QuadraticModel(self._model, pairs, self._decision)
         step = compute_step(quadratic, point.coefficients, value.gradient, local_steps, self._decision)

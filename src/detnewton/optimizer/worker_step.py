@@ -22,6 +22,7 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
+from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
@@ -149,7 +150,8 @@ class WorkerStep:
         """Return the step at each candidate, in the basis, then the log-determinant of the estimate."""
         assert self._hessian is not None and task.base is not None
         group, count = model.frame.get_group(self._site), len(task.candidates)
-        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}))
+        damping = model.build_damping(choose_raw_damping(model, max(1, row_count * model.frame.worker_count)))
+        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}, damping))
         changes = (terms[:count, Term.GRADIENT :] - terms[count, Term.GRADIENT :]) / (terms[0, Term.WEIGHT] or 1.0)
         steps = solver.solve((task.targets[group] + model.frame.group_shares[group] * changes) @ model.transform.T)
         if task.corrects_bias:
