@@ -100,16 +100,21 @@ def choose_lengths(estimate: StepEstimate, max_length: float, is_slow: bool, was
     return [factor * min(max_length, estimate.best_length) / max(1.0, estimate.gap_estimate) for factor in factors]
 
 
-def correct_cold_step(
+def correct_spread(
     estimate: StepEstimate, lengths: list[float], click_rate: float
 ) -> tuple[list[float], list[float]]:
-    """Return the lengths and intercept shifts for a step that starts from equal margins.
+    """Return the lengths, and the intercept shift for each.
 
-    Spreading the margins raises the mean probability of the rarer class exponentially, which the quadratic model
-    misses. So the spread is limited, and the intercept falls by half its variance.
+    Spreading the margins raises the mean probability of the rarer class exponentially, which is most of a Newton step's
+    error. So the spread is limited, and the intercept falls by half its variance times the mean of `1 - 2 * p`.
     """
-    variance = 2 * estimate.gap_estimate * estimate.objective / estimate.quadratic.model.frame.mean_curvature
-    skew = 1 - 2 * click_rate
+    model = estimate.quadratic.model
+    move = model.convert_step(estimate.step)
+    curvature, product = model.raw_diagonal[-1], model.loss_hessian @ move
+    variance = max(0.0, move @ product / curvature - (model.restore_gradient(product)[-1] / curvature) ** 2)
+    # Both are weighted by curvature. The mean is that of a beta distribution with this click rate and curvature.
+    ratio = min(1.0, curvature / model.frame.mean_curvature)
+    skew = (1 - 2 * click_rate) * ratio / (2 - ratio)
     excess = max(1.0, lengths[0] * abs(skew) * math.sqrt(variance) / _MAX_COLD_SPREAD)
     lengths = [length / excess for length in lengths]
     return lengths, [-(length**2) * min(2.0, variance / 2) * skew for length in lengths]

@@ -14,7 +14,7 @@ from detnewton.optimizer.line_search import (
     LONG_STEP_GAP,
     StepEstimate,
     choose_lengths,
-    correct_cold_step,
+    correct_spread,
     is_limited_by_extreme_rows,
     resize_region,
 )
@@ -68,7 +68,7 @@ def plan_step(
     state: OptimizerState, estimate: StepEstimate, responses: Responses, was_rejected: bool, needs_hessian: bool
 ) -> tuple[OptimizerState, float]:
     """Return the state with its next plan, and the intercept shift of the first candidate."""
-    model, point = estimate.quadratic.model, state.points[-1]
+    model, point, method = estimate.quadratic.model, state.points[-1], get_method(state.settings)
     is_newton = has_newton_step(state)
     if was_rejected:
         state = replace(state, max_length=resize_region(state, None) if is_newton and any(state.plan.lengths) else 1.0)
@@ -87,7 +87,7 @@ def plan_step(
         reason = state.pooling_reason or "a few extreme rows hold the step's curvature"
         state = replace(state, pooling_reason=reason, has_extrapolated=True)
         lengths, needs_hessian = list(EXTRAPOLATION_LENGTHS), True
-    if not get_method(state.settings).uses_reference:
+    if not method.uses_reference:
         is_hessian_new = estimate.gap_estimate < GAP_TOLERANCE
     else:
         is_hessian_new = (
@@ -100,8 +100,9 @@ def plan_step(
     if _is_solved_without_absent_splits(state):
         lengths = [0.0]
     shifts = [0.0] * len(lengths)
-    if state.moments is not None and not point.coefficients[:-1].any():
-        lengths, shifts = correct_cold_step(estimate, lengths, compute_click_rate(state.moments))
+    is_ordinary = not (is_long or is_slow or state.setback_count or state.has_extrapolated) and method.uses_reference
+    if state.moments is not None and (is_ordinary or not point.coefficients[:-1].any()):
+        lengths, shifts = correct_spread(estimate, lengths, compute_click_rate(state.moments))
     candidates = [
         apply_step(model.frame, point.coefficients, estimate.step, length, shift)
         for length, shift in zip(lengths, shifts, strict=True)
@@ -110,7 +111,7 @@ def plan_step(
         state = replace(state, max_length=0.0)
     plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
     plan = replace(plan, is_coarse=is_long and _may_be_coarse(state))
-    targets = _predict_targets(estimate, point.coefficients, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
+    targets = _predict_targets(estimate, lengths, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
 
 
@@ -224,12 +225,13 @@ def _choose_senders(frame: Frame, responses: Responses) -> list[str]:
 
 
 def _predict_targets(
-    estimate: StepEstimate, point: np.ndarray, candidates: list[np.ndarray]
+    estimate: StepEstimate, lengths: list[float], candidates: list[np.ndarray]
 ) -> dict[str, list[np.ndarray]]:
+    """The intercept shift is left out, because it cancels a change that the quadratic model lacks."""
     model, frame = estimate.quadratic.model, estimate.quadratic.model.frame
     targets: dict[str, list[np.ndarray]] = {group: [] for group in frame.group_shares}
-    for candidate in candidates:
-        move = model.convert_step(frame.basis.subtract_points(candidate, point))
+    for length, candidate in zip(lengths, candidates, strict=True):
+        move = model.convert_step(-length * estimate.step)
         changes = {g: share * estimate.quadratic.hessians[g] @ move for g, share in frame.group_shares.items()}
         for group, group_targets in targets.items():
             other_change = sum((change for g, change in changes.items() if g != group), np.zeros_like(move))

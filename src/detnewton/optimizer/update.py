@@ -372,7 +372,9 @@ class _RoundUpdate:
         if not np.array_equal(self._task.candidates[index], origin.coefficients):
             return None
         exponents, self._diagnostics = choose_exponents(self._frame, responses, self._method.exponent)
-        self._decide(exponents=exponents, corrects_secant=self._decision.pair_count > 0)
+        # A pair holds the mean Hessian along its step, which is older than the workers' new ones.
+        corrects_secant = self._decision.pair_count > 0 and not self._task.is_hessian_new
+        self._decide(exponents=exponents, corrects_secant=corrects_secant)
         return LocalSteps(responses, index)
 
     def _stay_at(self, origin: Point, result: Convergence | None = None) -> Update:
