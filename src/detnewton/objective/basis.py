@@ -29,6 +29,10 @@ class Basis(msgspec.Struct, frozen=True, eq=False):
         scales = np.sqrt(moments.variances + penalty_variances)
         return cls(choose_origins(moments), moments.means, np.where(scales > 0, scales, 1.0))
 
+    @property
+    def is_constant(self) -> np.ndarray:
+        return np.asarray(self.centers == self.origins)
+
     def build_transform(self) -> np.ndarray:
         """Return the upper triangular matrix that takes a gradient to the basis."""
         transform = np.diag(np.append(1 / self.scales, 1.0))

@@ -100,9 +100,7 @@ def choose_lengths(estimate: StepEstimate, max_length: float, is_slow: bool, was
     return [factor * min(max_length, estimate.best_length) / max(1.0, estimate.gap_estimate) for factor in factors]
 
 
-def correct_spread(
-    estimate: StepEstimate, lengths: list[float], click_rate: float
-) -> tuple[list[float], list[float]]:
+def correct_spread(estimate: StepEstimate, lengths: list[float], click_rate: float) -> tuple[list[float], list[float]]:
     """Return the lengths, and the intercept shift for each.
 
     Spreading the margins raises the mean probability of the rarer class exponentially, which is most of a Newton step's

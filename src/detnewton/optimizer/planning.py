@@ -204,7 +204,7 @@ def _choose_kind(state: OptimizerState, responses: Responses, is_hessian_new: bo
     else:
         kind, reason = RoundKind.DETERMINANTAL, "the workers' estimates support a step"
         if is_hessian_new and is_reference_stale:
-            senders = _choose_senders(state.frame, responses)
+            senders = _choose_senders(state.frame, responses.with_curvature)
     return Plan(
         kind=kind,
         reason=reason,

@@ -40,7 +40,10 @@ def improve_basis(model: CurvatureModel, is_beyond_precision: bool) -> Curvature
         conversion = transform @ model.restore_gradient(np.eye(model.dimension))
     damping = np.diag(model.rounding * np.diag(model.solver.matrix))
     hessians = {g: pack_symmetric(conversion @ (h + damping) @ conversion.T) for g, h in model.hessians.items()}
-    return CurvatureModel(model.frame, replace(model.reference, transform=pack_symmetric(transform), hessians=hessians))
+    return CurvatureModel(
+        model.frame,
+        replace(model.reference, basis=model.frame.basis, transform=pack_symmetric(transform), hessians=hessians),
+    )
 
 
 def choose_raw_damping(model: CurvatureModel, row_count: float) -> float:

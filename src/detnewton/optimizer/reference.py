@@ -47,6 +47,20 @@ class CurvatureModel:
             self.hessians = dict.fromkeys(frame.group_shares, frame.mean_curvature * np.eye(self.dimension))
         else:
             self.hessians = {g: unpack_symmetric(reference.hessians[g], self.dimension) for g in frame.group_shares}
+            old, new = reference.basis, frame.basis
+            if len(columns := np.flatnonzero((old.centers != new.centers) & (old.is_constant | new.is_constant))):
+                self._reset_columns(columns)
+
+    def _reset_columns(self, columns: np.ndarray) -> None:
+        """Make columns that were or have become constant independent of the others, with the basis's moments."""
+        basis, forward = self.frame.basis, self.transform[:, columns]
+        inverse = self.restore_gradient(np.eye(self.dimension))
+        changes = np.outer((basis.centers - basis.origins)[columns], inverse[-1]) - inverse[columns]
+        variances = (basis.scales**2 - self.frame.penalty.l2[:-1] / self.frame.mean_curvature) * ~basis.is_constant
+        independent = forward * np.abs(variances[columns]) @ forward.T * inverse[-1, -1] ** 2
+        for group, hessian in self.hessians.items():
+            half = hessian + forward @ (changes @ hessian)
+            self.hessians[group] = half + half @ changes.T @ forward.T + hessian[-1, -1] * independent
 
     @cached_property
     def solver(self) -> CholeskySolver:

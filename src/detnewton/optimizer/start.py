@@ -111,8 +111,10 @@ def build_frame(
             parts_by_site[site].append(part)
         reasons = (find_disparity(item, penalty_variances, state.feature_names) for item in parts_by_site.values())
         pooling_reason = next(filter(None, reasons), "")
-    if reference is not None and list(reference.hessians) == groups and _fits_basis(reference, basis):
-        basis = reference.basis if reference.transform is not None else replace(reference.basis, origins=basis.origins)
+    if reference and list(reference.hessians) == groups and (carried := _carry_basis(reference, basis, moments)):
+        basis, started = carried, np.flatnonzero(reference.basis.is_constant & ~basis.is_constant)
+        if len(started) and not pooling_reason:
+            pooling_reason = f"column {state.feature_names[started[0]]!r} was constant in the reference"
     else:
         reference = None
     frame = Frame(
@@ -180,8 +182,22 @@ def _convert_model(model: Model | None, feature_names: list[str]) -> np.ndarray 
     return point if np.abs(point).max() < MAX_COEFFICIENT else None
 
 
-def _fits_basis(reference: Reference, basis: Basis) -> bool:
-    old = reference.basis
-    shifts = np.abs([basis.centers - old.centers, (basis.origins - old.origins) * (reference.transform is not None)])
-    ratios = np.vstack([shifts / basis.scales, basis.scales / old.scales, old.scales / basis.scales])
-    return bool(ratios.max(initial=0.0) <= _MAX_BASIS_RATIO)
+def _carry_basis(reference: Reference, new: Basis, moments: ColumnMoments) -> Basis | None:
+    """Return the basis in which `reference` describes rows with these moments, or None if a column has moved too far.
+
+    A column that takes the new centre and scale keeps its correlations, unless it is constant in either snapshot.
+    """
+    old, is_precise = reference.basis, reference.transform is not None
+    ratios = np.maximum(new.scales / old.scales, old.scales / new.scales)
+    # An indicator's curvature follows its variance, whereas another column's variance may come from saturated rows.
+    indicator_variances = (moments.maxima - moments.means) * (moments.means - moments.minima)
+    is_rescaled = np.isclose(moments.variances, indicator_variances, atol=0) & (ratios > 1.2) & (not is_precise)
+    is_kept = ~(old.is_constant | new.is_constant | is_rescaled)
+    shifts = np.abs([new.centers - old.centers, (new.origins - old.origins) * is_precise]) / new.scales
+    if np.vstack([shifts, ratios]).max(initial=0.0, where=is_kept) > _MAX_BASIS_RATIO:
+        return None
+    return Basis(
+        np.where(is_kept & is_precise, old.origins, new.origins),
+        np.where(is_kept, old.centers, new.centers),
+        np.where(is_kept, old.scales, new.scales),
+    )

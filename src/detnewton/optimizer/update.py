@@ -50,7 +50,7 @@ class Update(Convergence, frozen=True, kw_only=True, eq=False):
     coefficients: np.ndarray
     intercept: float
     loss: float | None
-    """The exact objective of the accepted point."""
+    """The exact objective of the accepted point. None while absent splits leave the round's own point incomplete."""
     gap_estimate: float | None
     weights: WeightDiagnostics | None
     failure: str | None
@@ -386,6 +386,7 @@ class _RoundUpdate:
         if reference is not self._parent_reference:
             blob = encode_value(reference) if reference else None
             state = replace(state, reference_digest=compute_digest(blob) if blob else None)
+        is_final = result is not None or self._task.kind is RoundKind.RENEWAL
         return Update(
             **msgspec.structs.asdict(result or Convergence()),
             state=state,
@@ -394,8 +395,8 @@ class _RoundUpdate:
             step=StepRecord(frame=self._frame, decision=self._decision, step=self._step),
             coefficients=point[:-1],
             intercept=float(point[-1]),
-            loss=loss,
+            loss=None if self._responses.inputs.absent_splits and not is_final else loss,
             gap_estimate=self._gap_estimate,
             weights=self._diagnostics,
-            failure=None if result or self._task.kind is RoundKind.RENEWAL else find_failure(state, self._model, loss),
+            failure=None if is_final else find_failure(state, self._model, loss),
         )

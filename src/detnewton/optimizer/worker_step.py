@@ -53,6 +53,7 @@ class WorkerStep:
         self._site = site
         self._thread_count = thread_count
         self._hessian: LocalHessian | None = None
+        self._hessian_row_count = 0
         self._hessian_key: tuple[object, ...] = ()
         self._hessian_source: tuple[object, ...] = ()
 
@@ -77,15 +78,13 @@ class WorkerStep:
             key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, model.transform.tobytes())
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
             source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
-            if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
+            is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
+            if not is_usable or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum)
         if hessian_sum is not None:
-            self._hessian, self._hessian_key, self._hessian_source = (
-                hessian_sum.finish(terms[0, Term.WEIGHT]),
-                key,
-                source,
-            )
+            self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
+            self._hessian_key, self._hessian_source = key, source
         curvature = steps = np.zeros(0)
         if model is not None and self._hessian is not None:
             if task.kind is RoundKind.DETERMINANTAL:
