@@ -30,6 +30,14 @@ def unpack_symmetric(packed: np.ndarray, dimension: int) -> np.ndarray:
     return matrix
 
 
+def _bound_smallest_eigenvalue(lower: np.ndarray) -> float:
+    if not np.isfinite(lower).all():
+        return 0.0
+    smallest = eigh(lower, eigvals_only=True, subset_by_index=(0, 0), check_finite=False)[0]
+    # An eigenvalue is accurate only relative to the largest one.
+    return float(smallest - 1e-14 * np.abs(np.diag(lower)).sum())
+
+
 class CholeskySolver:
     """Solves with a matrix whose diagonal is scaled by `1 + damping`.
 
@@ -63,12 +71,12 @@ class CholeskySolver:
 
     def compute_floor(self, other: np.ndarray) -> float:
         """Return the largest c for which `other - c * matrix` is positive semidefinite."""
-        whitened = lapack.dsygst(other, self.factor, lower=True)[0]
-        if not np.isfinite(whitened).all():
-            return 0.0
-        smallest = eigh(whitened, eigvals_only=True, subset_by_index=(0, 0), check_finite=False)[0]
-        # An eigenvalue is accurate only relative to the largest one.
-        return float(smallest - 1e-14 * np.abs(np.diag(whitened)).sum())
+        return _bound_smallest_eigenvalue(lapack.dsygst(other, self.factor, lower=True)[0])
+
+    def compute_diagonal_floor(self) -> float:
+        """Return the largest c for which the matrix less c times its diagonal is positive semidefinite."""
+        scales = np.diag(self.matrix) ** -0.5
+        return _bound_smallest_eigenvalue(self.matrix * scales * scales[:, None])
 
     def solve(self, targets: np.ndarray) -> np.ndarray:
         """Solve for one vector, or for each row of a matrix."""

@@ -24,17 +24,23 @@ def combine_moments(parts: list[ColumnMoments], feature_count: int) -> ColumnMom
     parts = [part for part in parts if part.weight_sum > 0]
     if not parts:
         return ColumnMoments(0.0, 0.0, 0.0, *np.zeros((5, feature_count)))
-    weights = np.array([part.weight_sum for part in parts])
-    click_weights = np.array([part.click_weight_sum for part in parts])
-    minima = np.min([part.minima for part in parts], axis=0)
-    maxima = np.max([part.maxima for part in parts], axis=0)
-    means = np.clip(_average_rows([part.means for part in parts], weights), minima, maxima)
-    variances = _average_rows([part.variances + (part.means - means) ** 2 for part in parts], weights)
-    click_means = _average_rows([part.click_means for part in parts], click_weights) if click_weights.any() else means
+    scalars = [(part.weight_sum, part.click_weight_sum, part.offset_mean) for part in parts]
+    vectors = [(part.means, part.variances, part.click_means, part.minima, part.maxima) for part in parts]
+    return combine_stacked_moments(np.array(scalars, float), np.array(vectors, float))
+
+
+def combine_stacked_moments(scalars: np.ndarray, vectors: np.ndarray) -> ColumnMoments:
+    """The arrays hold the fields of parts of positive weight: (part_count, 3) and (part_count, 5, feature_count)."""
+    weights, click_weights, offset_means = scalars.T
+    part_means, part_variances, part_click_means, part_minima, part_maxima = vectors.swapaxes(0, 1)
+    minima, maxima = part_minima.min(axis=0), part_maxima.max(axis=0)
+    means = np.clip(_average_rows(part_means, weights), minima, maxima)
+    variances = _average_rows((part_means - means) ** 2 + part_variances, weights)
+    click_means = _average_rows(part_click_means, click_weights) if click_weights.any() else means
     return ColumnMoments(
         weight_sum=float(weights.sum()),
         click_weight_sum=float(click_weights.sum()),
-        offset_mean=float(np.average([part.offset_mean for part in parts], weights=weights)),
+        offset_mean=float(np.average(offset_means, weights=weights)),
         means=means,
         variances=np.where(minima == maxima, 0.0, variances),
         click_means=np.clip(click_means, minima, maxima),
@@ -43,8 +49,8 @@ def combine_moments(parts: list[ColumnMoments], feature_count: int) -> ColumnMom
     )
 
 
-def _average_rows(rows: list[np.ndarray], weights: np.ndarray) -> np.ndarray:
+def _average_rows(rows: np.ndarray, weights: np.ndarray) -> np.ndarray:
     """Average the differences from the heaviest row, so that a large common offset causes no rounding error."""
     origin = rows[int(weights.argmax())]
-    average: np.ndarray = origin + ((np.array(rows) - origin) * (weights / weights.sum())[:, None]).sum(axis=0)
+    average: np.ndarray = origin + np.einsum("i,ij->j", weights / weights.sum(), rows - origin)
     return average

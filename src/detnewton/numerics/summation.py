@@ -5,6 +5,8 @@ import math
 import numpy as np
 
 _VELTKAMP_FACTOR = 2.0**27 + 1
+_BLOCK_VALUE_COUNT = 16_000
+"""The temporary arrays of a block stay in the L2 cache."""
 
 
 def sum_rows(rows: np.ndarray) -> np.ndarray:
@@ -45,8 +47,9 @@ def compute_exact_dot(left: np.ndarray, right: np.ndarray) -> float:
 
 def compute_residual(symmetric_matrix: np.ndarray, vector: np.ndarray, target: np.ndarray) -> np.ndarray:
     """Return `target - symmetric_matrix @ vector`, with products in about 78 bits."""
-    matrix_high, matrix_low = _split_mantissas(symmetric_matrix)
-    vector_high, vector_low = _split_mantissas(vector)
-    exact_products = matrix_high * -vector_high[:, None]
-    corrections = matrix_high @ vector_low + matrix_low @ vector
-    return sum_rows(np.vstack([exact_products, target, -corrections]))
+    (vector_high, vector_low), residuals = _split_mantissas(vector), []
+    for rows in np.array_split(np.arange(len(vector)), math.ceil(symmetric_matrix.size / _BLOCK_VALUE_COUNT)):
+        matrix_high, matrix_low = _split_mantissas(symmetric_matrix[rows])
+        corrections = matrix_high @ vector_low + matrix_low @ vector
+        residuals.append(sum_rows(np.column_stack([matrix_high * -vector_high, target[rows], -corrections]).T))
+    return np.concatenate(residuals)

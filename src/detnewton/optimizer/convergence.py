@@ -9,7 +9,6 @@ import math
 import numpy as np
 
 from detnewton.formats.reports import RoundKind
-from detnewton.numerics.linear_solver import CholeskySolver
 from detnewton.numerics.summation import compute_dot
 from detnewton.objective.penalty import LASSO_RIDGE
 from detnewton.optimizer.local_hessian import SHARED_CURVATURE
@@ -46,7 +45,7 @@ def build_certificate(
         floor_weight -= SHARED_CURVATURE * compute_dot(responses.weights, 1 - floors)
     else:
         matrix = pooled.solver.matrix
-        diagonal_floor = CholeskySolver(np.diag(np.diag(matrix))).compute_floor(matrix)
+        diagonal_floor = pooled.solver.compute_diagonal_floor()
         floor_weight *= 1 - (pooled.rounding + pooled.solver.damping) / max(diagonal_floor, pooled.rounding)
         ratio = max(requested.solver.compute_floor(matrix), 1e-100)
         lost_weight, leverage = lost_weight / ratio, leverage / ratio

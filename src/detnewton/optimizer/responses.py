@@ -1,4 +1,4 @@
-"""One round's accepted contributions as arrays, in the order of the workers' names, so that arrival cannot matter."""
+"""One round's accepted contributions as arrays, ordered by site and worker, so that arrival cannot matter."""
 
 import math
 from collections import defaultdict
@@ -8,17 +8,17 @@ import msgspec
 import numpy as np
 
 from detnewton.formats.reports import RoundKind
-from detnewton.numerics.moments import ColumnMoments, combine_moments
+from detnewton.numerics.moments import ColumnMoments, combine_stacked_moments
 from detnewton.numerics.summation import sum_rows
-from detnewton.objective.basis import choose_origins
+from detnewton.optimizer.pooling_criteria import SiteSamples, summarize_site
 from detnewton.optimizer.task import (
+    MOMENT_VECTOR_COUNT,
     Contribution,
     ContributionLayout,
     CurvatureField,
     Frame,
     RoundTask,
     Term,
-    decode_moments,
 )
 
 
@@ -60,7 +60,7 @@ class Responses:
         self.task = task
         self.inputs = inputs
         weighted = (response for response in inputs.responses if response.contribution.terms[Term.WEIGHT] > 0)
-        self._responses = sorted(weighted, key=get_part_key)
+        self._responses = sorted(weighted, key=lambda response: (response.site, *get_part_key(response)))
         self._contributions = [response.contribution for response in self._responses]
         self.workers = [contribution.worker for contribution in self._contributions]
         self.sites = np.array([response.site for response in self._responses], object)
@@ -76,8 +76,16 @@ class Responses:
         return terms
 
     @cached_property
-    def _moments(self) -> list[ColumnMoments]:
-        return [decode_moments(item.moments) for item in self._contributions if len(item.moments)]
+    def _moments(self) -> tuple[np.ndarray, np.ndarray]:
+        """The stacked scalars and vectors of the parts that have moments."""
+        count = self.task.dimension - 1
+        values = np.array([item.moments for item in self._contributions if len(item.moments)])
+        values = values.reshape(-1, 3 + MOMENT_VECTOR_COUNT * count)
+        return values[:, :3], values[:, 3:].reshape(len(values), MOMENT_VECTOR_COUNT, count)
+
+    @cached_property
+    def _steps(self) -> np.ndarray:
+        return np.array([item.steps for item in self._contributions])
 
     @cached_property
     def _site_masks(self) -> dict[str, np.ndarray]:
@@ -109,18 +117,16 @@ class Responses:
         weight_sum, squared_sum = sum(self.sum_site_weights().values()), self.inputs.squared_weight_sum
         return max(1.0, min(self.inputs.row_count, weight_sum / squared_sum * weight_sum if squared_sum else math.inf))
 
-    def list_moments(self) -> list[ColumnMoments]:
-        return list(self._moments)
+    def combine_moments(self) -> ColumnMoments | None:
+        return combine_stacked_moments(*self._moments) if len(self._moments[0]) else None
 
-    def list_worker_moments(self) -> list[tuple[str, ColumnMoments]]:
-        """Return each worker's site and the moments of all its parts, in a starting round."""
-        parts = defaultdict(list)
-        for site, worker, moments in zip(self.sites, self.workers, self._moments, strict=True):
-            parts[site, worker].append(moments)
-        return [
-            (site, combine_moments(items, self.task.dimension - 1) if len(items) > 1 else items[0])
-            for (site, _), items in parts.items()
-        ]
+    def summarize_sites(self) -> list[SiteSamples]:
+        """Only a starting round has the moments of every part."""
+        (scalars, vectors), workers, samples = self._moments, np.array(self.workers), []
+        for indices in map(np.flatnonzero, self._site_masks.values()):
+            rows = slice(indices[0], indices[-1] + 1)
+            samples.append(summarize_site(scalars[rows], vectors[rows], np.unique(workers[rows], return_index=True)[1]))
+        return samples
 
     def sum_site_weights(self) -> dict[str, float]:
         """Return each site's weight, the absent splits' included."""
@@ -141,8 +147,8 @@ class Responses:
         """Return the reporters' terms at `task.points[index]`."""
         terms = self._terms[:, index]
         if self.task.frame is None:
-            terms, own_origins = terms.copy(), np.array([choose_origins(moments) for moments in self._moments])
-            terms[:, Term.GRADIENT : -1] += terms[:, -1:] * (own_origins - frame.basis.origins)
+            terms, own_origins = terms.copy(), np.clip(0.0, self._moments[1][:, -2], self._moments[1][:, -1])
+            terms[:, Term.GRADIENT : -1] += (own_origins - frame.basis.origins) * terms[:, -1:]
         return terms
 
     def sum_group_terms(self, frame: Frame, index: int) -> dict[str, np.ndarray]:
@@ -167,11 +173,11 @@ class Responses:
         return np.array([item.curvature for item in self._contributions])
 
     def stack_log_determinants(self) -> np.ndarray:
-        return np.array([item.steps[-1] for item in self._contributions])
+        return self._steps[:, -1]
 
     def stack_steps(self, index: int) -> np.ndarray:
         dimension = self.task.dimension
-        return np.array([item.steps[index * dimension : (index + 1) * dimension] for item in self._contributions])
+        return self._steps[:, index * dimension : (index + 1) * dimension]
 
     def average_hessians(self, frame: Frame) -> dict[str, np.ndarray]:
         """Return the packed mean of the Hessians that each group sent."""
@@ -189,6 +195,7 @@ class Responses:
             return {}
         selected = [index, -1] if self.task.current_point is not None else [index]
         width = self.task.score_bins.statistic_count
-        scores = np.array([item.scores.reshape(-1, width)[selected] for item in self._contributions], float)
+        scores = np.array([item.scores for item in self._contributions]).reshape(len(self.workers), -1, width)
+        scores = scores[:, selected].astype(float)
         scores[:, :, 1:] *= self.task.held_out_unit or self.weights[:, None, None]
         return {site: scores[mask].sum(axis=0).ravel() for site, mask in self._site_masks.items()}

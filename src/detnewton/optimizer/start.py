@@ -1,7 +1,6 @@
 """The starting round, which is also the load: its state, and the frame that follows from its moments."""
 
 import math
-from collections import defaultdict
 
 import numpy as np
 from msgspec.structs import replace
@@ -93,23 +92,20 @@ def build_frame(
     state: OptimizerState, reference: Reference | None, responses: Responses
 ) -> tuple[OptimizerState, Reference | None]:
     """Combine the starting round's moments. Return the state with its frame, and the reference if it still fits."""
-    worker_moments = responses.list_worker_moments()
-    parts = [part for _, part in worker_moments]
-    moments = combine_moments(parts, len(state.feature_names))
+    sites = responses.summarize_sites()
+    moments = combine_moments([site.moments for site in sites], len(state.feature_names))
     if not responses.inputs.absent_splits:
         check_classes(state.settings, moments)
-    elif not parts:
+    elif not sites:
         raise InputError("the splits that reported have no training row with a positive sample weight")
     click_rate = compute_click_rate(moments)
     penalty, mean_curvature = Penalty.from_settings(state.settings, moments), click_rate * (1 - click_rate)
     penalty_variances = penalty.l2[:-1] / mean_curvature
     basis = Basis.from_moments(moments, penalty_variances)
-    groups, pooling_reason = [""], find_disparity(parts, penalty_variances, state.feature_names)
-    if pooling_reason and len(set(responses.sites)) > 1:
-        groups, parts_by_site = list(responses.sum_site_weights()), defaultdict(list)
-        for site, part in worker_moments:
-            parts_by_site[site].append(part)
-        reasons = (find_disparity(item, penalty_variances, state.feature_names) for item in parts_by_site.values())
+    groups, pooling_reason = [""], find_disparity(sites, penalty_variances, state.feature_names)
+    if pooling_reason and len(sites) > 1:
+        groups = list(responses.sum_site_weights())
+        reasons = (find_disparity([site], penalty_variances, state.feature_names) for site in sites)
         pooling_reason = next(filter(None, reasons), "")
     if reference and list(reference.hessians) == groups and (carried := _carry_basis(reference, basis, moments)):
         basis, started = carried, np.flatnonzero(reference.basis.is_constant & ~basis.is_constant)
@@ -122,7 +118,7 @@ def build_frame(
         penalty=penalty,
         group_shares=dict.fromkeys(groups, 0.0),
         mean_curvature=mean_curvature,
-        worker_count=len(parts),
+        worker_count=sum(len(site.weights) for site in sites),
     )
     method = get_method(state.settings)
     if method.always_pools:
@@ -136,8 +132,8 @@ def refresh_frame(state: OptimizerState, responses: Responses) -> OptimizerState
     """Take in the groups' present shares, and the moments of the splits that missed the starting round."""
     frame, moments = state.frame, state.moments
     assert frame is not None and moments is not None
-    if responses.task.frame is not None and (parts := responses.list_moments()):
-        moments = combine_moments([moments, *parts], len(state.feature_names))
+    if responses.task.frame is not None and (late_moments := responses.combine_moments()):
+        moments = combine_moments([moments, late_moments], len(state.feature_names))
         frame = replace(frame, penalty=Penalty.from_settings(state.settings, moments))
     weights = dict.fromkeys(frame.group_shares, 0.0)
     for site, weight in responses.sum_site_weights().items():

@@ -144,10 +144,6 @@ def encode_moments(moments: ColumnMoments) -> np.ndarray:
     return np.hstack(dataclasses.astuple(moments))
 
 
-def decode_moments(values: np.ndarray) -> ColumnMoments:
-    return ColumnMoments(*values[:3].tolist(), *values[3:].reshape(MOMENT_VECTOR_COUNT, -1))
-
-
 def count_hessian_values(dimension: int) -> int:
     """Return the length of a packed upper triangle."""
     return dimension * (dimension + 1) // 2

@@ -24,7 +24,7 @@ from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
 from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
+from detnewton.optimizer.task import Contribution, CurvatureField, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
 
 
@@ -91,7 +91,10 @@ class WorkerStep:
                 steps = self._solve_locally(task, model, terms, row_count)
             if task.is_hessian_new:
                 group = None if task.kind is RoundKind.POOLED else model.frame.get_group(self._site)
-                curvature = self._hessian.describe_curvature(model, group)
+                is_needed = group is None or not task.is_coarse  # The next round replaces a coarse Hessian's floor.
+                curvature = (
+                    self._hessian.describe_curvature(model, group) if is_needed else np.zeros(len(CurvatureField))
+                )
         contribution = Contribution(
             self._worker,
             source_id,

@@ -5,6 +5,7 @@ This module and `replayed_points` were written from docs/replay.md alone, and us
 
 import decimal
 from decimal import Decimal
+from functools import cached_property
 
 import numpy as np
 
@@ -119,7 +120,8 @@ class _Replay:
     def _build_matrix(self, group):
         """Return R[group]."""
         if self._reference:
-            packed = convert_vector(self._reference["hessians"][group])
+            matrix = unpack_matrix(convert_vector(self._reference["hessians"][group]), self._dimension)
+            packed = self._reset_columns(matrix)[np.triu_indices(self._dimension)]
         else:
             identity = np.eye(self._dimension)[np.triu_indices(self._dimension)]
             packed = convert_vector(self._points.frame["mean_curvature"] * identity)
@@ -129,13 +131,45 @@ class _Replay:
             for response in self._points.responses
             if response.group == group
             and (self._task["kind"] in ("pooled", "renewal") or response.worker in self._task["hessian_senders"])
+            and (self._task["kind"] == "pooled" or not response.is_supplement)
         ]
         if self._decision["adopts_hessians"] and senders:
             total = sum(convert_vector(sums[site]) for site in {response.site for response in senders})
             packed = total / sum(response.weight for response in senders)
-        return unpack_matrix(
-            packed if self._has_stored_transform else self._round_to_float32(packed, group), self._dimension
+        is_exact = self._has_stored_transform or (self._reference and not self._decision["adopts_hessians"])
+        return unpack_matrix(packed if is_exact else self._round_to_float32(packed, group), self._dimension)
+
+    @cached_property
+    def _inverse(self):
+        """The inverse of F."""
+        return np.array([self._convert_move(column) for column in np.eye(self._dimension, dtype=int) * Decimal(1)])
+
+    def _reset_columns(self, matrix):
+        old, new = (
+            {name: convert_vector(values) for name, values in item["basis"].items()}
+            for item in (self._reference, self._points.frame)
         )
+        is_constant = new["centers"] == new["origins"]
+        is_reset = (old["centers"] != new["centers"]) & (is_constant | (old["centers"] == old["origins"]))
+        if not is_reset.any():
+            return matrix
+        raw = self._inverse @ matrix @ self._inverse.T
+        variances = abs(new["scales"] ** 2 - self._l2[:-1] / Decimal(self._points.frame["mean_curvature"]))
+        for column in np.flatnonzero(is_reset):
+            raw[column] = (new["centers"] - new["origins"])[column] * raw[-1]
+            raw[:, column] = (new["centers"] - new["origins"])[column] * raw[:, -1]
+            raw[column, column] += 0 if is_constant[column] else variances[column] * raw[-1, -1]
+        return self._transform @ raw @ self._transform.T
+
+    @cached_property
+    def _raw_damping(self):
+        """D."""
+        if not (factor := Decimal(self._decision.get("raw_damping", 0))):
+            return 0
+        total = sum(share * self._matrices[group] for group, share in self._shares.items())
+        diagonal, columns = abs((self._inverse @ total @ self._inverse.T).diagonal()), self._transform[:, :-1]
+        magnitudes = diagonal[:-1] + diagonal[-1] * self._points.origins**2
+        return columns * np.minimum(factor * magnitudes, Decimal("1e-6") * diagonal[:-1]) @ columns.T
 
     def _round_to_float32(self, values, group):
         """A value within float64's error of a tie may round either way. The new reference shows which way it did."""
@@ -156,8 +190,10 @@ class _Replay:
         return pairs
 
     def _combine_matrices(self, matrices):
-        """Return damp(Λ + Σ share[g] matrices[g])."""
-        total = self._penalty + sum(share * matrices[group] for group, share in self._shares.items())
+        """Return damp(Λ + D + Σ share[g] matrices[g])."""
+        total = (
+            self._penalty + self._raw_damping + sum(share * matrices[group] for group, share in self._shares.items())
+        )
         damping = Decimal(self._decision["damping"])
         while not is_positive_definite(damped := total + damping * np.diag(total.diagonal())):
             assert 0 < damping < 1e30, "no damping makes the matrix positive definite"
@@ -192,6 +228,7 @@ class _Replay:
     def _average_steps(self, group, exponent):
         """Return `average` and `target`."""
         index, responses = self._decision["candidate"], [r for r in self._points.responses if r.group == group]
+        responses = [response for response in responses if not response.is_supplement]
         largest = max(response.steps[-1] for response in responses)
         weights = [response.weight * (exponent * (response.steps[-1] - largest)).exp() for response in responses]
         average = difference = 0
@@ -204,8 +241,7 @@ class _Replay:
 
     def _solve_lasso(self, matrix):
         """Change one sign or zero at a time until the optimality conditions hold. The recorded signs are the start."""
-        inverse = np.array([self._convert_move(column) for column in np.eye(self._dimension, dtype=int) * Decimal(1)])
-        hessian, origin, l1 = inverse @ matrix @ inverse.T, self._origin, self._l1
+        hessian, origin, l1 = self._inverse @ matrix @ self._inverse.T, self._origin, self._l1
         signs = np.sign(origin - self._recorded_step)
         for _ in range(10 * self._dimension):
             is_free, step = (signs != 0) | (l1 == 0), origin.copy()

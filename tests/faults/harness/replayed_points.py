@@ -19,6 +19,7 @@ class Response:
     splits: set[int]
     terms: list[np.ndarray]
     steps: np.ndarray
+    is_supplement: bool
 
     @property
     def weight(self):
@@ -105,7 +106,7 @@ class ReplayedPoints:
         return sum(self.shares[group] * vectors[group] for group in vectors) / sum(map(self.shares.get, vectors))
 
     def _decode_response(self, response):
-        site, splits, (worker, _, values, moments, _, steps, *_) = response
+        site, splits, (worker, _, values, moments, _, steps, _, *optional) = response
         feature_count = len(self.origins)
         terms = convert_vector(values).reshape(-1, _GRADIENT_START + feature_count + 1)
         if self.task["frame"] is None:
@@ -113,7 +114,7 @@ class ReplayedPoints:
             shifts = convert_vector(np.clip(0.0, minima, maxima)) - self.origins
             terms[:, _GRADIENT_START:-1] += np.outer(terms[:, -1], shifts)
         group = site if site in self.shares else min(self.shares)
-        return Response(site, group, worker, set(splits), list(terms), convert_vector(steps))
+        return Response(site, group, worker, set(splits), list(terms), convert_vector(steps), any(optional[:1]))
 
     def _add_owed_terms(self):
         first_index = len(self.task["candidates"]) + (self.task["base"] is not None)
