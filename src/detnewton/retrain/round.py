@@ -81,7 +81,10 @@ class Round:
         responses = sorted(collector.responses, key=lambda response: response.contribution.worker)
         weights = self._estimate_weights(absent_splits, get_owner) if absent_splits else {}
         row_count = count_training_rows(self._readers.table, self.included_splits)
-        return RoundInputs(responses, dict(sorted(collector.hessian_sums.items())), absent_splits, weights, row_count)
+        table, hessian_sums = self._readers.table, dict(sorted(collector.hessian_sums.items()))
+        records = (table.records[index] for index in self.included_splits)
+        squares = sum(table.decays[r.shard_index] ** 2 * r.summary.squared_weight_sum for r in records if r.summary)
+        return RoundInputs(responses, hessian_sums, absent_splits, weights, row_count, float(squares))
 
     def find_slowest_workers(self) -> dict[str, float]:
         workers_by_site, seconds = defaultdict(list), self.response_seconds
