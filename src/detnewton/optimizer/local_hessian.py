@@ -50,7 +50,7 @@ def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
     if not task.is_sampled or row_count == 0:
         return 1.0
     if task.is_coarse:
-        return max(_MIN_COARSE_SAMPLE_SIZE, _COARSE_ROWS_PER_FEATURE * task.dimension) / row_count
+        return max(_MIN_COARSE_SAMPLE_SIZE, min(_COARSE_ROWS_PER_FEATURE * task.dimension, row_count / 2)) / row_count
     # Determinant weights stay usable with a few times dimension squared rows in each estimate.
     sample_size = max(_MIN_SAMPLE_SIZE, 4 * task.dimension**2)
     sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / task.frame.worker_count))
