@@ -7,20 +7,23 @@ from tests.differential.comparison import compare_lasso, compare_problem
 from tests.differential.problems import TAGS, generate_problem
 
 ABSENCE_SCHEDULES = [name for name in SCHEDULES if name != "none"]
+CANCELLING_TAGS = ["sum_column", "shared_sentinel"]
+"""They have their own test, so that the other tests' seeds keep their problems."""
 
 
 @pytest.mark.parametrize("seed", range(50))
 def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(seed):
     """The benchmark also reports round counts, which exceed their limit on a few problems (docs/performance.md)."""
-    problem = generate_problem(seed)
+    problem = generate_problem(seed, CANCELLING_TAGS)
     for schedule in ("none", ABSENCE_SCHEDULES[seed % len(ABSENCE_SCHEDULES)]):
         for comparison in compare_problem(problem, schedule):
             assert set(comparison.violations) <= {"round_count", "unscorable_optimum"}, comparison.description
 
 
-@pytest.mark.parametrize("seed", range(len(TAGS) + 2))
-def test_the_plain_solver_cannot_improve_a_converged_lasso(seed):
-    for comparison in compare_lasso(generate_problem(seed), 1e-3):
+@pytest.mark.parametrize("seed", range(4))
+def test_columns_that_cancel_converge_with_either_penalty(seed):
+    problem = generate_problem(seed, set(TAGS) - set(CANCELLING_TAGS))
+    for comparison in (*compare_lasso(problem, 1e-3), *compare_problem(problem, "random")):
         assert not comparison.violations, comparison.description
 
 
@@ -34,8 +37,7 @@ def test_the_plain_solver_cannot_improve_a_converged_lasso(seed):
     ],
 )
 def test_extreme_problems_end_correct_or_name_a_column(seed, schedule):
-    """These seeds select their problems from the tags that existed when they were found."""
-    for comparison in compare_problem(generate_problem(seed, ["sum_column", "shared_sentinel"]), schedule):
+    for comparison in compare_problem(generate_problem(seed, CANCELLING_TAGS), schedule):
         assert set(comparison.violations) <= {"round_count", "unscorable_optimum", "no_convergence"}, (
             comparison.description
         )

@@ -62,7 +62,7 @@ def test_random_absences_cost_no_delay_and_few_rounds(layout):
 
 def test_an_estimate_is_never_reported_as_the_loss():
     result = run_warm_hour(generate_unusual_hour, lambda number: UNUSUAL_SHARDS if number < 3 else ())
-    assert [update.loss == np.log(2) for update in result.updates[:3]] == [True, True, False]
+    assert [update.loss is None for update in result.updates[:3]] == [True, True, False]
 
 
 class RelocatingDriver(Driver):

@@ -100,8 +100,9 @@ def plan_step(
     if _is_solved_without_absent_splits(state):
         lengths = [0.0]
     shifts = [0.0] * len(lengths)
+    # Otherwise larger errors hide that of the spread, as does the error of an estimated gradient.
     is_ordinary = not (is_long or is_slow or state.setback_count or state.has_extrapolated) and method.uses_reference
-    if state.moments is not None and (is_ordinary or not point.coefficients[:-1].any()):
+    if state.moments is not None and ((is_ordinary and point.is_complete) or not point.coefficients[:-1].any()):
         lengths, shifts = correct_spread(estimate, lengths, compute_click_rate(state.moments))
     candidates = [
         apply_step(model.frame, point.coefficients, estimate.step, length, shift)

@@ -320,7 +320,7 @@ class _RoundUpdate:
         estimate = line_search.assess_step(quadratic, point.coefficients, value, step, local_steps is not None)
         has_moved = not np.array_equal(point.coefficients, self._task.points[-1])
         defers_average = estimate.best_length < 1 and has_moved and not self._state.has_deferred_average
-        if defers_average:
+        if defers_average or 0 < estimate.best_length < _BLOCKED_LENGTH:
             # The average is mostly noise. After this shorter step, the next one will not be.
             self._decide(exponents={}, corrects_secant=False)
             step, self._diagnostics = (
