@@ -48,7 +48,12 @@ def improve_basis(model: CurvatureModel, is_beyond_precision: bool) -> Curvature
 
 def choose_raw_damping(model: CurvatureModel, row_count: float) -> float:
     """Return the `Decision.raw_damping` at which rounding errors change a term of a margin by about 1e6 at most."""
-    return 1e-22 / row_count**0.5 if model.is_precise else 0.0
+    if not model.is_precise:
+        return 0.0
+    damping = 1e-22 / row_count**0.5
+    # Beyond this ratio to the curvature, the damping's own rounding error would slow the other directions.
+    ratio = (model.compute_column_dampings(damping) * model.compute_variances()[:-1]).max(initial=0.0)
+    return float(damping / max(1.0, ratio * MIN_DAMPING))
 
 
 def assess_rounding(

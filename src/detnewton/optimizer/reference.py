@@ -88,9 +88,12 @@ class CurvatureModel:
         """Return the curvature that resists large terms in a margin, and so matters only where they cancel."""
         if not raw_damping:
             return 0.0
-        diagonal, columns = self.raw_diagonal, self.transform[:, :-1]
-        magnitudes = diagonal[:-1] + diagonal[-1] * self.frame.basis.origins**2
-        return np.asarray(columns * np.minimum(raw_damping * magnitudes, 1e-6 * diagonal[:-1]) @ columns.T)
+        columns = self.transform[:, :-1]
+        return np.asarray(columns * self.compute_column_dampings(raw_damping) @ columns.T)
+
+    def compute_column_dampings(self, raw_damping: float) -> np.ndarray:
+        magnitudes = self.raw_diagonal[:-1] + self.raw_diagonal[-1] * self.frame.basis.origins**2
+        return np.asarray(np.minimum(raw_damping * magnitudes, 1e-6 * self.raw_diagonal[:-1]))
 
     def convert_step(self, step: np.ndarray) -> np.ndarray:
         """Return `step` in the basis. `transform.T` takes it back."""
