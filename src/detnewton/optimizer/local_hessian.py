@@ -14,7 +14,7 @@ SHARED_CURVATURE = 0.004
 which is singular if the group lacks a column. The leader subtracts it again."""
 _MIN_SAMPLE_SIZE = 500_000
 _MIN_SAMPLING_RATE = 0.25
-_FULL_SAMPLE_WORKER_COUNT = 8
+_FULL_SAMPLE_WORKER_COUNT = 16
 _MIN_SAMPLE_SHARE = 0.4
 """More workers average out more noise, so their samples shrink, to no less than this share."""
 _MIN_COARSE_SAMPLE_SIZE = 20_000
