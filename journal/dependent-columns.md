@@ -32,6 +32,11 @@ statistical. It allows for any order of summation, and so refuses some models th
 | Remove the slope orthogonally in the Hessian's metric | Failed twice: the direction picks up other columns by chance, and with them 2% of the error, or an error term of 1e-8 |
 | Remove it from the participating columns, in the metric of their errors (chosen) | 110 of 110 retrains of 25 problems with a sum column converge |
 
+Those runs also accepted integers beyond 2^53, such as nanosecond timestamps, to within their rounding. A later run of 270 unseen
+problems found one (seed 400102) in which a float64 copy of such a column differed from it by exactly that rounding. No float64 reader
+can use the difference, but on the values in the files the gap was 3e-3. Such sums now end unconverged and name the column, so the
+counts here understate today's unconverged retrains. That run had no other wrong result in 1,116 retrains.
+
 **The lasso** solves its faces by QR of the matrix's factor. `l2` is at least `1e-9 * l1²`, which the bound pays for. Unconverged
 retrains of 55 with a sum column:
 

@@ -29,9 +29,7 @@ def draw_intervals(seed, base, span, duration, row_count=ROW_COUNT):
 
 
 @pytest.mark.parametrize("settings", [{}, {"l1": 1e-4, "l2": 0.0}])
-@pytest.mark.parametrize(
-    "sizes", [(2e12, 1e9, 1e5), (2e15, 1e9, 1e7), (2e15, 3e13, 1e8), (2e18, 1e15, 1e11), (0, 1e11, 1e11)]
-)
+@pytest.mark.parametrize("sizes", [(2e12, 1e9, 1e5), (2e15, 1e9, 1e7), (2e15, 3e13, 1e8), (0, 1e11, 1e11)])
 def test_an_exact_sum_column_scores_as_the_optimum_without_it(sizes, settings):
     driver = Driver()
     for hour in range(2):
@@ -48,6 +46,11 @@ def test_a_sum_that_one_unsampled_row_breaks_is_not_exact():
     features[3 * 256, 2] += 1
     result = Driver().run_retrain([Shard(features.astype(float), labels)], max_rounds=10)
     assert not any(u.state.certificate and u.state.certificate.rounding.null_directions for u in result.updates)
+
+
+def test_integers_that_were_rounded_on_reading_prove_no_dependence():
+    failure = train_rows(*draw_intervals(0, 2e18, 1e15, 1e11), max_rounds=12).updates[-1].failure
+    assert "equals a combination of other columns to within rounding" in failure
 
 
 def test_an_optimum_that_float64_scoring_would_miss_is_not_converged():

@@ -71,10 +71,10 @@ def assess_rounding(
     # Integers beyond 2**53 were rounded when they were read.
     read_errors = np.minimum(diagonal[-1] * (resolutions > 1) * resolutions**2 / 4, 1e-12 * diagonal)
     errors, directions = (_CELL_ROUNDING**2 * diagonal + read_errors) / row_count, np.zeros((0, model.dimension))
-    product_errors = (_CELL_ROUNDING / 4) ** 2 * diagonal + read_errors
+    product_errors = (_CELL_ROUNDING / 4) ** 2 * diagonal
     if moments is not None and (np.square(whitening) @ errors).sum() > 1e-12:
-        is_integer = (moments.minima % 1 == 0) & (moments.maxima % 1 == 0)
-        product_errors[:-1] *= is_integer & ((moments.maxima - moments.minima) * _CELL_ROUNDING < resolutions[:-1] / 2)
+        is_integer = (moments.minima % 1 == 0) & (moments.maxima % 1 == 0) & (resolutions[:-1] == 1)
+        product_errors[:-1] *= is_integer & ((moments.maxima - moments.minima) * _CELL_ROUNDING < 1 / 2)
         directions = _find_null_directions(model, whitening, product_errors)
     null_errors = directions * product_errors
     decrements = np.square(whitening - whitening @ null_errors.T @ directions).sum(axis=0) * errors
