@@ -14,7 +14,7 @@ SHARED_CURVATURE = 0.004
 which is singular if the group lacks a column. The leader subtracts it again."""
 _MIN_SAMPLE_SIZE = 500_000
 _MIN_SAMPLING_RATE = 0.25
-_FULL_SAMPLE_WORKER_COUNT = 8
+_FULL_SAMPLE_WORKER_COUNT = 16
 _MIN_SAMPLE_SHARE = 0.4
 """More workers average out more noise, so their samples shrink, to no less than this share."""
 _MIN_COARSE_SAMPLE_SIZE = 20_000
@@ -50,7 +50,7 @@ def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
     if not task.is_sampled or row_count == 0:
         return 1.0
     if task.is_coarse:
-        return max(_MIN_COARSE_SAMPLE_SIZE, _COARSE_ROWS_PER_FEATURE * task.dimension) / row_count
+        return max(_MIN_COARSE_SAMPLE_SIZE, min(_COARSE_ROWS_PER_FEATURE * task.dimension, row_count / 2)) / row_count
     # Determinant weights stay usable with a few times dimension squared rows in each estimate.
     sample_size = max(_MIN_SAMPLE_SIZE, 4 * task.dimension**2)
     sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / task.frame.worker_count))

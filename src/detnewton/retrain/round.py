@@ -47,7 +47,8 @@ class Round:
         absent_splits = np.flatnonzero(self.is_included & ~table.build_mask(self.collector.covered_splits)).tolist()
         weights = _estimate_weights(scheduler, absent_splits) if absent_splits else {}
         row_count = int(table.training_row_counts[self.is_included].sum())
-        return RoundInputs(*self.collector.select_parts(), absent_splits, weights, row_count)
+        squared_weight_sum = float(table.squared_weights[self.is_included].sum())
+        return RoundInputs(*self.collector.select_parts(), absent_splits, weights, row_count, squared_weight_sum)
 
     def _set_included(self, is_included: np.ndarray) -> None:
         self.is_included = is_included

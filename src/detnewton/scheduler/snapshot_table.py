@@ -60,7 +60,7 @@ class SnapshotTable:
     @cached_property
     def split_values(self) -> np.ndarray:
         """One row of `describe_record` for each split."""
-        return np.array(list(map(self.describe_record, self.records)), float).reshape(-1, 8)
+        return np.array(list(map(self.describe_record, self.records)), float).reshape(-1, 9)
 
     @cached_property
     def shard_values(self) -> np.ndarray:
@@ -101,11 +101,11 @@ class SnapshotTable:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
 
     def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
-        """Return its shard, byte count, two flags, size, training row count and training weight."""
+        """Return its shard, byte count, two flags, size, training row count, training weight and squared weight."""
         split, summary = record.split, record.summary
         training_size = (summary.training_row_count, summary.training_weight_sum) if summary else (0, math.nan)
         layout = record.shard_index, split.byte_count if split else 0, not record.is_retired, split is None
-        return *layout, *self._convert_size(record.size), *training_size
+        return *layout, *self._convert_size(record.size), *training_size, summary.squared_weight_sum if summary else 0
 
     def match_holding(self, holding: Holding) -> HoldingMatch:
         if holding.digest not in self._matches:

@@ -43,6 +43,7 @@ class SplitTable:
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
         self.training_weights = values[7] * self.decays[self.shard_indices]
+        self.squared_weights = values[8] * self.decays[self.shard_indices] ** 2
 
     def __len__(self) -> int:
         return len(self.records)
@@ -120,9 +121,9 @@ class SplitTable:
         age = self.get_age(index)
         table, table_index = self.tables[age], index - self.offsets[age]
         table.set_record(table_index, record)
-        *_, row_count, weight_sum, self.training_row_counts[index], weight = table.split_values[table_index].tolist()
-        self.sizes[0, index], self.sizes[1, index] = row_count, weight_sum
-        self.training_weights[index] = weight * compute_decay(age, self.settings.half_life)
+        values, decay = table.split_values[table_index].tolist(), compute_decay(age, self.settings.half_life)
+        self.sizes[0, index], self.sizes[1, index], self.training_row_counts[index] = values[4:7]
+        self.training_weights[index], self.squared_weights[index] = values[7] * decay, values[8] * decay**2
         self.records[index] = record
         self.revision += 1
 
