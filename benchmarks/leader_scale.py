@@ -1,0 +1,227 @@
+"""What the leader and the relays cost a retrain: before loading starts, during it, and between rounds.
+
+This process is a real replica, on the last two of the available cores. The relays are real processes, and share the
+other cores with the workers of `light_workers`. Every connection uses TLS. The layouts are:
+
+    shared       the leader lists a directory of sparse Parquet files
+    file-shards  each file is on two workers' disks, and the leader has a manifest with one shard for each file
+    site-shards  the same with one directory shard for each site
+
+    python -m benchmarks.leader_scale --layout shared --files 20000
+    python -m benchmarks.leader_scale --layout file-shards --files 3200 --window 24 --file-megabytes 34
+    python -m benchmarks.leader_scale --workers 4000 --files 500000 --load-seconds 30 --round-seconds 5
+"""
+
+import argparse
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+import psutil
+import pyarrow as pa
+import pyarrow.parquet as pq
+from threadpoolctl import threadpool_limits
+
+from benchmarks.light_workers import FEATURE_NAMES, ONE_WAY_SECONDS, ROW_BYTES, SPEC, Workload, run_workers
+from detnewton import Client
+from detnewton.cluster.nodes import RelayNode
+from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.cluster.state import open_state_directory
+from detnewton.cluster.topology import Topology, build_config
+from detnewton.data.manifest import write_manifest
+from detnewton.data.synthetic import compute_true_model
+from detnewton.formats.settings import DataSettings, ManifestEntry
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.security.authority import create_credentials, issue_credentials
+from detnewton.security.credentials import CredentialLayout, read_token
+from detnewton.security.tokens import Role
+from tests.support.models import build_model
+
+PROBE_SECONDS = 0.005
+
+
+class Sample(NamedTuple):
+    time: float
+    leader_cpu_seconds: float
+    relay_cpu_seconds: float
+    sent_byte_count: int
+    received_byte_count: int
+
+
+class LeaderProbe:
+    """Records when the leader's messages arrive and leave, and how long its event loop stalls."""
+
+    def __init__(self, leader, relay):
+        self.samples, self.delays, self.commits, self.stall_seconds = [], [], [], 0.0
+        self._hub, self._relay, self._arrival_times = leader.hub, relay, defaultdict(float)
+        self._stored_digests = set()
+        self._observe_calls(leader, "handle_message", self._record_arrival)
+        self._observe_calls(leader, "_handle_commit", self._record_commit)
+        self._observe_calls(leader.hub, "set_assignment", lambda assignment: assignment and self.add_sample())
+        self._observe_calls(leader.hub, "set_request", self._record_request)
+
+    def add_sample(self):
+        relay_seconds = sum(self._relay.cpu_times()[:2]) if self._relay else 0.0
+        self.samples.append(Sample(time.monotonic(), time.process_time(), relay_seconds, *self._hub.get_byte_counts()))
+
+    async def measure_stalls(self):
+        while True:
+            start_time = time.monotonic()
+            await asyncio.sleep(PROBE_SECONDS)
+            self.stall_seconds = max(self.stall_seconds, time.monotonic() - start_time - PROBE_SECONDS)
+
+    def _observe_calls(self, target, name, callback):
+        method = getattr(target, name)
+        setattr(target, name, lambda *arguments: (method(*arguments), callback(arguments[0]))[0])
+
+    def _record_arrival(self, message):
+        self._arrival_times[type(message).__name__] = time.monotonic()
+
+    def _record_request(self, request):
+        cause = "Inventory" if request.tag.round_number == 1 else "Submission"
+        self.delays.append(time.monotonic() - self._arrival_times[cause])
+        self.add_sample()
+
+    def _record_commit(self, commit):
+        byte_count = sum(len(blob) for digest, blob in commit.blobs.items() if digest not in self._stored_digests)
+        self._stored_digests.update(commit.blobs)
+        self.commits.append((commit.summary, byte_count))
+
+
+def write_snapshot(directory, workload):
+    directory.mkdir(parents=True)
+    entries, row_counts = map(workload.build_entry, range(workload.file_count)), defaultdict(int)
+    table = pa.table({name: np.zeros(1, np.float32) for name in [*FEATURE_NAMES, "label"]})
+    for index, entry in enumerate(entries):
+        if workload.layout != "shared":
+            row_counts[entry.shard] += entry.byte_count // ROW_BYTES
+        elif index % 50_000 == 0:  # A file system limits the links to one file.
+            pq.write_table(table, sink := pa.BufferOutputStream())
+            with open(source := directory / entry.path, "wb") as file:
+                file.seek(entry.byte_count - len(content := sink.getvalue()))
+                file.write(content)
+        else:
+            os.link(source, directory / entry.path)
+    if row_counts:
+        manifest = [ManifestEntry(shard=name, row_count=count, weight_sum=count) for name, count in row_counts.items()]
+        write_manifest(str(directory), DataSettings(), manifest)
+    (directory / "_SUCCESS").touch()
+
+
+def print_measurements(probe, start_times):
+    steps = [Sample(*step) for step in np.diff(probe.samples, axis=0)]
+    listing, planning, loading, last_round = *steps[:3], steps[-1]
+    starts = np.array(start_times) - probe.samples[0].time + ONE_WAY_SECONDS
+    rounds = (f"{summary.kind} {byte_count / 1e6:.1f}" for summary, byte_count in probe.commits)
+    print(
+        f"  POST to assignment {listing.time:.3f} s, last inventory to request {probe.delays[0]:.3f} s, "
+        f"POST to request {listing.time + planning.time:.3f} s "
+        f"(CPU {listing.leader_cpu_seconds:.3f} + {planning.leader_cpu_seconds:.3f} s)\n"
+        f"  loading starts after {np.nanmin(starts):.2f} to {np.nanmax(starts):.2f} s with three wide-area messages, "
+        f"and lasts {loading.time:.1f} s; cores: leader {loading.leader_cpu_seconds / loading.time:.2f}, "
+        f"relay {loading.relay_cpu_seconds / loading.time:.2f}\n"
+        f"  last answer to next request, ms: {[round(1000 * delay) for delay in probe.delays[1:]]}; "
+        f"longest stall {1000 * probe.stall_seconds:.0f} ms; "
+        f"{sum(summary.moved_split_count for summary, _ in probe.commits)} backups\n"
+        f"  MB stored: {', '.join(rounds)}; a late round sends {last_round.sent_byte_count / 1e6:.2f} MB "
+        f"and receives {last_round.received_byte_count / 1e6:.1f} MB",
+        flush=True,
+    )
+
+
+async def measure_retrains(config, workload, arguments, relay, start_times):
+    directory, (coefficients, intercept) = Path(config.security.directory), compute_true_model(SPEC)
+    ca_file = str(CredentialLayout(directory).ca_certificate_path)
+    client = Client(config.get_replica_urls(), read_token(directory, Role.OPERATOR), ca_file=ca_file)
+    # A fixed warm start gives every retrain the same rounds.
+    model = build_model(feature_names=FEATURE_NAMES, coefficients=coefficients.tolist(), intercept=intercept)
+    options = {"initial_model": model, "window": workload.window, "curvature": arguments.curvature}
+    async with open_replica(config, config.coordinators[0].name) as replica, asyncio.TaskGroup() as group:
+        probe, leader = LeaderProbe(replica.leader, relay), replica.leader
+        await replica.history.catch_up()
+        tasks = [group.create_task(replica.run()), group.create_task(probe.measure_stalls())]
+        while len(leader.hub.get_workers()) < workload.worker_count:
+            await asyncio.sleep(0.1)
+        for index in range(workload.window - 1, workload.window - 1 + arguments.retrains):
+            await asyncio.sleep(0.5)
+            probe.samples, probe.delays, probe.commits, probe.stall_seconds = [], [], [], 0.0
+            probe.add_sample()
+            retrain_id = await asyncio.to_thread(client.submit_retrain, f"hour-{index:03}", **options)
+            status = await asyncio.to_thread(client.wait_for_retrain, retrain_id)
+            assert status.state == "published", status.reason
+            assert (await asyncio.to_thread(client.get_model)).coverage == 1
+            while leader._runner:
+                await asyncio.sleep(0.1)
+            print(f"hour-{index:03}: {status.reason}")
+            print_measurements(probe, start_times)
+        for task in tasks:
+            task.cancel()
+
+
+def run_benchmark(stack, arguments):
+    workload = Workload(
+        layout=arguments.layout,
+        worker_count=arguments.workers,
+        site_count=4,
+        file_count=arguments.files,
+        file_byte_count=arguments.file_megabytes * 10**6,
+        window=arguments.window,
+        load_seconds=arguments.load_seconds,
+        round_seconds=arguments.round_seconds,
+    )
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+    overrides = {"logging": {"level": "error"}}
+    topology = Topology(
+        site_count=workload.site_count, relays_per_site=int(arguments.relays), tls=True, overrides=overrides
+    )
+    state = stack.enter_context(open_state_directory(directory / "state"))
+    config = build_config(topology, state, stack.enter_context(PortReservations()), str(directory / "data"))
+    hosts = ({node.name: [HOST] for node in nodes} for nodes in (config.coordinators, config.relays))
+    create_credentials(state.credential_directory, replicas=next(hosts), relays=next(hosts))
+    sites = map(topology.get_site_name, range(workload.site_count))
+    issue_credentials(state.credential_directory, pools={site: site for site in sites})
+    context, cores = multiprocessing.get_context("fork"), sorted(os.sched_getaffinity(0))
+
+    def start_process(target, *values):
+        process = context.Process(target=target, args=values)
+        process.start()
+        stack.callback(process.join)
+        stack.callback(process.kill)
+        return psutil.Process(process.pid)
+
+    os.sched_setaffinity(0, cores[:-2])
+    relays = [start_process(RelayNode(relay.name).run, config) for relay in config.relays]
+    start_times, count = context.RawArray("d", workload.worker_count), arguments.worker_processes
+    for index in range(count):
+        start_process(run_workers, config, workload, range(index, workload.worker_count, count), start_times).nice(10)
+    os.sched_setaffinity(0, cores[-2:])
+    for index in range(workload.window - 1 + arguments.retrains):
+        write_snapshot(directory / "data" / f"hour-{index:03}", workload)
+    run_until_signal(measure_retrains(config, workload, arguments, next(iter(relays), None), start_times))
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--layout", choices=["shared", "file-shards", "site-shards"], default="shared")
+    parser.add_argument("--workers", type=int, default=800, help="a multiple of the 4 sites")
+    parser.add_argument("--relays", action=argparse.BooleanOptionalAction, default=True, help="one for each site")
+    parser.add_argument("--files", type=int, default=20_000, help="of each snapshot")
+    parser.add_argument("--file-megabytes", type=int, default=131)
+    parser.add_argument("--window", type=int, default=1)
+    parser.add_argument("--load-seconds", type=float, default=4.0, help="of the newest snapshot")
+    parser.add_argument("--round-seconds", type=float, default=1.0)
+    parser.add_argument("--retrains", type=int, default=3)
+    parser.add_argument("--curvature", default="auto")
+    parser.add_argument("--worker-processes", type=int, default=3)
+    raise_descriptor_limit()
+    threadpool_limits(1)
+    with contextlib.ExitStack() as exit_stack:
+        run_benchmark(exit_stack, parser.parse_args())

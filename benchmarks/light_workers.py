@@ -1,0 +1,243 @@
+"""Workers that run the real `Session` and `Uplink`, many to a process, on an engine that reads nothing.
+
+Every split stands for the same rows, so a process runs the real worker step once for each request. A worker answers
+with that result, scaled to the weight of its splits, after the time that their bytes would take.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import math
+import time
+from dataclasses import dataclass
+from functools import cache
+
+import numpy as np
+from msgspec.structs import replace
+
+from detnewton.data.synthetic import generate_shard
+from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.formats.codec import decode_value
+from detnewton.formats.splits import FileEntry, SplitSummary
+from detnewton.nodes.transport.dialer import Dialer
+from detnewton.nodes.transport.runtime import run_until_signal
+from detnewton.nodes.transport.uplink import Uplink
+from detnewton.nodes.worker.engine import PartResult, SplitProgress
+from detnewton.nodes.worker.session import Session, SessionMemory
+from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
+from detnewton.optimizer.task import RoundTask, Term
+from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
+from detnewton.scheduler.messages import Holding, Inventory
+from detnewton.security.credentials import load_worker_credentials
+from detnewton.security.http import create_session
+
+SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, click_rate=0.2)
+FEATURE_NAMES = SPEC.get_feature_names()
+ROW_BYTES = 1600
+ONE_WAY_SECONDS = 0.115
+"""An inventory is delayed by a wide-area round trip. No other message is."""
+
+
+@dataclass(frozen=True)
+class Workload:
+    layout: str
+    worker_count: int
+    site_count: int
+    file_count: int
+    """Of one snapshot."""
+    file_byte_count: int
+    window: int
+    load_seconds: float
+    """For an even share of one snapshot."""
+    round_seconds: float
+
+    def build_entry(self, index):
+        site, name = f"site-{index % self.site_count}", f"part-{index:06}"
+        shard, path = (site, f"{site}/{name}") if self.layout == "site-shards" else (name, name)
+        return FileEntry(0, shard, f"{path}.parquet", self.file_byte_count, True, "1700000000000000000")
+
+    def build_holding(self, worker_index):
+        """A file's second copy is on another worker of its site, which differs from file to file."""
+        if self.layout == "shared":
+            return Holding()
+        count, peer_count = self.worker_count, self.worker_count // self.site_count - 1
+        indices = [
+            start + (worker_index + copy * self.site_count * (1 + start // count % peer_count)) % count
+            for start in range(0, self.file_count, count)
+            for copy in range(2)
+        ]
+        return Holding([self.build_entry(i) for i in sorted(indices) if i < self.file_count], True, str(worker_index))
+
+
+class SharedRows:
+    def __init__(self):
+        rows = generate_shard(SPEC, 0)
+        self._rows = build_split_rows(rows.features[:, np.argsort(FEATURE_NAMES)], rows.labels)
+        self._tag, self._evaluations = None, {}
+
+    def start_evaluation(self, request, reference_blob, is_supplement):
+        """Return a future of the task, the contribution and the Hessian."""
+        if request.tag != self._tag:
+            self._tag, self._evaluations = request.tag, {}
+        if is_supplement not in self._evaluations:
+            evaluation = asyncio.to_thread(self._evaluate_request, request, reference_blob, is_supplement)
+            self._evaluations[is_supplement] = asyncio.ensure_future(evaluation)
+        return self._evaluations[is_supplement]
+
+    def _evaluate_request(self, request, blob, is_supplement):
+        task, rows = decode_value(request.task, RoundTask), [WeightedRows(0, self._rows, 1.0)]
+        assert not task.pending, "a round closed early, and the shared contribution cannot settle its sums"
+        own_task = replace(task, hessian_senders=["sender"] * bool(task.hessian_senders))
+        return task, *WorkerStep("sender", "", 1).evaluate(own_task, blob, 0, SPEC.rows_per_shard, rows, is_supplement)
+
+
+@cache
+def describe_loaded_split(row_count):
+    return SplitProgress(1.0, SplitSummary("0" * 32, *[row_count] * 5, SPEC.click_rate * row_count), None, True)
+
+
+class TimedEngine:
+    """Loads splits one after another. A part ends when its splits are loaded, and no sooner than a round lasts."""
+
+    def __init__(self, name, workload, rows, on_result):
+        self.start_time = math.nan
+        self._name, self._workload, self._rows, self._on_result = name, workload, rows, on_result
+        self._loaded_paths, self._load_times, self._row_counts, self._progress, self._parts = set(), {}, {}, {}, {}
+        self._seconds_per_row = workload.load_seconds * workload.worker_count / workload.file_count
+        self._seconds_per_row *= ROW_BYTES / workload.file_byte_count
+
+    def set_splits(self, request, splits):
+        end_time = max([time.monotonic(), *self._load_times.values()])
+        for index, (split, age, _) in splits.items():
+            self._row_counts[index] = round(split.byte_count / ROW_BYTES)
+            self._progress[index] = describe_loaded_split(self._row_counts[index])
+            if age == 0 and (key := (request.tag.retrain_id, split.file.path)) not in self._loaded_paths:
+                self._loaded_paths.add(key)
+                self._load_times[index] = end_time = end_time + self._seconds_per_row * self._row_counts[index]
+        self.start_time = time.monotonic() if math.isnan(self.start_time) else self.start_time
+
+    def start_part(self, number, request, reference_blob, splits, is_supplement):
+        self._parts[number] = splits
+        evaluation = self._rows.start_evaluation(request, reference_blob, is_supplement)
+        seconds = 0.0 if is_supplement else self._workload.round_seconds
+        asyncio.get_running_loop().call_later(seconds, self._finish_part, number, evaluation)
+
+    def extend_part(self, number, splits):
+        self._parts[number] += splits
+        return True
+
+    def shrink_part(self, number, index):
+        return False
+
+    def stop_part(self, number):
+        self._parts.pop(number, None)
+
+    def get_progress(self):
+        now = time.monotonic()
+        self._load_times = {index: end_time for index, end_time in self._load_times.items() if end_time > now}
+        return self._progress | {
+            index: SplitProgress(max(0.0, 1 - (end_time - now) / (self._seconds_per_row * self._row_counts[index])))
+            for index, end_time in self._load_times.items()
+        }
+
+    def get_usage(self):
+        return 0, 0
+
+    def _finish_part(self, number, evaluation):
+        if number not in self._parts:
+            return
+        seconds = max(self._load_times.get(index, 0.0) for index in self._parts[number]) - time.monotonic()
+        if seconds > 0 or not evaluation.done():
+            asyncio.get_running_loop().call_later(max(seconds, 0.02), self._finish_part, number, evaluation)
+            return
+        splits, (task, result, hessian) = sorted(self._parts.pop(number)), evaluation.result()
+        scale = sum(map(self._row_counts.get, splits)) / SPEC.rows_per_shard
+        terms, moments = scale * result.terms, np.append(scale * result.moments[:2], result.moments[2:])
+        terms[Term.MOVEMENT :: Term.GRADIENT + task.dimension] /= scale
+        hessian = scale * hessian if task.expects_hessian(self._name, result.is_supplement) else None
+        self._on_result(
+            number, PartResult(splits, replace(result, worker=self._name, terms=terms, moments=moments), hessian)
+        )
+
+
+class LightWorker:
+    def __init__(self, name, index, workload, rows, start_times):
+        self.uplink = Uplink(self)
+        self._name, self._index, self._start_times = name, index, start_times
+        self._holding = workload.build_holding(index)
+        self._engine = TimedEngine(name, workload, rows, self._finish_part)
+        self._memory = SessionMemory(itertools.count())
+        self._session = self._timer = None
+
+    def handle_assignment(self, assignment):
+        if assignment and self._session and assignment == self._session.assignment:
+            self._apply_event(Session.handle_new_path, time.monotonic())
+            return
+        self.handle_request(None, None)
+        if assignment:
+            self._engine.start_time = math.nan
+            self._session = Session(self._name, assignment, self._engine, self._memory, self.uplink.send_message)
+            inventory = Inventory(
+                retrain_id=assignment.retrain_id,
+                assignment_number=assignment.number,
+                worker=self._name,
+                holdings=[self._holding] * len(assignment.snapshots),
+                cached_keys=[key for key, (name, _) in self._memory.splits.items() if name in assignment.snapshots],
+                feature_names=FEATURE_NAMES if assignment.needs_feature_names else None,
+                thread_count=2,
+            )
+            asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, self._session.set_inventory, inventory)
+
+    def handle_allocation(self, allocation):
+        self._apply_event(Session.handle_allocation, allocation)
+
+    def handle_request(self, request, reference_blob):
+        self._apply_event(Session.handle_request, request, reference_blob, time.monotonic())
+
+    def handle_rejection(self, rejection):
+        self._apply_event(Session.handle_rejection, rejection)
+
+    def handle_acknowledgement(self, acknowledgement):
+        self._session.handle_acknowledgement(acknowledgement)
+
+    def ignore_event(self, *_arguments):
+        pass
+
+    handle_link_opened = handle_link_closed = handle_preload = ignore_event
+
+    def _finish_part(self, number, result):
+        self._session.finish_part(number, result, time.monotonic())
+        self._start_times[self._index] = self._engine.start_time
+
+    def _apply_event(self, method, *arguments):
+        if self._session:
+            method(self._session, *arguments)
+            self._set_timer(0.0)
+
+    def _set_timer(self, wake_time):
+        if self._timer:
+            self._timer.cancel()
+        if wake_time < math.inf:
+            self._timer = asyncio.get_running_loop().call_later(
+                wake_time - time.monotonic() + 0.002, lambda: self._set_timer(self._session.advance(time.monotonic()))
+            )
+
+
+def run_workers(config, workload, indices, start_times):
+    """`start_times` receives, by worker, when it began to load in the last retrain."""
+
+    async def serve_leader():
+        async with contextlib.AsyncExitStack() as stack, asyncio.TaskGroup() as tasks:
+            for index in indices:
+                site = f"site-{index % workload.site_count}"
+                credentials = load_worker_credentials(config.security, site, worker_name=f"worker-{index}")
+                relay_urls = config.get_relay_urls(site)
+                urls = relay_urls or config.get_replica_urls()
+                session = create_session(credentials.token, credentials.ca_certificate_path, urls)
+                uplink = LightWorker(credentials.identity.name, index, workload, rows, start_times).uplink
+                dialer = Dialer(await stack.enter_async_context(session), uplink, credentials.identity)
+                tasks.create_task(dialer.connect_relays(urls, []) if relay_urls else dialer.connect_replicas(urls))
+
+    warm_up_kernels()
+    rows = SharedRows()
+    run_until_signal(serve_leader())
