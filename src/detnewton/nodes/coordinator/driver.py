@@ -113,8 +113,12 @@ class MachineDriver:
         now = time.monotonic()
         for event in events:
             event(machine.members, now)
-        instructions = list(iter(lambda: machine.poll(time.monotonic()), None))
-        if (now := time.monotonic()) >= self._progress_time and not any(isinstance(i, Broadcast) for i in instructions):
+        instructions: list[Instruction] = []
+        while (instruction := machine.poll(time.monotonic())) is not None:
+            instructions.append(instruction)
+            if isinstance(instruction, Broadcast | CloseRound):  # Every worker waits for these.
+                return instructions
+        if (now := time.monotonic()) >= self._progress_time:
             self.progress = machine.get_progress(now)
             self._progress_time = now + max(_PROGRESS_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - now))
         return instructions
