@@ -3,6 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Collection
+from itertools import groupby
 
 import numpy as np
 
@@ -62,9 +63,11 @@ def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list
         return None
     byte_counts: Counter[tuple[str, ...]] = Counter()
     set_byte_counts: Counter[frozenset[str]] = Counter()
-    for worker in sorted(inventories, key=lambda worker: worker.name):
-        if (inventory := worker.inventory) and (names := inventory.feature_names) is not None:
-            byte_count = (1 + sum(file.byte_count for file in worker.holdings[0].files or ())) * bool(names)
+    ordered = sorted(inventories, key=lambda worker: worker.name)
+    for names, group in groupby(ordered, lambda worker: worker.inventory.feature_names if worker.inventory else None):
+        if names is not None:
+            sizes = (1 + sum(file.byte_count for file in worker.holdings[0].files or ()) for worker in group)
+            byte_count = sum(sizes) * bool(names)
             byte_counts[tuple(names)] += byte_count
             set_byte_counts[frozenset(names)] += byte_count
     best = max(byte_counts, key=lambda names: (set_byte_counts[frozenset(names)], byte_counts[names]), default=None)

@@ -27,14 +27,19 @@ class Division(NamedTuple):
         target = max(share / _SPLITS_PER_WORKER, min(_EFFICIENT_BYTES, 2 * share / _SPLITS_PER_WORKER), 1.0)
         return target if math.isinf(target) else math.exp2(round(math.log2(target)))
 
+    def compute_pack_limit(self) -> float:
+        """Return the largest size of a packed split. A file of over half this size is never packed."""
+        return min(self.compute_target(), _EFFICIENT_BYTES)
+
     def build_splits(self, files: Iterable[FileEntry]) -> Iterator[Split]:
-        """`files` are in path order, and have the same readers."""
-        target, pack, pack_byte_count = self.compute_target(), list[FileEntry](), 0
-        pack_limit = min(target, _EFFICIENT_BYTES)
+        """Those of `files` that can be packed are in path order, and have the same readers."""
+        pack, pack_byte_count, pack_limit = list[FileEntry](), 0, self.compute_pack_limit()
+        target = self.compute_target()
         for file in files:
             if 2 * file.byte_count > pack_limit:
-                part_count = self._count_parts(file, target)
-                yield from (Split(file, part, part_count) for part in range(part_count))
+                part_count = 1 if file.byte_count < 1.5 * target else self._count_parts(file, target)
+                for part in range(part_count):
+                    yield Split(file, part, part_count)
                 continue
             if pack_byte_count + file.byte_count > pack_limit or len(pack) == _MAX_PACKED_COUNT:
                 yield Split(pack[0], packed_files=tuple(pack[1:]))

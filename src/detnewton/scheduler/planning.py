@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord
-from detnewton.formats.splits import ShardExpectation, Split, SplitSize
+from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
 from detnewton.scheduler.division import Division
 from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
 from detnewton.scheduler.snapshot_table import SnapshotTable
@@ -86,11 +86,13 @@ class _TableBuilder:
         self._holdings = holdings
         self._shards = {shard.shard: shard for shard in catalog.shards}
         self._files = {file.path: file for shard in catalog.shards for file in shard.files or ()}
-        self._holders: dict[str, tuple[Worker, ...]] = defaultdict(tuple)
+        self._holders: dict[str, tuple[str, ...]] = {}
+        """By path: the workers whose copy has the size of the file in `_files`."""
         self._listers: dict[str, tuple[str, list[tuple[str, int]]]] = {}
         """By shard: the first worker with its credential that found the marker, and that worker's files."""
         self._errors: dict[str, str] = {}
-        for worker in sorted(holdings, key=lambda worker: worker.name):
+        # Complete holdings are first, because the others may only hold copies of their files.
+        for worker in sorted(holdings, key=lambda w: (not (holdings[w].is_marked and w.shard is not None), w.name)):
             self._add_holding(worker, holdings[worker])
 
     def count_bytes(self) -> int:
@@ -100,12 +102,14 @@ class _TableBuilder:
         """A shard that the leader could not list is complete with a marker, or once its rows have an exact count."""
         files, is_complete = holding.files or [], holding.is_marked and worker.shard is not None
         for file in files:
-            self._holders[file.path] += (worker,)
-            shard, old = self._shards.get(file.shard), self._files.get(file.path)
+            if (old := self._files.get(path := file.path)) is not None and file.byte_count == old.byte_count:
+                self._holders[path] = (*self._holders.get(path, ()), worker.name)
+                continue
+            shard = self._shards.get(file.shard)
             is_usable = shard is not None and shard.files is None and (is_complete or not shard.is_upper_bound)
             # Of two copies the larger counts, because the other may be half written.
             if is_usable and (old is None or file.byte_count > old.byte_count):
-                self._files[file.path] = replace(file, version="")
+                self._files[path], self._holders[path] = replace(file, version=""), (worker.name,)
         if is_complete and (shard := self._shards.get(files[0].shard)) and shard.files is None:
             sizes = [(file.path, file.byte_count) for file in files]
             lister, listed_sizes = self._listers.setdefault(shard.shard, (worker.name, sizes))
@@ -121,37 +125,46 @@ class _TableBuilder:
                 for file in item.packed_files:
                     if file.shard != item.file.shard:
                         del shard_splits[file.shard]
-        shards, records = [], []
+        shards, records = [], list[SplitRecord]()
+        held_splits: dict[str, list[int]] = {worker.name: [] for worker in self._holdings}
         for shard_index, (name, splits) in enumerate(shard_splits.items()):
-            splits.sort(key=lambda split: split.file.path)
-            packed_names = tuple(
-                file.shard for split in splits[:1] for file in split.packed_files if file.shard != name
-            )
-            shards.append(self._build_shard(self._shards[name], packed_names))
-            records += [SplitRecord(shard_index, split) for split in splits] or [SplitRecord(shard_index, None)]
+            if len(splits) > 1:
+                splits.sort(key=lambda split: split.file.path)
+            elif not splits:
+                records.append(SplitRecord(shard_index, None))
+            shards.append(self._build_shard(self._shards[name], splits[0].packed_files if splits else ()))
+            for split in splits:
+                for holder in self._holders.get(split.file.path, ()):
+                    held_splits[holder].append(len(records))
+                records.append(SplitRecord(shard_index, split))
         table = SnapshotTable(self._catalog.snapshot, shards, records, is_weighted)
         for name, cause in self._errors.items():
             failure = SplitFailure(message=f"shard {name!r}: {cause}", is_input_error=True)
             table.shard_errors[table.shard_indices[name]] = failure
-        for holding in self._holdings.values():
-            table.accept_holding(holding)
+        for worker, holding in self._holdings.items():
+            table.accept_holding(holding, held_splits[worker.name])
         return table
 
     def _build_splits(self, division: Division) -> Iterable[Split]:
         """A split packs files of one shard, or else shards that are one file each and whose sizes are of one kind."""
-        groups = defaultdict(list)
-        for path in sorted(self._files):
-            file = self._files[path]
+        # A worker with a shard's credential starts to load before it is allocated anything.
+        preloaders = {worker.name for worker in self._holdings if worker.shard is not None}
+        groups, large_files, pack_limit = defaultdict(list), [], division.compute_pack_limit()
+        for path, file in self._files.items():
+            if 2 * file.byte_count > pack_limit and not preloaders:
+                large_files.append(file)
+                continue
             shard, is_nested = self._shards[file.shard], path.count("/") > file.shard.count("/")
             kind = shard.shard if is_nested else (shard.is_upper_bound, shard.files is None)
-            groups[self._holders.get(path, ()), file.site, kind].append(file)
-        for (holders, _, _), files in groups.items():
-            # A worker with a shard's credential starts to load before it is allocated anything.
-            is_preloaded = any(worker.shard is not None for worker in holders)
-            yield from (Division() if is_preloaded else division).build_splits(files)
+            groups[self._holders.get(path, ()), file.site, kind].append(path)
+        yield from division.build_splits(large_files)
+        for (holders, _, _), paths in groups.items():
+            files = map(self._files.__getitem__, sorted(paths))
+            yield from (division if preloaders.isdisjoint(holders) else Division()).build_splits(files)
 
-    def _build_shard(self, shard: ShardExpectation, packed_names: tuple[str, ...]) -> ShardRecord:
+    def _build_shard(self, shard: ShardExpectation, packed_files: tuple[FileEntry, ...]) -> ShardRecord:
         size, lister = shard.size, self._listers.get(shard.shard, ("",))[0]
+        packed_names = tuple(file.shard for file in packed_files if file.shard != shard.shard) if packed_files else ()
         if packed_names:
             sizes = [size, *(self._shards[name].size for name in packed_names)]
             row_counts = [size.row_count for size in sizes if size.row_count is not None]

@@ -4,6 +4,7 @@ import math
 import zlib
 from collections import defaultdict
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -60,16 +61,16 @@ class SnapshotTable:
     @cached_property
     def split_values(self) -> np.ndarray:
         """One row of `describe_record` for each split."""
-        return np.array(list(map(self.describe_record, self.records)), float).reshape(-1, 8)
+        return np.fromiter(chain.from_iterable(map(self.describe_record, self.records)), float).reshape(-1, 8)
 
     @cached_property
     def shard_values(self) -> np.ndarray:
         """For each shard: its age, its number of names, whether its size is exact, its row count and its weight sum."""
-        rows = [
+        rows = (
             (s.age, len(s.names), not s.is_upper_bound and s.size.row_count is not None, *self._convert_size(s.size))
             for s in self.shards
-        ]
-        return np.array(rows, float).reshape(-1, 5)
+        )
+        return np.fromiter(chain.from_iterable(rows), float).reshape(-1, 5)
 
     @cached_property
     def shard_splits(self) -> dict[int, list[int]]:
@@ -120,9 +121,9 @@ class SnapshotTable:
             )
         return self._matches[holding.digest]
 
-    def accept_holding(self, holding: Holding) -> None:
+    def accept_holding(self, holding: Holding, indices: list[int]) -> None:
         """Record that the table was built with knowledge of `holding`, so that what it lacks was omitted on purpose."""
-        self._matches[holding.digest] = self.match_holding(holding)._replace(has_new_files=False)
+        self._matches[holding.digest] = HoldingMatch(indices, has_new_files=False)
 
     def set_record(self, index: int, record: SplitRecord) -> None:
         self.split_values[index] = self.describe_record(record)
