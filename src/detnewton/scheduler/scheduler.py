@@ -38,6 +38,8 @@ class Scheduler:
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
         self._report_seconds = report_seconds
         self._queue = WorkQueue(self.readers)
+        self._deal_limit: float = PREFETCH_BYTES
+        """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
         self._primaries: dict[int, Worker] = {}
         self._backups: dict[int, dict[Worker, float]] = {}
@@ -95,8 +97,9 @@ class Scheduler:
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
-            limit = _INITIAL_SHARE * byte_count / sum(w.thread_count for w in self.workers.values() if w.is_connected)
-            self._deal_splits(dict.fromkeys(workers, 0.0), max(limit, PREFETCH_BYTES), now)
+            thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
+            self._deal_limit = max(_INITIAL_SHARE * byte_count / thread_count, PREFETCH_BYTES)
+            self._deal_splits(dict.fromkeys(workers, 0.0), PREFETCH_BYTES, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
@@ -147,8 +150,9 @@ class Scheduler:
         self._queue.release_retries(now)
         if self._queue.queued_splits:
             outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
-            short = {w: count for w, count in outstanding.items() if count < PREFETCH_BYTES * w.thread_count}
-            self._deal_splits(short, PREFETCH_BYTES, now)
+            short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
+            self._deal_splits(short, self._deal_limit, now)
+        self._deal_limit = PREFETCH_BYTES
         idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
         slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
         for worker in workers if slots and allows_backups else ():
