@@ -85,7 +85,7 @@ class Scheduler:
             if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
                 self._queue.remove_split(index)
                 self._remove_primary(index)
-                self._add_primary(successor, index, now)
+                self._add_primaries(successor, [index], now)
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
         orphans += self._list_overflow()
         for index in orphans:
@@ -164,7 +164,7 @@ class Scheduler:
         workers, self._changed_workers, allocations = self._changed_workers, {}, []
         for worker in workers:
             worker.allocation_number += 1
-            tasks = [self._build_task(worker, *item) for item in (worker.primaries | worker.backups).items()]
+            tasks = self._build_tasks(worker)
             allocations.append(
                 Allocation(
                     worker=worker.name,
@@ -179,13 +179,18 @@ class Scheduler:
     def repeat_allocation(self, worker: Worker) -> None:
         self._changed_workers[worker] = None
 
-    def _build_task(self, worker: Worker, index: int, attempt: int) -> Task:
-        table, role = self.table, Role.BACKUP if index in worker.backups else Role.PRIMARY
-        if index not in self.uncovered_splits:
-            role = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
-        key, record = table.keys[index], table.records[index]
-        is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
-        return Task(index, attempt, role, table.get_age(index), key, None if is_known else record.split)
+    def _build_tasks(self, worker: Worker) -> list[Task]:
+        table, attempts, primary = self.table, worker.primaries | worker.backups, Role.PRIMARY
+        roles, tasks = dict.fromkeys(worker.backups, Role.BACKUP), []
+        for index in set(attempts) - self.uncovered_splits:
+            roles[index] = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
+        keys, records, ages = table.keys, table.records, table.split_ages
+        for index, attempt in attempts.items():
+            key, record = keys[index], records[index]
+            is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
+            split = None if is_known else record.split
+            tasks.append(Task(index, attempt, roles.get(index, primary), ages[index], key, split))
+        return tasks
 
     def _list_overflow(self) -> list[int]:
         """Return splits that their primaries would read again in every round, although other readers have room."""
@@ -202,29 +207,36 @@ class Scheduler:
 
     def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
         """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
-        holders, find_index = defaultdict(list), self.table.indices_by_key.get
-        for worker in (worker for worker in workers if worker.is_usable):
-            for index in splits.intersection(map(find_index, worker.cached_keys)):
+        cached = {
+            worker: splits.intersection(map(self.table.indices_by_key.get, worker.cached_keys))
+            for worker in workers
+            if worker.cached_keys and worker.is_usable
+        }
+        restored, duplicates, holders = set[int](), set[int](), defaultdict(list)
+        for indices in cached.values():
+            duplicates |= restored & indices
+            restored |= indices
+        for worker, indices in cached.items():
+            self._add_primaries(worker, sorted(indices - duplicates), now)
+            for index in indices & duplicates:
                 holders[index].append(worker)
-        for index in sorted(sorted(holders), key=lambda index: len(holders[index])):
-            worker, *others = holders[index]
-            if others:
-                worker = min(holders[index], key=lambda worker: worker.load / worker.thread_count)
-            self._add_primary(worker, index, now)
-        return set(holders)
+        for index in sorted(holders, key=lambda index: (len(holders[index]), index)):
+            self._add_primaries(min(holders[index], key=lambda w: w.load / w.thread_count), [index], now)
+        return restored
 
     def _deal_splits(self, outstanding: dict[Worker, float], limit: float, now: float) -> None:
         for index, worker in self._queue.deal_splits(outstanding, limit).items():
             if index in worker.backups:
                 self._end_backup(worker, index)
-            self._add_primary(worker, index, now)
+            self._add_primaries(worker, [index], now)
 
-    def _add_primary(self, worker: Worker, index: int, now: float) -> None:
-        if not worker.has_open_primaries:
+    def _add_primaries(self, worker: Worker, indices: list[int], now: float) -> None:
+        if indices and not worker.has_open_primaries:
             worker.start_work(now)
             worker.has_open_primaries, worker.completed_byte_count = True, worker.load
-        worker.primaries[index], self._primaries[index] = worker.allocation_number + 1, worker
-        worker.load += self._queue.byte_counts[index]
+        worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
+        self._primaries |= dict.fromkeys(indices, worker)
+        worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:

@@ -1,6 +1,5 @@
 """The split table: the splits of a retrain's snapshots under consecutive indices, as arrays."""
 
-import bisect
 import math
 from collections import defaultdict
 from collections.abc import Iterable
@@ -55,8 +54,12 @@ class SplitTable:
     def indices_by_key(self) -> dict[int, int]:
         return dict(zip(self.keys, range(len(self)), strict=True))
 
+    @cached_property
+    def split_ages(self) -> list[int]:
+        return list(chain.from_iterable([age] * len(table.records) for age, table in enumerate(self.tables)))
+
     def get_age(self, index: int) -> int:
-        return bisect.bisect_right(self.offsets, index) - 1
+        return self.split_ages[index]
 
     def get_split(self, index: int) -> Split:
         split = self.records[index].split
