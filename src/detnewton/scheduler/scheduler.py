@@ -23,6 +23,9 @@ PREFETCH_BYTES = 256 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _INITIAL_SHARE = 0.5
 
+_Candidates = dict[object, list[tuple[tuple[bool, int], Worker]]]
+"""For one step, by a split's volumes: the readers that ranked best for a backup, least loaded last."""
+
 
 class Scheduler:
     """For one split table. `workers` is shared with the caller, who adds to it."""
@@ -155,9 +158,10 @@ class Scheduler:
         self._deal_limit = PREFETCH_BYTES
         idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
         slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
-        for worker in workers if slots and allows_backups else ():
-            if worker.has_open_primaries and (cause := _find_cause(worker)):
-                self._back_up_worker(worker, cause, slots, now)
+        candidates: _Candidates = {}
+        for worker in workers if allows_backups else ():
+            if slots and worker.has_open_primaries and (cause := _find_cause(worker)):
+                self._back_up_worker(worker, cause, slots, candidates, now)
 
     def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
         """Return the next allocation of each worker whose tasks have changed."""
@@ -245,7 +249,9 @@ class Scheduler:
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
 
-    def _back_up_worker(self, primary: Worker, cause: MoveCause, slots: Counter[Worker], now: float) -> None:
+    def _back_up_worker(
+        self, primary: Worker, cause: MoveCause, slots: Counter[Worker], candidates: _Candidates, now: float
+    ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
         A primary that is only a little late, for example by streaming, gets backups of its unfinished splits, and only
@@ -264,7 +270,7 @@ class Scheduler:
             share = self._queue.byte_counts[index] / primary.load
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
-            worker = self._choose_backup_worker(index, {primary, *attempts}, slots)
+            worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
             if worker and (is_urgent or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
@@ -275,17 +281,32 @@ class Scheduler:
                 if not slots[worker]:
                     del slots[worker]
 
-    def _choose_backup_worker(self, index: int, busy: set[Worker], slots: Counter[Worker]) -> Worker | None:
+    def _choose_backup_worker(
+        self, index: int, busy: set[Worker], slots: Counter[Worker], candidates: _Candidates
+    ) -> Worker | None:
         """A reader that has failed the split or is late is chosen only if no better one exists, idle or not."""
-        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
-        ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
-        best_rank = min(ranks.values(), default=None)
 
         def rank_load(worker: Worker) -> tuple[bool, int, float]:
             load = self._estimate_load(worker, index)
             return load > worker.capacity, len(worker.backups), load / worker.thread_count
 
-        return min((w for w, rank in ranks.items() if rank == best_rank and w in slots), key=rank_load, default=None)
+        key = index if index in self.readers.failures else tuple(self.readers.get_volumes(index))
+        if key in candidates and not candidates[key]:
+            return None
+        while ranked := candidates.get(key):
+            rank, worker = ranked[-1]
+            if worker in slots and worker not in busy and rank_load(worker)[:2] == rank:
+                return worker
+            ranked.pop()
+        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
+        ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
+        best_rank = min(ranks.values(), default=None)
+        loads = {worker: rank_load(worker) for worker, item in ranks.items() if item == best_rank and worker in slots}
+        order = sorted(loads, key=loads.__getitem__)
+        candidates[key] = [(loads[w][:2], w) for w in reversed(order) if loads[w][:2] == loads[order[0]][:2]]
+        if len(busy) > 1 and not order:
+            del candidates[key]  # A worker that already has this split may take another.
+        return order[0] if order else None
 
     def _estimate_load(self, worker: Worker, index: int) -> float:
         return worker.load + sum(self._queue.byte_counts[other] for other in {index, *worker.attempted_backups})
