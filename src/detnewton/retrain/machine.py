@@ -41,8 +41,8 @@ from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
 
 _STEP_SECONDS = 0.01
-_STEP_SECONDS_PER_WORKER = 2e-5
-_CHECK_SECONDS_PER_SPLIT = 5e-6
+_STEP_SECONDS_PER_WORKER = 6e-5
+_CHECK_SECONDS_PER_SPLIT = 1e-5
 """The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
 _REPORTS_PER_SECOND = 4000
 _RENEWAL_SECONDS = 10.0
@@ -175,7 +175,7 @@ class RetrainMachine:
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
-        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), PROGRESS_INTERVAL_SECONDS)
+        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), self.assignment.report_seconds)
         if self._final_commit is not None:
             self._check_renewal(supervisor, self._final_commit, now)
             return
