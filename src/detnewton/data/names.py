@@ -35,6 +35,7 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|log|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
+_VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
 
@@ -42,7 +43,7 @@ _MAX_NAME_BYTES = 240
 def validate_name(kind: str, name: str) -> None:
     """Raise `InputError` unless a "shard" `name` is one visible path component, or a "snapshot" a path of them."""
     components = name.split("/") if kind == "snapshot" else [name]
-    if any(not part or is_hidden(part) or re.search(r"[/\\\x00-\x1f\ud800-\udfff]", part) for part in components):
+    if not all(map(_VISIBLE_COMPONENT.fullmatch, components)):
         subject, separator = ("each path component", "backslash") if kind == "snapshot" else ("it", "path separator")
         raise InputError(
             f"invalid {kind} name {name[:_MAX_NAME_BYTES]!r}: {subject} must be non-empty, must not start with "

@@ -40,7 +40,8 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def byte_count(self) -> float:
-        return self.file.byte_count / self.part_count + sum(file.byte_count for file in self.packed_files)
+        packed_byte_count = sum(file.byte_count for file in self.packed_files) if self.packed_files else 0
+        return self.file.byte_count / self.part_count + packed_byte_count
 
 
 class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
