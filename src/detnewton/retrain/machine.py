@@ -121,6 +121,10 @@ class RetrainMachine:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
                 self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
+                if not (members.has_started or self._start.table_blobs):
+                    self._planner.prepare_tables(
+                        self._start.window, self.assignment.data_settings, len(members.workers)
+                    )
                 members.is_urgent, members.has_started = False, True
                 try:
                     self._advance_retrain(now)

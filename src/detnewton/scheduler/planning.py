@@ -28,10 +28,13 @@ class Planner:
         """With the number of workers that each was built for, and the last retrain that used it."""
         self._holdings: dict[str, dict[str, Holding]] = {}
         """By worker and snapshot."""
+        self._prepared_tables: dict[tuple[Catalog, int, int], SnapshotTable] = {}
+        """By catalog, worker count and row group size. They are valid if no worker has copies of its own."""
 
     def start_retrain(self) -> int:
         """Return its number."""
         self.retrain_count += 1
+        self._prepared_tables = {}
         oldest = self.retrain_count - _RETAINED_RETRAIN_COUNT
         self._tables = {key: entry for key, entry in self._tables.items() if entry[2] >= oldest}
         return self.retrain_count
@@ -59,6 +62,15 @@ class Planner:
             table.check_exact_size(shard_index)
         self._tables[catalog.snapshot, catalog.digest, settings] = table, worker_count, self.retrain_count
 
+    def prepare_tables(self, window: Window, settings: DataSettings, worker_count: int) -> None:
+        """Build the tables of listed snapshots while the inventories are on their way."""
+        for catalog in window.catalogs:
+            is_new = (catalog.snapshot, catalog.digest, settings) not in self._tables
+            if is_new and all(shard.files for shard in catalog.shards):
+                key = catalog, worker_count, window.row_group_byte_count
+                table = self._prepared_tables[key] = _TableBuilder(catalog, {}).build_table(*key[1:], (), settings)
+                table.fill_caches()
+
     def plan_tables(
         self, window: Window, settings: DataSettings, workers: list[Worker], unpacked_paths: Collection[str]
     ) -> list[SnapshotTable]:
@@ -72,9 +84,11 @@ class Planner:
             table, worker_count, _ = self._tables.get(key, (None, 0, 0))
             is_too_coarse = len(workers) >= 2 * worker_count and (age == 0 or not (table and table.columns_digest))
             if table is None or is_too_coarse or any(table.match_holding(h).has_new_files for h in holdings.values()):
-                builder, worker_count = _TableBuilder(catalog, holdings), len(workers)
-                division = Division(builder.count_bytes() / max(worker_count, 1), row_group_byte_count)
-                table = builder.build_table(division, unpacked_paths, settings.weight is not None)
+                worker_count = len(workers)
+                table = self._prepared_tables.pop((catalog, worker_count, row_group_byte_count), None)
+                if table is None or holdings or unpacked_paths:
+                    builder = _TableBuilder(catalog, holdings)
+                    table = builder.build_table(worker_count, row_group_byte_count, unpacked_paths, settings)
             self._tables[key] = table, worker_count, self.retrain_count
             tables.append(table)
         return tables
@@ -95,9 +109,6 @@ class _TableBuilder:
         for worker in sorted(holdings, key=lambda w: (not (holdings[w].is_marked and w.shard is not None), w.name)):
             self._add_holding(worker, holdings[worker])
 
-    def count_bytes(self) -> int:
-        return sum(file.byte_count for file in self._files.values())
-
     def _add_holding(self, worker: Worker, holding: Holding) -> None:
         """A shard that the leader could not list is complete with a marker, or once its rows have an exact count."""
         files, is_complete = holding.files or [], holding.is_marked and worker.shard is not None
@@ -116,7 +127,11 @@ class _TableBuilder:
             if sizes != listed_sizes:
                 self._errors[shard.shard] = f"workers {lister!r} and {worker.name!r} have different files"
 
-    def build_table(self, division: Division, unpacked_paths: Collection[str], is_weighted: bool) -> SnapshotTable:
+    def build_table(
+        self, worker_count: int, row_group_byte_count: int, unpacked_paths: Collection[str], settings: DataSettings
+    ) -> SnapshotTable:
+        byte_count = sum(file.byte_count for file in self._files.values())
+        division = Division(byte_count / max(worker_count, 1), row_group_byte_count)
         shard_splits: dict[str, list[Split]] = {name: [] for name in self._shards}
         for split in self._build_splits(division):
             is_unpacked = split.packed_files and unpacked_paths and any(f.path in unpacked_paths for f in split.files)
@@ -137,7 +152,7 @@ class _TableBuilder:
                 for holder in self._holders.get(split.file.path, ()):
                     held_splits[holder].append(len(records))
                 records.append(SplitRecord(shard_index, split))
-        table = SnapshotTable(self._catalog.snapshot, shards, records, is_weighted)
+        table = SnapshotTable(self._catalog.snapshot, shards, records, settings.weight is not None)
         for name, cause in self._errors.items():
             failure = SplitFailure(message=f"shard {name!r}: {cause}", is_input_error=True)
             table.shard_errors[table.shard_indices[name]] = failure

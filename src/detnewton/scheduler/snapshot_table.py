@@ -101,6 +101,9 @@ class SnapshotTable:
     def shard_indices(self) -> dict[str, int]:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
 
+    def fill_caches(self) -> None:
+        _ = self.keys, self.split_values, self.shard_values, self.site_splits
+
     def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
         """Return its shard, byte count, two flags, size, training row count and training weight."""
         split, summary = record.split, record.summary
