@@ -54,7 +54,7 @@ class InMemoryLeader(RecordingReplica):
                     await after_broadcast(instruction.request)
             else:
                 assert isinstance(instruction, CloseRound), instruction
-                commits.append(machine.build_commit(len(commits) + 1))
+                commits.append(machine.build_commit(len(commits) + 1).encode_record())
                 machine.confirm_commit(time.monotonic())
         self.hub.set_assignment(None)
         return commits

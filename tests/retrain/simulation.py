@@ -420,7 +420,7 @@ class Simulation:
         self._record_progress()
         self.version += 1
         try:
-            commit = self._machine.build_commit(self.version)
+            commit = self._machine.build_commit(self.version).encode_record()
         except InputError as error:
             self._result.outcome = Outcome(state=RetrainState.FAILED, reason=str(error), is_input_error=True)
             self._machine = None

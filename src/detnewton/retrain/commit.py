@@ -22,6 +22,22 @@ from detnewton.retrain.round import Round
 from detnewton.scheduler.split_table import SplitTable
 
 
+@dataclass(frozen=True)
+class CommitDraft:
+    """A commit whose record is not encoded yet. That has every contribution, and the next request does not need it."""
+
+    record: RoundRecord
+    _commit: Commit
+
+    def encode_record(self) -> Commit:
+        commit, blob = self._commit, encode_value(self.record)
+        digest = compute_digest(blob)
+        dependencies = sorted([digest, *commit.dependency_digests])
+        return replace(
+            commit, blobs={digest: blob, **commit.blobs}, record_digest=digest, dependency_digests=dependencies
+        )
+
+
 @dataclass(frozen=True, kw_only=True)
 class ClosedRound:
     round: Round
@@ -35,7 +51,7 @@ class ClosedRound:
     summary_fields: dict[str, Any]
     """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
-    def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[Commit, Parent]:
+    def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[CommitDraft, Parent]:
         """`published` is this retrain's model if the round is its renewal. Raise InputError as `apply_round` does."""
         parent, collector = self.round.parent, self.round.collector
         update = apply_round(self.round.state, parent.reference, self.inputs)
@@ -68,9 +84,7 @@ class ClosedRound:
             summary=self._build_summary(update, version),
             outcome=outcome,
         )
-        record_blob = encode_value(record)
-        record_digest = compute_digest(record_blob)
-        blobs = {record_digest: record_blob, result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
+        blobs = {result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
         if reference_digest and update.reference_blob:
             blobs[reference_digest] = update.reference_blob
         if parent.checkpoint.optimizer.round_count == 0:
@@ -83,12 +97,12 @@ class ClosedRound:
             summary=record.summary,
             outcome=outcome,
             blobs=blobs,
-            record_digest=record_digest,
+            record_digest="",
             checkpoint_digest=result.checkpoint_digest,
             reference_digest=reference_digest,
             dependency_digests=sorted({*blobs, record.spec_digest, parent.checkpoint_digest, *references}),
         )
-        return commit, result
+        return CommitDraft(record, commit), result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
         if update.gap_bound is None:

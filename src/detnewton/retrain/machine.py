@@ -25,14 +25,14 @@ from detnewton.formats.splits import SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
-from detnewton.retrain.commit import ClosedRound
+from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Commit, Finish, Instruction, Measure, Reply
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Instruction, Measure, Reply
 from detnewton.retrain.inventories import choose_feature_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import ProfileRound
-from detnewton.retrain.records import Checkpoint, Parent
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
@@ -104,8 +104,8 @@ class RetrainMachine:
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
-        self._built: tuple[Commit, Parent] | None = None
-        self._final_commit: Commit | None = None
+        self._built: tuple[CommitDraft, Parent] | None = None
+        self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
         self._measured_sizes: dict[int, SplitSize] = {}
@@ -140,7 +140,7 @@ class RetrainMachine:
         """Answer a `Measure` instruction."""
         self._measured_sizes |= sizes
 
-    def build_commit(self, version: int) -> Commit:
+    def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
         assert self._closed is not None, "no round is closed"
         published = self._final_commit.model if self._final_commit else None
@@ -154,11 +154,11 @@ class RetrainMachine:
         If saving fails, discard the machine and resume from the store.
         """
         assert self._built is not None, "no commit has been built"
-        (commit, self._parent), self._built = self._built, None
+        (draft, self._parent), self._built = self._built, None
         self._is_over = self._final_commit is not None
-        if commit.outcome is not None:
-            self._final_commit = commit
-            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
+        if (outcome := draft.record.outcome) is not None:
+            self._final_commit = draft.record
+            is_published = outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
             self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
         self._round, self._closed, self.members.is_urgent = None, None, True
 
@@ -308,7 +308,7 @@ class RetrainMachine:
         else:
             self._open_round(supervisor, now)
 
-    def _check_renewal(self, supervisor: Supervisor, final_commit: Commit, now: float) -> None:
+    def _check_renewal(self, supervisor: Supervisor, final_commit: RoundRecord, now: float) -> None:
         """A renewal has no backups, and is abandoned if it lacks the coverage."""
         assert self._round is not None and final_commit.outcome is not None
         supervisor.assess_request(now)

@@ -8,7 +8,13 @@ from functools import partial
 
 import msgspec
 
-from detnewton.concurrency.tasks import run_in_background, run_until_first_exit, wait_for_event, wait_for_first
+from detnewton.concurrency.tasks import (
+    run_in_background,
+    run_in_daemon_thread,
+    run_until_first_exit,
+    wait_for_event,
+    wait_for_first,
+)
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
@@ -20,6 +26,7 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.yielding import YieldTimer
+from detnewton.retrain.commit import CommitDraft
 from detnewton.retrain.instructions import CloseRound, Commit, Finish
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.records import Checkpoint, decode_stored
@@ -169,35 +176,38 @@ class RetrainRunner:
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
-        if decision.has_new_rows:
-            files.request_check()  # It overlaps the next rounds.
-        is_confirmed, commit, seconds = self.is_renewing, None, 0.0
+        is_confirmed, draft, seconds = self.is_renewing, None, 0.0
+        needs_check = decision.has_new_rows
         while True:
             async with self._term.lock_queue():
                 version = await self._term.log.get_next_version()
                 if not self._is_current():
                     return False
-                if commit is None or commit.model.version != version:
+                if draft is None or draft.record.model.version != version:
                     start_time = time.monotonic()
-                    commit = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
+                    draft = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
                     seconds = time.monotonic() - start_time
-                if is_confirmed or commit.outcome is None:
-                    await self._save_commit(commit, seconds)
-                    self._on_commit(commit)
-                    return True
-            if not (is_confirmed := await self._confirm_files(files, commit.model.missing_shards)):
+                if is_saved := is_confirmed or draft.record.outcome is None:
+                    await self._save_commit(draft, seconds)
+            if needs_check:
+                needs_check = False
+                files.request_check()  # It overlaps the next rounds. Any earlier, it would delay the next request.
+            if is_saved:
+                return True
+            if not (is_confirmed := await self._confirm_files(files, draft.record.model.missing_shards)):
                 return False
 
-    async def _save_commit(self, commit: Commit, combine_seconds: float) -> None:
+    async def _save_commit(self, draft: CommitDraft, combine_seconds: float) -> None:
         """The next request goes out first, so that the workers compute while the version is saved.
 
         That is safe: only workers see the unsaved model, the next round cannot commit before this one, and if this one
         is not saved, the term or the retrain ends and the answers are rejected by their tag. A renewal instead waits,
         because its Hessians would compete with the publication. See journal/leader-loop.md.
         """
-        is_overlapped = commit.outcome is None and not self.is_renewing
+        is_overlapped = draft.record.outcome is None and not self.is_renewing
         if is_overlapped:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
+        commit = await run_in_daemon_thread(draft.encode_record)
         if self.is_renewing:
             await self._term.save_renewal(commit, self.record.model, combine_seconds)
         else:
@@ -206,6 +216,7 @@ class RetrainRunner:
             self._publication = commit.model.version, time.monotonic()
         if not is_overlapped:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
+        self._on_commit(commit)
 
     def _find_delay(self) -> str | None:
         """Return the reason if the retrain is delayed."""
