@@ -5,7 +5,8 @@ import contextlib
 import time
 import types
 
-import msgspec
+import msgspecfrom types import SimpleNamespace
+
 import pytest
 
 from detnewton.cluster.ports import PortReservations
@@ -91,13 +92,12 @@ async def test_queued_retrain_waits_only_briefly_for_a_renewal_that_stalls(start
     instructions = [CloseRound(has_new_rows=True)]
     monkeypatch.setattr(RetrainMachine, "poll", lambda *_: instructions.pop() if instructions else None)
     monkeypatch.setattr(RetrainMachine, "confirm_commit", lambda *_: None)
-    monkeypatch.setattr(
-        RetrainMachine,
-        "build_commit",
-        lambda machine, version: build_commit(
-            version, state=RetrainState.PUBLISHED, retrain_id=machine.assignment.retrain_id
-        ),
-    )
+
+    def build_draft(machine, version):
+        commit = build_commit(version, state=RetrainState.PUBLISHED, retrain_id=machine.assignment.retrain_id)
+        return SimpleNamespace(record=commit, encode_record=lambda: commit)
+
+    monkeypatch.setattr(RetrainMachine, "build_commit", build_draft)
     async with start_replica(snapshots=SnapshotSettings(shards=("a",), max_shard_rows=1)) as replica:
 
         async def submit_snapshot(snapshot):
