@@ -214,12 +214,13 @@ class RetrainMachine:
         if previous and previous.collector and not members.profiles:
             for worker in workers.values():
                 known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
-                worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
+                worker.cached_keys.update(previous.table.get_keys([*worker.answered_splits, *known]).tolist())
         resumed = None if previous else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
         scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
-        members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
+        members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
+        members.profiles = None
         if self._parent is None:
             names = self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names

@@ -133,11 +133,12 @@ class Supervisor:
     def take_unmeasured_splits(self) -> dict[int, tuple[str, Split]]:
         """Return, by key, the splits whose unknown size may keep a round from its coverage, with their snapshots."""
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
-        return {table.keys[i]: (table.snapshots[table.get_age(i)], table.get_split(i)) for i in indices}
+        splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
+        return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
 
     def set_split_sizes(self, sizes: dict[int, SplitSize], now: float) -> None:
         for key, size in sizes.items():
-            if (index := self.table.indices_by_key.get(key)) is not None:
+            for index in self.table.find_indices([key]):
                 self._measurement_times[index] = now
                 if self.table.records[index].summary is None:
                     self.table.set_size(index, size)

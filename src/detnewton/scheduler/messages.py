@@ -1,6 +1,7 @@
 """Messages between the scheduler and a worker. Each states its sender's whole state, so a newer one replaces it."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 import xxhash
@@ -29,7 +30,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     worker: str
     holdings: list[Holding | str]
     """By age. Text is the digest of a holding in the worker's previous inventory."""
-    cached_keys: list[int] = []
+    cached_keys: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     """Of the splits that it has in memory, or is loading."""
     feature_names: list[str] | None = None
     """Of its files of the newest snapshot, if the assignment asks for them."""

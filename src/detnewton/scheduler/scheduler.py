@@ -184,17 +184,20 @@ class Scheduler:
         self._changed_workers[worker] = None
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
-        table, attempts, primary = self.table, worker.primaries | worker.backups, Role.PRIMARY
-        roles, tasks = dict.fromkeys(worker.backups, Role.BACKUP), []
+        table, attempts = self.table, worker.primaries | worker.backups
+        roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
         for index in set(attempts) - self.uncovered_splits:
             roles[index] = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
-        keys, records, ages = table.keys, table.records, table.split_ages
-        for index, attempt in attempts.items():
-            key, record = keys[index], records[index]
-            is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
-            split = None if is_known else record.split
-            tasks.append(Task(index, attempt, roles.get(index, primary), ages[index], key, split))
-        return tasks
+        # Arrays are read instead of records, each of which would be a cache miss.
+        indices = np.fromiter(attempts, np.intp)
+        keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
+        received_number, cached_keys = worker.received_number, worker.cached_keys
+        splits = [
+            table.records[index].split if attempt > received_number and (is_new or key not in cached_keys) else None
+            for (index, attempt), key, is_new in zip(attempts.items(), keys, lacks_summary, strict=True)
+        ]
+        ages = table.split_ages[indices].tolist()
+        return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits))
 
     def _list_overflow(self) -> list[int]:
         """Return splits that their primaries would read again in every round, although other readers have room."""
@@ -212,7 +215,7 @@ class Scheduler:
     def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
         """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
         cached = {
-            worker: splits.intersection(map(self.table.indices_by_key.get, worker.cached_keys))
+            worker: splits.intersection(self.table.find_indices(worker.cached_keys))
             for worker in workers
             if worker.cached_keys and worker.is_usable
         }

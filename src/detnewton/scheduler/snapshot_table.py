@@ -13,7 +13,7 @@ from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
 from detnewton.objective.profile import ProfileSum
-from detnewton.scheduler.messages import Holding, SplitFailure, compute_split_key
+from detnewton.scheduler.messages import Holding, SplitFailure
 
 WEIGHT_TOLERANCE = 1e-5
 """Relative: a manifest's weight sum may have been added in another order or precision."""
@@ -31,6 +31,8 @@ class SnapshotTable:
         self.snapshot = snapshot
         self.shards = shards
         self.records = records
+        self.keys: np.ndarray = np.zeros(len(records), np.uint64)
+        """0 until a key is first needed, and for a placeholder."""
         self.shard_errors: dict[int, SplitFailure] = {}
         """Shards whose files are contradictory or, unless it is an input error, incomplete."""
         self.profile_sum = ProfileSum()
@@ -53,10 +55,6 @@ class SnapshotTable:
             blob = zlib.compress(encode_value(StoredSplitTable(self.shards, self.records)), level=1)
             self._blob = compute_digest(blob), blob
         return self._blob
-
-    @cached_property
-    def keys(self) -> list[int]:
-        return [compute_split_key(self.snapshot, record.split) if record.split else 0 for record in self.records]
 
     @cached_property
     def split_values(self) -> np.ndarray:
@@ -102,7 +100,7 @@ class SnapshotTable:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
 
     def fill_caches(self) -> None:
-        _ = self.keys, self.split_values, self.shard_values, self.site_splits
+        _ = self.split_values, self.shard_values, self.site_splits
 
     def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
         """Return its shard, byte count, two flags, size, training row count and training weight."""

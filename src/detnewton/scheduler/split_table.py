@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import accumulate, chain, islice
 
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from detnewton.formats.settings import TrainingSettings, compute_decay
 from detnewton.formats.split_table import SplitRecord
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.messages import SplitFailure, compute_split_key
 from detnewton.scheduler.snapshot_table import SnapshotTable
 
 
@@ -42,24 +42,34 @@ class SplitTable:
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
         self.training_weights = values[7] * self.decays[self.shard_indices]
+        self.split_ages = np.repeat(np.arange(len(tables)), np.diff(self.offsets))
+        self._keys = np.concatenate([table.keys for table in tables])
+        for table, keys in zip(tables, np.split(self._keys, self.offsets[1:-1]), strict=True):
+            table.keys = keys  # A view, so that later retrains find the keys that this one computes.
 
     def __len__(self) -> int:
         return len(self.records)
 
-    @cached_property
-    def keys(self) -> list[int]:
-        return list(chain.from_iterable(table.keys for table in self.tables))
+    def get_keys(self, indices: Sequence[int] | np.ndarray) -> np.ndarray:
+        indices = np.asarray(indices, np.intp)
+        for index in indices[self._keys[indices] == 0].tolist():
+            self._keys[index] = compute_split_key(self.tables[self.get_age(index)].snapshot, self.get_split(index))
+        return self._keys[indices]
+
+    def find_indices(self, keys: Iterable[int]) -> list[int]:
+        """Return the index of each of `keys` that is in the table."""
+        (known_keys, indices), values = self._key_index, np.fromiter(keys, np.uint64)
+        starts, ends = known_keys.searchsorted(values), known_keys.searchsorted(values, "right")
+        return list(indices[starts[starts < ends]].tolist())
 
     @cached_property
-    def indices_by_key(self) -> dict[int, int]:
-        return dict(zip(self.keys, range(len(self)), strict=True))
-
-    @cached_property
-    def split_ages(self) -> list[int]:
-        return list(chain.from_iterable([age] * len(table.records) for age, table in enumerate(self.tables)))
+    def _key_index(self) -> tuple[np.ndarray, np.ndarray]:
+        keys = self.get_keys(indices := np.flatnonzero(~self.is_placeholder))
+        order = keys.argsort()
+        return keys[order], indices[order]
 
     def get_age(self, index: int) -> int:
-        return self.split_ages[index]
+        return int(self.split_ages.item(index))
 
     def get_split(self, index: int) -> Split:
         split = self.records[index].split
