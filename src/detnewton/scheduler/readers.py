@@ -1,6 +1,6 @@
 """Which workers can read each split of a table, and which have failed to."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
@@ -47,14 +47,14 @@ class Readers:
         self._workers = workers
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""
-        self._split_volumes: dict[int, list[Volume]] = defaultdict(list)
+        self._split_volumes: list[tuple[Volume, ...]] = [()] * len(table)
 
     def update_worker(self, worker: Worker) -> list[Volume]:
         """Take in the worker's new inventory. Return the volumes that are new."""
         return [volume for age in self._volumes if (volume := self._add_worker(worker, age))]
 
-    def get_volumes(self, index: int) -> list[Volume]:
-        if index not in self._split_volumes:
+    def get_volumes(self, index: int) -> tuple[Volume, ...]:
+        if not self._split_volumes[index]:
             self._get_age_volumes(self.table.get_age(index))
         return self._split_volumes[index]
 
@@ -131,7 +131,7 @@ class Readers:
     def has_shared_files(self) -> bool:
         """Return whether several sites can read one file of the newest snapshot."""
         sites = {volume: {worker.site for worker in volume.workers} for volume in self._get_age_volumes(0).values()}
-        groups = {tuple(self._split_volumes[index]) for index in range(self.table.offsets[1])}
+        groups = {self._split_volumes[index] for index in range(self.table.offsets[1])}
         return any(len(set().union(*map(sites.__getitem__, volumes))) > 1 for volumes in groups)
 
     def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
@@ -148,7 +148,7 @@ class Readers:
         volumes, holding = self._volumes[age], worker.holdings[age]
         if old := volumes.pop(worker, None):
             for index in old.list_splits():
-                self._split_volumes[index].remove(old)
+                self._split_volumes[index] = tuple(v for v in self._split_volumes[index] if v is not old)
         for shared in (volumes[site] for site in {worker.site, ""} if site in volumes):
             if (worker in shared.workers) != (holding.files is None):
                 (shared.workers.append if holding.files is None else shared.workers.remove)(worker)
@@ -159,8 +159,9 @@ class Readers:
 
     def _add_volume(self, age: int, key: Worker | str, volume: Volume) -> Volume:
         self._volumes[age][key] = volume
+        split_volumes, added = self._split_volumes, (volume,)
         for index in volume.list_splits():
-            self._split_volumes[index].append(volume)
+            split_volumes[index] += added
         return volume
 
 

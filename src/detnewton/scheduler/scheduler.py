@@ -293,7 +293,7 @@ class Scheduler:
             load = self._estimate_load(worker, index)
             return load > worker.capacity, len(worker.backups), load / worker.thread_count
 
-        key = index if index in self.readers.failures else tuple(self.readers.get_volumes(index))
+        key = index if index in self.readers.failures else self.readers.get_volumes(index)
         if key in candidates and not candidates[key]:
             return None
         while ranked := candidates.get(key):
