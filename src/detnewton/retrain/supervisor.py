@@ -18,6 +18,8 @@ from detnewton.retrain.messages import Part, RejectionReason, Submission
 from detnewton.scheduler.scheduler import Scheduler
 
 _MEASUREMENT_RETRY_SECONDS = 5.0
+_MAX_MEASUREMENT_COUNT = 256
+"""At one time, so that a brief doubt about many splits does not make the leader open all their files."""
 
 
 class Assessment(NamedTuple):
@@ -98,8 +100,10 @@ class Supervisor:
         is_doubtful = (statuses < SplitStatus.EXPECTED) | ~self.exclusion.find_included()
         is_unknown = np.isnan(table.sizes).any(axis=0) & ~table.is_exact[table.shard_indices] & ~table.is_placeholder
         is_due = is_doubtful & is_unknown & (now >= self._measurement_times + _MEASUREMENT_RETRY_SECONDS)
-        self._unmeasured_splits += np.flatnonzero(is_due).tolist()
-        self._measurement_times[is_due] = math.inf
+        pending_count = np.count_nonzero(self._measurement_times == math.inf)
+        due_splits = np.flatnonzero(is_due)[: _MAX_MEASUREMENT_COUNT - pending_count]
+        self._unmeasured_splits += due_splits.tolist()
+        self._measurement_times[due_splits] = math.inf
         if self.exclusion.invalid_splits:
             self.exclusion.check_invalid_splits(coverage, is_unknown & np.isinf(self._measurement_times))
         share = coverage.compute_share(self.is_included & ~is_open)
