@@ -7,6 +7,7 @@ from sklearn.metrics import log_loss, roc_auc_score
 
 from detnewton.formats.codec import encode_value
 from detnewton.formats.reports import RetrainState
+from detnewton.verdicts.baseline import decode_baseline
 from tests.retrain.datasets import assert_optimal, generate_hour, generate_rows
 from tests.retrain.simulated_worker import WorkerSpec
 from tests.retrain.simulation import Rows, Simulation, build_dataset, split_rows
@@ -168,12 +169,13 @@ def test_a_checkpoint_of_format_version_1_still_supplies_the_baseline(simulation
     shards = generate_hour(1)
     for rows in shards.values():
         drop_clicks(rows)
-    assert "against 0.111 in the last published hour" in simulation.run_retrain(shards).outcome.reason
+    assert decode_baseline(simulation.blobs["old"]).traffic[0].click_rate == pytest.approx((1 / 9, 1 / 9))
+    assert "clicks are missing" in simulation.run_retrain(shards).outcome.reason
 
 
 def test_sites_that_share_their_files_are_not_compared_with_the_last_hour():
     simulation, workers = Simulation(), [WorkerSpec("east", "east"), WorkerSpec("west", "west")]
-    simulation.list_files = lambda spec: (simulation._entries, False)
+    simulation.list_files = lambda spec, age: (list(simulation._site_files[age, "site-0"].values()), False)
     for hour, click_rates in enumerate([(0.3, 0.05), (0.05, 0.3)]):
         hours = [generate_hour(hour, shard_count=1, feature_count=5, click_rate=rate) for rate in click_rates]
         files = {f"part-{index}": next(iter(shards.values())) for index, shards in enumerate(hours)}

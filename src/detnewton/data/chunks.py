@@ -43,6 +43,9 @@ class ColumnPlan:
     indexes: dict[str, int]
     """The index of each feature that the file has, in file order."""
     absent_indexes: list[int]
+    indicator_names: set[str]
+    """The features that are 1 where their column is absent."""
+    allows_missing: bool
     flat_names: list[str | None]
     """For each feature, the numeric column whose finite values it has unchanged, if the page decoder knows its type."""
     item_sizes: np.ndarray
@@ -85,7 +88,8 @@ class Segment:
         with translate_read_errors(self.context):
             arrays = cells.read_values(self.span, [name for name in names if name in self.plan.indexes])
             for name in names:
-                values = next(arrays) if name in self.plan.indexes else np.zeros(self.span.row_count, np.float32)
+                fill_value = name in self.plan.indicator_names
+                values = next(arrays) if name in self.plan.indexes else np.full(len(self.rows), fill_value, np.float32)
                 if is_checked:
                     cells.check_finite(values, name, self.span)
                 yield values
@@ -167,6 +171,8 @@ class ChunkLoader:
         for segment in self._segments:
             segment.span.retain_rows(range(0))
         rows = SplitRows([self._builder], len(columns))
+        if not self._plan.allows_missing:
+            rows.absent_column = min((i for item in self._segments for i in item.plan.absent_indexes), default=None)
         return rows, ChunkSummary(
             column_hashes=self._builder.get_column_hashes().tobytes() + self._role_hashes.tobytes(),
             byte_count=rows.byte_count,
