@@ -35,6 +35,7 @@ from detnewton.cluster.nodes import RelayNode
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.cluster.state import open_state_directory
 from detnewton.cluster.topology import Topology, build_config
+from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.manifest import write_manifest
 from detnewton.data.synthetic import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
@@ -154,10 +155,10 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
             await asyncio.sleep(0.5)
             probe.samples, probe.delays, probe.commits, probe.stall_seconds = [], [], [], 0.0
             probe.add_sample()
-            retrain_id = await asyncio.to_thread(client.submit_retrain, f"hour-{index:03}", **options)
-            status = await asyncio.to_thread(client.wait_for_retrain, retrain_id)
+            retrain_id = await run_in_daemon_thread(client.submit_retrain, f"hour-{index:03}", **options)
+            status = await run_in_daemon_thread(client.wait_for_retrain, retrain_id)
             assert status.state == "published", status.reason
-            assert (await asyncio.to_thread(client.get_model)).coverage == 1
+            assert (await run_in_daemon_thread(client.get_model)).coverage == 1
             while leader._runner:
                 await asyncio.sleep(0.1)
             print(f"hour-{index:03}: {status.reason}")

@@ -8,13 +8,13 @@ from detnewton.data.listing import (
     DataLocation,
     compute_listing_digest,
     compute_site_digests,
-    encode_array,
     has_marker,
     list_snapshot_files,
     locate_file,
     measure_catalog_split,
 )
 from detnewton.errors import InputError
+from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from tests.support.shards import write_shards

@@ -5,11 +5,9 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
-from itertools import islice
 from operator import attrgetter
 from urllib.parse import unquote
 
-import msgspec
 import xxhash
 
 from detnewton.data import cells
@@ -27,13 +25,13 @@ from detnewton.data.snapshots import (
 )
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
+from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
-_ENCODED_BATCH_SIZE = 4096
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 
@@ -119,19 +117,6 @@ def compute_site_digests(entries: Iterable[FileEntry]) -> dict[str, str]:
 def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
     """Return a digest that does not depend on the order of `entries`."""
     return xxhash.xxh3_128_hexdigest(encode_array(sorted(entries)))
-
-
-def encode_array_header(length: int) -> bytes:
-    return msgspec.msgpack.encode([msgspec.Raw(b"")] * length)
-
-
-def encode_array(items: Iterable[object]) -> bytes:
-    """Return the MessagePack array of `items`. Unlike one call of the encoder, it lets other threads take the GIL."""
-    iterator, chunks, length = iter(items), [], 0
-    while batch := list(islice(iterator, _ENCODED_BATCH_SIZE)):
-        chunks.append(msgspec.msgpack.encode(batch)[len(encode_array_header(len(batch))) :])
-        length += len(batch)
-    return b"".join([encode_array_header(length), *chunks])
 
 
 def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:

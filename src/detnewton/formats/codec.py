@@ -1,7 +1,9 @@
 """MessagePack encoding of messages and records, with NumPy arrays as extension values."""
 
 import hashlib
+from collections.abc import Iterable
 from functools import cache
+from itertools import islice
 from typing import Any, TypeVar
 
 import msgspec
@@ -11,6 +13,8 @@ T = TypeVar("T")
 
 FORMAT_VERSION = 2
 """Of round records and checkpoints."""
+
+_ENCODED_BATCH_SIZE = 4096
 
 # Extension code -> element type. Arrays are one-dimensional on the wire; a matrix is a list of rows or is packed.
 _DTYPES: dict[int, np.dtype] = {4: np.dtype("<f4"), 8: np.dtype("<f8")}
@@ -42,6 +46,19 @@ def _get_decoder(expected_type: Any) -> msgspec.msgpack.Decoder[Any]:
 
 def encode_value(value: object) -> bytes:
     return _ENCODER.encode(value)
+
+
+def encode_array_header(length: int) -> bytes:
+    return msgspec.msgpack.encode([msgspec.Raw(b"")] * length)
+
+
+def encode_array(items: Iterable[object]) -> bytes:
+    """Return the MessagePack array of `items`. Unlike one call of the encoder, it lets other threads take the GIL."""
+    iterator, chunks, length = iter(items), [], 0
+    while batch := list(islice(iterator, _ENCODED_BATCH_SIZE)):
+        chunks.append(msgspec.msgpack.encode(batch)[len(encode_array_header(len(batch))) :])
+        length += len(batch)
+    return b"".join([encode_array_header(length), *chunks])
 
 
 def decode_value(data: bytes, expected_type: type[T]) -> T:

@@ -8,8 +8,9 @@ from itertools import chain
 from typing import NamedTuple, Self
 
 import numpy as np
+from msgspec import Raw
 
-from detnewton.formats.codec import compute_digest, decode_value, encode_value
+from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
 from detnewton.objective.profile import ProfileSum
@@ -50,9 +51,10 @@ class SnapshotTable:
         return cls(snapshot, stored.shards, stored.splits, is_weighted)
 
     def encode_blob(self) -> tuple[str, bytes]:
-        """Return the digest and the blob."""
+        """Return the digest and the blob, which is a compressed `StoredSplitTable`."""
         if self._blob is None:
-            blob = zlib.compress(encode_value(StoredSplitTable(self.shards, self.records)), level=1)
+            stored = {"shards": Raw(encode_array(self.shards)), "splits": Raw(encode_array(self.records))}
+            blob = zlib.compress(encode_value(stored), level=1)
             self._blob = compute_digest(blob), blob
         return self._blob
 

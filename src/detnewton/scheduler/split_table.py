@@ -54,7 +54,7 @@ class SplitTable:
         indices = np.asarray(indices, np.intp)
         for index in indices[self._keys[indices] == 0].tolist():
             self._keys[index] = compute_split_key(self.tables[self.get_age(index)].snapshot, self.get_split(index))
-        return self._keys[indices]
+        return self._keys.take(indices)
 
     def find_indices(self, keys: Iterable[int]) -> list[int]:
         """Return the index of each of `keys` that is in the table."""

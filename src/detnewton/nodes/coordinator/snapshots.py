@@ -16,8 +16,6 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import (
     DataLocation,
     compute_site_digests,
-    encode_array,
-    encode_array_header,
     has_marker,
     list_snapshot_files,
 )
@@ -26,7 +24,7 @@ from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.codec import encode_value
+from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
