@@ -20,6 +20,7 @@ import os
 import tempfile
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -155,7 +156,7 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
             await asyncio.sleep(0.5)
             probe.samples, probe.delays, probe.commits, probe.stall_seconds = [], [], [], 0.0
             probe.add_sample()
-            retrain_id = await run_in_daemon_thread(client.submit_retrain, f"hour-{index:03}", **options)
+            retrain_id = await run_in_daemon_thread(partial(client.submit_retrain, f"hour-{index:03}", **options))
             status = await run_in_daemon_thread(client.wait_for_retrain, retrain_id)
             assert status.state == "published", status.reason
             assert (await run_in_daemon_thread(client.get_model)).coverage == 1
