@@ -145,7 +145,12 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
     client = Client(config.get_replica_urls(), read_token(directory, Role.OPERATOR), ca_file=ca_file)
     # A fixed warm start gives every retrain the same rounds.
     model = build_model(feature_names=FEATURE_NAMES, coefficients=coefficients.tolist(), intercept=intercept)
-    options = {"initial_model": model, "window": workload.window, "curvature": arguments.curvature}
+    options = {
+        "initial_model": model,
+        "window": workload.window,
+        "curvature": arguments.curvature,
+        "minimum_coverage": 1,
+    }
     async with open_replica(config, config.coordinators[0].name) as replica, asyncio.TaskGroup() as group:
         probe, leader = LeaderProbe(replica.leader, relay), replica.leader
         await replica.history.catch_up()
@@ -203,7 +208,7 @@ def run_benchmark(stack, arguments):
     relays = [start_process(RelayNode(relay.name).run, config) for relay in config.relays]
     start_times, count = context.RawArray("d", workload.worker_count), arguments.worker_processes
     for index in range(count):
-        start_process(run_workers, config, workload, range(index, workload.worker_count, count), start_times).nice(10)
+        start_process(run_workers, config, workload, range(index, workload.worker_count, count), start_times)
     os.sched_setaffinity(0, cores[-2:])
     for index in range(workload.window - 1 + arguments.retrains):
         write_snapshot(directory / "data" / f"hour-{index:03}", workload)

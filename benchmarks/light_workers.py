@@ -237,6 +237,7 @@ def run_workers(config, workload, indices, start_times):
                 uplink = LightWorker(credentials.identity.name, index, workload, rows, start_times).uplink
                 dialer = Dialer(await stack.enter_async_context(session), uplink, credentials.identity)
                 tasks.create_task(dialer.connect_relays(urls, []) if relay_urls else dialer.connect_replicas(urls))
+                await asyncio.sleep(0.005)  # Thousands of TLS handshakes at once would time out.
 
     warm_up_kernels()
     rows = SharedRows()
