@@ -4,15 +4,17 @@ import math
 import zlib
 from collections import defaultdict
 from functools import cached_property
+from itertools import chain
 from typing import NamedTuple, Self
 
 import numpy as np
+from msgspec import Raw
 
-from detnewton.formats.codec import compute_digest, decode_value, encode_value
+from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
 from detnewton.objective.profile import ProfileSum
-from detnewton.scheduler.messages import Holding, SplitFailure, compute_split_key
+from detnewton.scheduler.messages import Holding, SplitFailure
 
 WEIGHT_TOLERANCE = 1e-5
 """Relative: a manifest's weight sum may have been added in another order or precision."""
@@ -30,6 +32,8 @@ class SnapshotTable:
         self.snapshot = snapshot
         self.shards = shards
         self.records = records
+        self.keys: np.ndarray = np.zeros(len(records), np.uint64)
+        """0 until a key is first needed, and for a placeholder."""
         self.shard_errors: dict[int, SplitFailure] = {}
         """Shards whose files are contradictory or, unless it is an input error, incomplete."""
         self.profile_sum = ProfileSum()
@@ -47,29 +51,26 @@ class SnapshotTable:
         return cls(snapshot, stored.shards, stored.splits, is_weighted)
 
     def encode_blob(self) -> tuple[str, bytes]:
-        """Return the digest and the blob."""
+        """Return the digest and the blob, which is a compressed `StoredSplitTable`."""
         if self._blob is None:
-            blob = zlib.compress(encode_value(StoredSplitTable(self.shards, self.records)), level=1)
+            stored = {"shards": Raw(encode_array(self.shards)), "splits": Raw(encode_array(self.records))}
+            blob = zlib.compress(encode_value(stored), level=1)
             self._blob = compute_digest(blob), blob
         return self._blob
 
     @cached_property
-    def keys(self) -> list[int]:
-        return [compute_split_key(self.snapshot, record.split) if record.split else 0 for record in self.records]
-
-    @cached_property
     def split_values(self) -> np.ndarray:
         """One row of `describe_record` for each split."""
-        return np.array(list(map(self.describe_record, self.records)), float).reshape(-1, 9)
+        return np.fromiter(chain.from_iterable(map(self.describe_record, self.records)), float).reshape(-1, 9)
 
     @cached_property
     def shard_values(self) -> np.ndarray:
         """For each shard: its age, its number of names, whether its size is exact, its row count and its weight sum."""
-        rows = [
+        rows = (
             (s.age, len(s.names), not s.is_upper_bound and s.size.row_count is not None, *self._convert_size(s.size))
             for s in self.shards
-        ]
-        return np.array(rows, float).reshape(-1, 5)
+        )
+        return np.fromiter(chain.from_iterable(rows), float).reshape(-1, 5)
 
     @cached_property
     def shard_splits(self) -> dict[int, list[int]]:
@@ -100,6 +101,9 @@ class SnapshotTable:
     def shard_indices(self) -> dict[str, int]:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
 
+    def fill_caches(self) -> None:
+        _ = self.split_values, self.shard_values, self.site_splits
+
     def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
         """Return its shard, byte count, two flags, size, training row count, training weight and squared weight."""
         split, summary = record.split, record.summary
@@ -120,9 +124,9 @@ class SnapshotTable:
             )
         return self._matches[holding.digest]
 
-    def accept_holding(self, holding: Holding) -> None:
+    def accept_holding(self, holding: Holding, indices: list[int]) -> None:
         """Record that the table was built with knowledge of `holding`, so that what it lacks was omitted on purpose."""
-        self._matches[holding.digest] = self.match_holding(holding)._replace(has_new_files=False)
+        self._matches[holding.digest] = HoldingMatch(indices, has_new_files=False)
 
     def set_record(self, index: int, record: SplitRecord) -> None:
         self.split_values[index] = self.describe_record(record)
