@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import time
 import types
+from types import SimpleNamespace
 
-import msgspecfrom types import SimpleNamespace
-
+import msgspec
 import pytest
 
 from detnewton.cluster.ports import PortReservations
