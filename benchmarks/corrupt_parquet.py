@@ -20,11 +20,9 @@ import pyarrow.parquet as pq
 from detnewton.data.chunks import ChunkLoader
 from detnewton.data.downloads import plan_requests
 from detnewton.data.remote_parquet import _list_chunk_ranges
-from detnewton.data.snapshots import find_files
-from detnewton.data.tables import open_table
 from detnewton.errors import DetnewtonError
 from detnewton.numerics.parquet.fields import Job
-from tests.data.test_page_decoder import LAYOUTS, build_table, decode_column, plan_jobs
+from tests.data.test_page_decoder import LAYOUTS, build_table, decode_column, list_spans, plan_jobs
 from tests.support.loading import load_shard
 
 ROW_COUNT = 900
@@ -72,7 +70,7 @@ def corrupt_footers(path, table, generator, trial_count):
 
     def run_trial():
         with suppress(OSError, ValueError, KeyError, pa.ArrowException, DetnewtonError):
-            for span in open_table(find_files(str(path))[0]).read_spans([]):
+            for span in list_spans(path, []):
                 columns = list(range(span.pages.layout.metadata.num_columns))
                 plan_requests(_list_chunk_ranges(span.pages.layout, span.pages.row_groups, columns))
         with suppress(DetnewtonError):

@@ -250,7 +250,7 @@ def test_missing_marker_of_spark_output_names_the_cause(tmp_path):
 )
 def test_window_of_train_continues_only_in_the_directories_of_earlier_dates(tmp_path, newest, other, is_included):
     create_files(tmp_path, f"{newest}/a.parquet", f"{other}/b.parquet")
-    source = prepare_source(str(tmp_path / newest), None, tmp_path, window_size=2)
+    source = prepare_source(str(tmp_path / newest), None, tmp_path, TrainingSettings(window=2))
     listing = run_listing(SnapshotSettings(root=source.root, trust_listing=True), source.snapshot, window=2)
     assert get_names(listing)[1:] == [other] * is_included
 

@@ -12,6 +12,7 @@ from detnewton.data.chunks import ChunkLoader
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
 from detnewton.errors import InputError
+from detnewton.formats.settings import DETECTED_DIALECT
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import STACK_SHAPE, Job
 from tests.support.loading import load_shard
@@ -51,7 +52,7 @@ def build_table(generator, row_count):
 
 
 def list_spans(path, names):
-    return list(open_table(find_files(str(path))[0]).read_spans(names))
+    return list(open_table(find_files(str(path))[0], DETECTED_DIALECT).read_spans(names))
 
 
 def plan_jobs(path, names, rows):

@@ -14,6 +14,7 @@ from detnewton.data.fingerprint import FULL_HASH_BYTES, compute_fingerprint
 from detnewton.data.snapshots import find_files, find_shard_files, get_snapshot_uri, list_shards, list_snapshots
 from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
+from detnewton.formats.settings import DETECTED_DIALECT
 
 
 def create_files(directory, *names):
@@ -60,12 +61,12 @@ def test_file_that_may_hold_rows_is_an_error(tmp_path, name):
     (tmp_path / name).write_text('{"x": 1}\n{"x": 2}\n')
     with pytest.raises(InputError, match="may hold rows"):
         for shard in list_shards(str(tmp_path)):
-            count_rows(find_shard_files(str(tmp_path), shard)[0])
+            count_rows(find_shard_files(str(tmp_path), shard)[0], DETECTED_DIALECT)
 
 
 def test_spark_file_without_a_format_suffix_is_read(tmp_path):
     pq.write_table(pa.table({"x": [1, 2]}), tmp_path / "part-00000-5f0c2a9e-77b1.c000")
-    assert list(map(count_rows, find_files(str(tmp_path)))) == [2]
+    assert [count_rows(file, DETECTED_DIALECT) for file in find_files(str(tmp_path))] == [2]
 
 
 @pytest.mark.parametrize("directory", ["", "data", "data/dt=1/hour=2"])

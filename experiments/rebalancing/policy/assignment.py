@@ -7,9 +7,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from detnewton.retrain.balancing import Balancer, equalize_loads
 
 from detnewton.formats.splits import FileEntry, Split
-from detnewton.retrain.balancing import Balancer, equalize_loads
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""

@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass
 
 import numpy as np
-
 from detnewton.retrain.workers import Worker
 
 MAX_SLOWNESS = 2.0

@@ -5,11 +5,9 @@ from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import reduce
-from itertools import islice
 from operator import attrgetter
 from urllib.parse import unquote
 
-import msgspec
 import xxhash
 
 from detnewton.data import cells
@@ -27,13 +25,13 @@ from detnewton.data.snapshots import (
 )
 from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.codec import encode_array
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
 
-_ENCODED_BATCH_SIZE = 4096
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
 
@@ -121,19 +119,6 @@ def compute_listing_digest(entries: Iterable[FileEntry]) -> str:
     return xxhash.xxh3_128_hexdigest(encode_array(sorted(entries)))
 
 
-def encode_array_header(length: int) -> bytes:
-    return msgspec.msgpack.encode([msgspec.Raw(b"")] * length)
-
-
-def encode_array(items: Iterable[object]) -> bytes:
-    """Return the MessagePack array of `items`. Unlike one call of the encoder, it lets other threads take the GIL."""
-    iterator, chunks, length = iter(items), [], 0
-    while batch := list(islice(iterator, _ENCODED_BATCH_SIZE)):
-        chunks.append(msgspec.msgpack.encode(batch)[len(encode_array_header(len(batch))) :])
-        length += len(batch)
-    return b"".join([encode_array_header(length), *chunks])
-
-
 def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARKER, *, site: str | None = None) -> bool:
     """Return whether the snapshot has the file `marker` in the root of `site`, or in every root."""
     for uri in location.get_snapshot_uris(snapshot, site).values():
@@ -149,10 +134,11 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
     row_count = weight_sum = None
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
         if split.part_count == 1:
-            row_count = count_rows(file)
+            row_count = count_rows(file, settings)
         else:
-            row_count = sum(span.row_count for span in read_split_spans(open_table(file), [], split))
-        weight_sum = _sum_weights(file, split, settings.weight) if settings.weight and row_count else float(row_count)
+            row_count = sum(span.row_count for span in read_split_spans(open_table(file, settings), [], split))
+        weight = settings.weight
+        weight_sum = _sum_weights(file, split, settings, weight) if weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
 
 
@@ -174,12 +160,12 @@ def measure_catalog_split(location: DataLocation, snapshot: str, split: Split, s
 def measure_row_group(file: DataFile) -> int:
     """Return the bytes of the largest run of rows that a Parquet file decodes together, or 0 if it is unreadable."""
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
-        row_counts = [span.row_count for span in open_stored_table(file).read_spans([])]
+        row_counts = [span.row_count for span in open_stored_table(file, DETECTED_DIALECT).read_spans([])]
         return math.ceil(file.size * max(row_counts, default=0) / max(sum(row_counts), 1))
     return 0
 
 
-def _sum_weights(file: DataFile, split: Split, weight: str) -> float:
-    table = open_table(file)
+def _sum_weights(file: DataFile, split: Split, settings: DataSettings, weight: str) -> float:
+    table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in read_split_spans(table, [weight], split))

@@ -36,7 +36,8 @@ from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_na
 _PACKED_ROW_COUNT = 32_768
 _PACKED_COLUMN_COUNT = 2**14
 """Of all files of a chunk. An open Parquet file takes over 1 KB for each column."""
-_PARSER_BYTES = 48 * 2**20
+_PARSER_BYTES = 160 * 2**20
+"""The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 8
@@ -70,7 +71,7 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
     """Return the file's features in file order, and False if it is known to have no rows."""
     with translate_read_errors(f"file {file.path}"):
-        table = open_table(file)
+        table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)
         return names, file.size > _PROBED_FILE_BYTES or any(table.read_spans(names[:1]))
@@ -131,7 +132,7 @@ class SplitReader:
     def _open_table(self, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, count_bytes=self._count_bytes)
+            return open_table(file, self._settings, count_bytes=self._count_bytes)
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0

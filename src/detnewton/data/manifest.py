@@ -1,5 +1,6 @@
 """Manifests: every shard of a snapshot with its row count and weight sum, the denominator of the coverage."""
 
+import codecs
 import math
 from contextlib import suppress
 from dataclasses import dataclass
@@ -9,7 +10,7 @@ import msgspec
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
-from detnewton.data.fingerprint import compute_fingerprint, compute_revision
+from detnewton.data.fingerprint import compute_file_fingerprint, compute_fingerprint, compute_revision
 from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
 from detnewton.data.tables import count_rows, open_table
@@ -22,7 +23,17 @@ _FORMAT_VERSION = 1
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
-_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
+
+
+class StoredManifestEntry(ManifestEntry, frozen=True, kw_only=True):
+    """Only `_manifest.json` names files, because a sent manifest is kept in the replicated store."""
+
+    files: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
+    """Each file's fingerprint, by its path in the snapshot."""
+
+
+_ENTRY_DECODER = msgspec.json.Decoder(StoredManifestEntry)
+_PLAIN_ENTRY_DECODER = msgspec.json.Decoder(ManifestEntry)
 
 
 class _VersionHeader(msgspec.Struct):
@@ -47,7 +58,19 @@ def build_manifest(snapshot_uri: str, settings: DataSettings) -> list[ManifestEn
         _, path = resolve_uri(snapshot_uri)
         raise InputError(f"{path} has no shards: expected .parquet, .arrow or .csv files, or directories of them")
     thread_count = _choose_thread_count([file for files in shards.values() for file in files])
-    return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings.weight), shards, thread_count))
+    return list(map_in_threads(lambda name: _measure_shard(name, shards[name], settings), shards, thread_count))
+
+
+def add_file_fingerprints(snapshot_uri: str, label: str, entries: list[ManifestEntry]) -> list[ManifestEntry]:
+    shards, directory_length = list_shard_files(snapshot_uri), len(resolve_uri(snapshot_uri)[1]) + 1
+
+    def extend_entry(entry: ManifestEntry) -> ManifestEntry:
+        files = {f.path[directory_length:]: compute_file_fingerprint(f, label) for f in shards.get(entry.shard, ())}
+        if not (files and all(files.values())):
+            raise DataUnavailableError(f"shard {entry.shard!r} changed or became unreadable while it was measured")
+        return StoredManifestEntry(**msgspec.structs.asdict(entry), files=files)
+
+    return list(map_in_threads(extend_entry, entries, _LOCAL_THREAD_COUNT))
 
 
 @dataclass(frozen=True)
@@ -57,7 +80,7 @@ class ManifestFile:
 
     def decode_entries(self, settings: DataSettings) -> list[ManifestEntry]:
         with translate_read_errors(f"manifest {self.path}"):
-            return _decode_manifest(self.content, settings)
+            return _decode_manifest(self.content.removeprefix(codecs.BOM_UTF8), settings)
 
 
 def read_manifest_file(snapshot_uri: str) -> ManifestFile | None:
@@ -100,7 +123,7 @@ def _decode_manifest(content: bytes, settings: DataSettings) -> list[ManifestEnt
         except msgspec.DecodeError as error:
             raise InputError(f"invalid JSON content in shards[{index}]: {error}") from error
         validate_name("shard", entry.shard)
-        entries[entry.shard] = entry
+        entries[entry.shard] = _PLAIN_ENTRY_DECODER.decode(encoded) if entry.files is msgspec.UNSET else entry
     if not entries or len(entries) < len(manifest.shards):
         raise InputError("`shards` must list at least one shard, and each shard only once")
     return list(entries.values())
@@ -113,13 +136,13 @@ def _choose_thread_count(files: list[DataFile]) -> int:
     return 1 if sum(file.size for file in files) < _SMALL_FILE_BYTES * len(files) else _LOCAL_THREAD_COUNT
 
 
-def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> ManifestEntry:
-    row_count, weight_sums = 0, []
+def _measure_shard(shard: str, files: list[DataFile], settings: DataSettings) -> ManifestEntry:
+    row_count, weight_sums, weight = 0, [], settings.weight
     for file in files:
         with translate_read_errors(f"shard {shard!r}: file {file.path}"):
-            row_count += count_rows(file)
+            row_count += count_rows(file, settings)
             if weight is not None:
-                weight_sums.append(_sum_weights(file, weight))
+                weight_sums.append(_sum_weights(file, settings, weight))
     return ManifestEntry(
         shard=shard,
         row_count=row_count,
@@ -129,7 +152,7 @@ def _measure_shard(shard: str, files: list[DataFile], weight: str | None) -> Man
     )
 
 
-def _sum_weights(file: DataFile, weight: str) -> float:
-    table = open_table(file)
+def _sum_weights(file: DataFile, settings: DataSettings, weight: str) -> float:
+    table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in table.read_spans([weight]))

@@ -1,6 +1,7 @@
 """Reads the column chunks of a Parquet file for the page decoder in `numerics.parquet`."""
 
 import itertools
+import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -130,6 +131,19 @@ class SpanPages:
         if len(buffer) != stop - start:
             raise ValueError(f"a column chunk ends at byte {stop}, but the file at byte {start + len(buffer)}")
         return buffer
+
+
+def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
+    """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
+
+    Parsing a wide footer takes milliseconds. This searches it for the encoded `path_in_schema` (field 3), and parses
+    only the fields that follow, whose ids are therefore lower by 3.
+    """
+    pattern = rb"\x19\x18[\x80-\xff]*[\x00-\x7f]%b(?=\x15)" % re.escape(name.encode())
+    for match in re.finditer(pattern, footer, re.IGNORECASE):
+        remainder = np.frombuffer(footer, np.uint8, offset=match.end())
+        for size, *offsets in _read_records(remainder, (), [(4,), (6,), (8,)], 1).tolist():
+            yield min((offset for offset in offsets if offset > 0), default=0), size
 
 
 def _read_records(

@@ -1,7 +1,9 @@
 """From a closed round to the commit that records it."""
 
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import Any
 
 from msgspec.structs import replace
@@ -9,6 +11,7 @@ from msgspec.structs import replace
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
+from detnewton.formats.splits import SplitSummary
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs, get_part_key
@@ -30,6 +33,26 @@ def _remove_snapshot_sums(inputs: RoundInputs) -> RoundInputs:
     return replace(inputs, responses=responses)
 
 
+def _add_summaries(summaries: list[SplitSummary | None]) -> SplitSummary:
+    return SplitSummary("", *(sum(map(attrgetter(name), summaries)) for name in SplitSummary.__struct_fields__[1:]))
+
+
+@dataclass(frozen=True)
+class CommitDraft:
+    """A commit whose record is not encoded yet. That has every contribution, and the next request does not need it."""
+
+    record: RoundRecord
+    _commit: Commit
+
+    def encode_record(self) -> Commit:
+        commit, blob = self._commit, encode_value(self.record)
+        digest = compute_digest(blob)
+        dependencies = sorted([digest, *commit.dependency_digests])
+        return replace(
+            commit, blobs={digest: blob, **commit.blobs}, record_digest=digest, dependency_digests=dependencies
+        )
+
+
 @dataclass(frozen=True, kw_only=True)
 class ClosedRound:
     round: Round
@@ -43,7 +66,7 @@ class ClosedRound:
     summary_fields: dict[str, Any]
     """Those of the `RoundSummary` that describe the round's course, and not its result."""
 
-    def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[Commit, Parent]:
+    def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[CommitDraft, Parent]:
         """`published` is this retrain's model if the round is its renewal.
 
         Raise `InputError` as `apply_round` does, and `UnfitSnapshotsError` as `judge_round` does.
@@ -79,9 +102,7 @@ class ClosedRound:
             summary=self._build_summary(update, version),
             outcome=outcome,
         )
-        record_blob = encode_value(record)
-        record_digest = compute_digest(record_blob)
-        blobs = {record_digest: record_blob, result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
+        blobs = {result.checkpoint_digest: checkpoint_blob, **dict(table_blobs)}
         if reference_digest and update.reference_blob:
             blobs[reference_digest] = update.reference_blob
         if parent.checkpoint.optimizer.round_count == 0:
@@ -94,12 +115,12 @@ class ClosedRound:
             summary=record.summary,
             outcome=outcome,
             blobs=blobs,
-            record_digest=record_digest,
+            record_digest="",
             checkpoint_digest=result.checkpoint_digest,
             reference_digest=reference_digest,
             dependency_digests=sorted({*blobs, record.spec_digest, parent.checkpoint_digest, *references}),
         )
-        return commit, result
+        return CommitDraft(record, commit), result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None
@@ -118,13 +139,16 @@ class ClosedRound:
         return checkpoint, outcome
 
     def _sum_snapshots(self) -> dict[int, SnapshotTotals]:
-        table = self.table
-        columns = table.ages[table.shard_indices].tolist(), table.byte_counts.tolist(), self.round.is_included.tolist()
-        reports = (
-            SplitReport(age, item.site or item.split.file.site, byte_count, item.summary if is_included else None)
-            for item, age, byte_count, is_included in zip(table.records, *columns, strict=True)
-            if item.split
-        )
+        """Splits are added up by age, site and inclusion first, because an object for each would be slow."""
+        table, groups = self.table, defaultdict(list)
+        columns = table.records, table.split_ages.tolist(), self.round.is_included.tolist()
+        for index, (item, age, is_included) in enumerate(zip(*columns, strict=True)):
+            if item.split:
+                groups[age, item.site or item.split.file.site, is_included and item.summary is not None].append(index)
+        reports = []
+        for (age, site, is_counted), indices in groups.items():
+            summary = _add_summaries([table.records[index].summary for index in indices]) if is_counted else None
+            reports.append(SplitReport(age, site, float(table.byte_counts[indices].sum()), summary))
         return sum_snapshots(reports, self.has_shared_files())
 
     def _build_model(self, update: Update, version: int) -> Model:

@@ -20,18 +20,28 @@ from detnewton.formats.catalog import Window
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
-from detnewton.retrain.commit import ClosedRound
+from detnewton.retrain.commit import ClosedRound, CommitDraft
+from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.exclusion import InvalidDataError
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Commit, Finish, Instruction, Measure, Reply
+from detnewton.retrain.instructions import (
+    Allocate,
+    Broadcast,
+    CloseRound,
+    Fingerprint,
+    Finish,
+    Instruction,
+    Measure,
+    Reply,
+)
 from detnewton.retrain.inventories import choose_feature_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import ProfileRound
-from detnewton.retrain.records import Checkpoint, Parent
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
@@ -41,8 +51,8 @@ from detnewton.scheduler.split_table import SplitTable
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
-_STEP_SECONDS_PER_WORKER = 2e-5
-_CHECK_SECONDS_PER_SPLIT = 5e-6
+_STEP_SECONDS_PER_WORKER = 6e-5
+_CHECK_SECONDS_PER_SPLIT = 1e-5
 """The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
 _REPORTS_PER_SECOND = 4000
 _RENEWAL_SECONDS = 10.0
@@ -86,6 +96,7 @@ class RetrainMachine:
         self._planner = planner
         self._deadline = now - start.age_seconds + timing.deadline_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
+        comparisons = {catalog.snapshot: planner.get_comparison(catalog, settings.label) for catalog in catalogs}
         if self._parent and (old := self._parent.checkpoint).review is None:  # Its next round is a starting round.
             reviewed = msgspec.structs.replace(old, review=self._start_review(old.feature_names, old.encoding))
             self._parent = msgspec.structs.replace(self._parent, checkpoint=reviewed)
@@ -100,8 +111,11 @@ class RetrainMachine:
             needs_feature_names=self._parent is None and start.window.feature_names is None,
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
             suspicion_factor=timing.suspicion_factor,
+            manifest_digests={c.snapshot: c.digest for c in catalogs if comparisons[c.snapshot].has_manifest},
+            shard_fingerprint_snapshots=[name for name, item in comparisons.items() if item.needs_shard_fingerprints],
         )
-        self.members = Members(self.assignment, planner, timing, now - start.age_seconds, now)
+        self._copies = CopyCheck(comparisons, self.assignment.report_seconds, timing.straggler_timeout_seconds)
+        self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
         self._round: Round | None = None
@@ -109,8 +123,8 @@ class RetrainMachine:
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
-        self._built: tuple[Commit, Parent] | None = None
-        self._final_commit: Commit | None = None
+        self._built: tuple[CommitDraft, Parent] | None = None
+        self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
         self._measured_sizes: dict[int, SplitSize] = {}
@@ -126,6 +140,10 @@ class RetrainMachine:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
                 self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
+                if not (members.has_started or self._start.table_blobs):
+                    self._planner.prepare_tables(
+                        self._start.window, self.assignment.data_settings, len(members.workers)
+                    )
                 members.is_urgent, members.has_started = False, True
                 try:
                     self._advance_retrain(now)
@@ -141,7 +159,12 @@ class RetrainMachine:
         """Answer a `Measure` instruction."""
         self._measured_sizes |= sizes
 
-    def build_commit(self, version: int) -> Commit:
+    def set_file_fingerprints(self, fingerprints: dict[tuple[str, FileEntry], str]) -> None:
+        """Answer a `Fingerprint` instruction."""
+        for (snapshot, file), fingerprint in fingerprints.items():
+            self._copies.comparisons[snapshot].set_leader_fingerprint(file.path, fingerprint)
+
+    def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
         assert self._closed is not None, "no round is closed"
         published = self._final_commit.model if self._final_commit else None
@@ -155,11 +178,11 @@ class RetrainMachine:
         If saving fails, discard the machine and resume from the store.
         """
         assert self._built is not None, "no commit has been built"
-        (commit, self._parent), self._built = self._built, None
+        (draft, self._parent), self._built = self._built, None
         self._is_over = self._final_commit is not None
-        if commit.outcome is not None:
-            self._final_commit = commit
-            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
+        if (outcome := draft.record.outcome) is not None:
+            self._final_commit = draft.record
+            is_published = outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
             self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
         self._round, self._closed, self.members.is_urgent = None, None, True
 
@@ -180,16 +203,22 @@ class RetrainMachine:
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
-        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), PROGRESS_INTERVAL_SECONDS)
+        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), self.assignment.report_seconds)
         if self._final_commit is not None:
             self._check_renewal(supervisor, self._final_commit, now)
             return
         supervisor.set_split_sizes(self._measured_sizes, now)
         self._measured_sizes = {}
+        supervisor.outdated_snapshots |= self._copies.update_verdicts()
+        if files := self._copies.take_requested_files():
+            self._instructions.append(Fingerprint(files))
+        supervisor.exclusion.split_errors |= self._copies.find_split_errors(supervisor.table)
         supervisor.exclusion.update_invalid_splits()
         if self._discard_tables(supervisor):
             self._plan_splits(now)
             return
+        if supervisor.exclusion.split_errors and self._copies.is_pending(supervisor.scheduler.readers, now):
+            return  # A fingerprint may yet show which of two different copies is the stale one.
         self._assessment = supervisor.assess_request(now)
         if members.profiles and (encoding := members.profiles.collect_encoding(self._assessment, self._timing, now)):
             self._parent = self._create_parent(encoding.list_feature_names(), encoding)
@@ -215,12 +244,18 @@ class RetrainMachine:
         if previous and previous.collector and not members.profiles:
             for worker in workers.values():
                 known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
-                worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
-        resumed = None if previous else self._resume_table()
+                worker.cached_keys.update(previous.table.get_keys([*worker.answered_splits, *known]).tolist())
+        if previous is None:
+            self._copies.forget_absent_workers()
+        for snapshot in (outdated_snapshots := self._copies.update_verdicts()):
+            self._planner.forget_snapshot(snapshot)
+        resumed = None if previous or outdated_snapshots else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
+        self._copies.set_table(table)
         scheduler = Scheduler(table, workers, self.assignment.report_seconds, now, self._timing.suspicion_factor)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
-        members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
+        members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
+        members.profiles = None
         if self._parent is None:
             names = self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
@@ -297,6 +332,7 @@ class RetrainMachine:
                 supervisor.exclusion.readmit_splits(is_needed=False)
         is_included, epoch = supervisor.exclusion.find_included(), self.assignment.epoch
         self._round = Round(self._parent, supervisor.layout_id, is_included, epoch, reopen_count, is_renewal)
+        self._copies.counted_splits.clear()
         supervisor.open_request(self._round.collector, is_included, [], now)
         self._assessment, self._check_time, request = None, -math.inf, self._round.collector.request
         self._send_allocations()
@@ -305,7 +341,12 @@ class RetrainMachine:
     def _check_round(self, supervisor: Supervisor, current: Round, assessment: Assessment, now: float) -> None:
         is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
         if np.array_equal(is_included, current.is_included):
-            if supervisor.may_close(assessment, current.state.plan.is_awaited, now):
+            may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, now)
+            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now):
+                return
+            if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
+                self._open_round(supervisor, now)
+            else:
                 self._close_round(supervisor, current, now)
         elif current.change_splits(is_included):
             supervisor.set_included(is_included, now)
@@ -313,7 +354,7 @@ class RetrainMachine:
         else:
             self._open_round(supervisor, now)
 
-    def _check_renewal(self, supervisor: Supervisor, final_commit: Commit, now: float) -> None:
+    def _check_renewal(self, supervisor: Supervisor, final_commit: RoundRecord, now: float) -> None:
         """A renewal has no backups, and is abandoned if it lacks the coverage."""
         assert self._round is not None and final_commit.outcome is not None
         supervisor.assess_request(now)

@@ -18,6 +18,8 @@ from detnewton.retrain.messages import Part, RejectionReason, Submission
 from detnewton.scheduler.scheduler import Scheduler
 
 _MEASUREMENT_RETRY_SECONDS = 5.0
+_MAX_MEASUREMENT_COUNT = 256
+"""At one time, so that a brief doubt about many splits does not make the leader open all their files."""
 
 
 class Assessment(NamedTuple):
@@ -98,8 +100,10 @@ class Supervisor:
         is_doubtful = (statuses < SplitStatus.EXPECTED) | ~self.exclusion.find_included()
         is_unknown = np.isnan(table.sizes).any(axis=0) & ~table.is_exact[table.shard_indices] & ~table.is_placeholder
         is_due = is_doubtful & is_unknown & (now >= self._measurement_times + _MEASUREMENT_RETRY_SECONDS)
-        self._unmeasured_splits += np.flatnonzero(is_due).tolist()
-        self._measurement_times[is_due] = math.inf
+        pending_count = np.count_nonzero(self._measurement_times == math.inf)
+        due_splits = np.flatnonzero(is_due)[: _MAX_MEASUREMENT_COUNT - pending_count]
+        self._unmeasured_splits += due_splits.tolist()
+        self._measurement_times[due_splits] = math.inf
         # A damaged older snapshot waits for the other older ones to load, so that one restart skips all damaged ones.
         is_loading = ((statuses == SplitStatus.EXPECTED) & np.isnan(table.training_weights))[table.offsets[1] :].any()
         if (invalid := self.exclusion.invalid_splits) and not (is_loading and max(invalid) >= table.offsets[1]):
@@ -135,11 +139,12 @@ class Supervisor:
     def take_unmeasured_splits(self) -> dict[int, tuple[str, Split]]:
         """Return, by key, the splits whose unknown size may keep a round from its coverage, with their snapshots."""
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
-        return {table.keys[i]: (table.snapshots[table.get_age(i)], table.get_split(i)) for i in indices}
+        splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
+        return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
 
     def set_split_sizes(self, sizes: dict[int, SplitSize], now: float) -> None:
         for key, size in sizes.items():
-            if (index := self.table.indices_by_key.get(key)) is not None:
+            for index in self.table.find_indices([key]):
                 self._measurement_times[index] = now
                 if self.table.records[index].summary is None:
                     self.table.set_size(index, size)

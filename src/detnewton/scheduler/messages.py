@@ -1,6 +1,7 @@
 """Messages between the scheduler and a worker. Each states its sender's whole state, so a newer one replaces it."""
 
 import enum
+from typing import Annotated
 
 import msgspec
 import xxhash
@@ -29,7 +30,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     worker: str
     holdings: list[Holding | str]
     """By age. Text is the digest of a holding in the worker's previous inventory."""
-    cached_keys: list[int] = []
+    cached_keys: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     """Of the splits that it has in memory, or is loading."""
     feature_names: list[str] | None = None
     """Of its files of the newest snapshot, if the assignment asks for them."""
@@ -40,6 +41,30 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     error: str = ""
     """Why it could not list its files, or read any schema."""
     is_input_error: bool = False
+
+
+class ShardFingerprints(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    files: dict[str, str]
+    """By path. Empty for a file that cannot be read."""
+    fingerprint: str = ""
+    file_count: int = 0
+    """`fingerprint` is that of `file_count` files together, for a manifest that has none for each file."""
+
+
+class SnapshotFingerprints(msgspec.Struct, frozen=True, array_like=True):
+    holding_digest: str
+    """Empty if the files are in the leader's storage."""
+    digest: str
+    shards: dict[str, ShardFingerprints] | None
+    """None if the worker has already sent those of `digest`."""
+
+
+class FingerprintReport(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """It follows each inventory, and is sent again whenever it changes."""
+
+    retrain_id: str
+    worker: str
+    snapshots: dict[str, SnapshotFingerprints]
 
 
 class Role(enum.IntEnum):

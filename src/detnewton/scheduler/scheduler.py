@@ -24,6 +24,9 @@ PREFETCH_BYTES = 256 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _INITIAL_SHARE = 0.5
 
+_Candidates = dict[object, list[tuple[tuple[bool, int], Worker]]]
+"""For one step, by a split's volumes: the readers that ranked best for a backup, least loaded last."""
+
 
 class Scheduler:
     """For one split table. `workers` is shared with the caller, who adds to it."""
@@ -46,6 +49,8 @@ class Scheduler:
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
         self._queue = WorkQueue(self.readers)
+        self._deal_limit: float = PREFETCH_BYTES
+        """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
         self._primaries: dict[int, Worker] = {}
         self._backups: dict[int, dict[Worker, float]] = {}
@@ -91,7 +96,7 @@ class Scheduler:
             if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
                 self._queue.remove_split(index)
                 self._remove_primary(index)
-                self._add_primary(successor, index, now)
+                self._add_primaries(successor, [index], now)
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
         orphans += self._list_overflow()
         for index in orphans:
@@ -103,8 +108,9 @@ class Scheduler:
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
-            limit = _INITIAL_SHARE * byte_count / sum(w.thread_count for w in self.workers.values() if w.is_connected)
-            self._deal_splits(dict.fromkeys(workers, 0.0), max(limit, PREFETCH_BYTES), now)
+            thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
+            self._deal_limit = max(_INITIAL_SHARE * byte_count / thread_count, PREFETCH_BYTES)
+            self._deal_splits(dict.fromkeys(workers, 0.0), PREFETCH_BYTES, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
@@ -155,20 +161,22 @@ class Scheduler:
         self._queue.release_retries(now)
         if self._queue.queued_splits:
             outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
-            short = {w: count for w, count in outstanding.items() if count < PREFETCH_BYTES * w.thread_count}
-            self._deal_splits(short, PREFETCH_BYTES, now)
+            short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
+            self._deal_splits(short, self._deal_limit, now)
+        self._deal_limit = PREFETCH_BYTES
         idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
         slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
-        for worker in workers if slots and allows_backups else ():
-            if worker.has_open_primaries and (cause := _find_cause(worker)):
-                self._back_up_worker(worker, cause, slots, now)
+        candidates: _Candidates = {}
+        for worker in workers if allows_backups else ():
+            if slots and worker.has_open_primaries and (cause := _find_cause(worker)):
+                self._back_up_worker(worker, cause, slots, candidates, now)
 
     def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
         """Return the next allocation of each worker whose tasks have changed."""
         workers, self._changed_workers, allocations = self._changed_workers, {}, []
         for worker in workers:
             worker.allocation_number += 1
-            tasks = [self._build_task(worker, *item) for item in (worker.primaries | worker.backups).items()]
+            tasks = self._build_tasks(worker)
             allocations.append(
                 Allocation(
                     worker=worker.name,
@@ -183,13 +191,21 @@ class Scheduler:
     def repeat_allocation(self, worker: Worker) -> None:
         self._changed_workers[worker] = None
 
-    def _build_task(self, worker: Worker, index: int, attempt: int) -> Task:
-        table, role = self.table, Role.BACKUP if index in worker.backups else Role.PRIMARY
-        if index not in self.uncovered_splits:
-            role = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
-        key, record = table.keys[index], table.records[index]
-        is_known = attempt <= worker.received_number or (key in worker.cached_keys and record.summary is not None)
-        return Task(index, attempt, role, table.get_age(index), key, None if is_known else record.split)
+    def _build_tasks(self, worker: Worker) -> list[Task]:
+        table, attempts = self.table, worker.primaries | worker.backups
+        roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
+        for index in set(attempts) - self.uncovered_splits:
+            roles[index] = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
+        # Arrays are read instead of records, each of which would be a cache miss.
+        indices = np.fromiter(attempts, np.intp)
+        keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
+        received_number, cached_keys = worker.received_number, worker.cached_keys
+        splits = [
+            table.records[index].split if attempt > received_number and (is_new or key not in cached_keys) else None
+            for (index, attempt), key, is_new in zip(attempts.items(), keys, lacks_summary, strict=True)
+        ]
+        ages = table.split_ages[indices].tolist()
+        return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits))
 
     def _list_overflow(self) -> list[int]:
         """Return splits that their primaries would read again in every round, although other readers have room."""
@@ -206,29 +222,36 @@ class Scheduler:
 
     def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
         """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
-        holders, find_index = defaultdict(list), self.table.indices_by_key.get
-        for worker in (worker for worker in workers if worker.is_usable):
-            for index in splits.intersection(map(find_index, worker.cached_keys)):
+        cached = {
+            worker: splits.intersection(self.table.find_indices(worker.cached_keys))
+            for worker in workers
+            if worker.cached_keys and worker.is_usable
+        }
+        restored, duplicates, holders = set[int](), set[int](), defaultdict(list)
+        for indices in cached.values():
+            duplicates |= restored & indices
+            restored |= indices
+        for worker, indices in cached.items():
+            self._add_primaries(worker, sorted(indices - duplicates), now)
+            for index in indices & duplicates:
                 holders[index].append(worker)
-        for index in sorted(sorted(holders), key=lambda index: len(holders[index])):
-            worker, *others = holders[index]
-            if others:
-                worker = min(holders[index], key=lambda worker: worker.load / worker.thread_count)
-            self._add_primary(worker, index, now)
-        return set(holders)
+        for index in sorted(holders, key=lambda index: (len(holders[index]), index)):
+            self._add_primaries(min(holders[index], key=lambda w: w.load / w.thread_count), [index], now)
+        return restored
 
     def _deal_splits(self, outstanding: dict[Worker, float], limit: float, now: float) -> None:
         for index, worker in self._queue.deal_splits(outstanding, limit).items():
             if index in worker.backups:
                 self._end_backup(worker, index)
-            self._add_primary(worker, index, now)
+            self._add_primaries(worker, [index], now)
 
-    def _add_primary(self, worker: Worker, index: int, now: float) -> None:
-        if not worker.has_open_primaries:
+    def _add_primaries(self, worker: Worker, indices: list[int], now: float) -> None:
+        if indices and not worker.has_open_primaries:
             worker.start_work(now)
             worker.has_open_primaries, worker.completed_byte_count = True, worker.load
-        worker.primaries[index], self._primaries[index] = worker.allocation_number + 1, worker
-        worker.load += self._queue.byte_counts[index]
+        worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
+        self._primaries |= dict.fromkeys(indices, worker)
+        worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:
@@ -237,7 +260,9 @@ class Scheduler:
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
 
-    def _back_up_worker(self, primary: Worker, cause: MoveCause, slots: Counter[Worker], now: float) -> None:
+    def _back_up_worker(
+        self, primary: Worker, cause: MoveCause, slots: Counter[Worker], candidates: _Candidates, now: float
+    ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
         A primary that is only a little late, for example by streaming, gets backups of its unfinished splits, and only
@@ -256,7 +281,7 @@ class Scheduler:
             share = self._queue.byte_counts[index] / primary.load
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
-            worker = self._choose_backup_worker(index, {primary, *attempts}, slots)
+            worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
             if worker and (is_urgent or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
@@ -267,17 +292,32 @@ class Scheduler:
                 if not slots[worker]:
                     del slots[worker]
 
-    def _choose_backup_worker(self, index: int, busy: set[Worker], slots: Counter[Worker]) -> Worker | None:
+    def _choose_backup_worker(
+        self, index: int, busy: set[Worker], slots: Counter[Worker], candidates: _Candidates
+    ) -> Worker | None:
         """A reader that has failed the split or is late is chosen only if no better one exists, idle or not."""
-        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
-        ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
-        best_rank = min(ranks.values(), default=None)
 
         def rank_load(worker: Worker) -> tuple[bool, int, float]:
             load = self._estimate_load(worker, index)
             return load > worker.capacity, len(worker.backups), load / worker.thread_count
 
-        return min((w for w, rank in ranks.items() if rank == best_rank and w in slots), key=rank_load, default=None)
+        key = index if index in self.readers.failures else self.readers.get_volumes(index)
+        if key in candidates and not candidates[key]:
+            return None
+        while ranked := candidates.get(key):
+            rank, worker = ranked[-1]
+            if worker in slots and worker not in busy and rank_load(worker)[:2] == rank:
+                return worker
+            ranked.pop()
+        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
+        ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
+        best_rank = min(ranks.values(), default=None)
+        loads = {worker: rank_load(worker) for worker, item in ranks.items() if item == best_rank and worker in slots}
+        order = sorted(loads, key=loads.__getitem__)
+        candidates[key] = [(loads[w][:2], w) for w in reversed(order) if loads[w][:2] == loads[order[0]][:2]]
+        if len(busy) > 1 and not order:
+            del candidates[key]  # A worker that already has this split may take another.
+        return order[0] if order else None
 
     def _estimate_load(self, worker: Worker, index: int) -> float:
         return worker.load + sum(self._queue.byte_counts[other] for other in {index, *worker.attempted_backups})

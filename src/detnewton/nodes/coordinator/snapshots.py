@@ -16,17 +16,15 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import (
     DataLocation,
     compute_site_digests,
-    encode_array,
-    encode_array_header,
     has_marker,
     list_snapshot_files,
 )
-from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, read_manifest_file
+from detnewton.data.manifest import MANIFEST_FILE_NAME, ManifestFile, StoredManifestEntry, read_manifest_file
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.snapshots import get_snapshot_uri, list_snapshots
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.codec import encode_value
+from detnewton.formats.codec import encode_array, encode_array_header, encode_value
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
@@ -279,6 +277,12 @@ class SnapshotInspector:
         except DetnewtonError:
             return FileListing()
 
+    def _get_file_fingerprints(self, entry: ManifestEntry) -> dict[str, str] | None:
+        if not (isinstance(entry, StoredManifestEntry) and entry.files):
+            return None
+        prefix = f"{self.location.find_site(entry.shard)}/" if self.location.site_roots else ""
+        return {prefix + path: fingerprint for path, fingerprint in entry.files.items()}
+
     def _build_expectations(
         self, files: Sequence[FileEntry], manifest: Sequence[ManifestEntry], adds_configured: bool = False
     ) -> list[ShardExpectation]:
@@ -295,6 +299,7 @@ class SnapshotInspector:
                 size=SplitSize(entry.row_count, entry.weight_sum),
                 is_upper_bound=entry.is_upper_bound,
                 fingerprint=entry.fingerprint,
+                file_fingerprints=self._get_file_fingerprints(entry),
             )
             for entry in manifest
         }
