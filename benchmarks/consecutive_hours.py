@@ -70,7 +70,7 @@ def run_hours(directory, arguments):
                 (action, role), index = next(faults), generator.integers(len(workers))
                 group = cluster.server_group if role == "leader" else cluster.worker_group
                 name = client.get_status().leader if role == "leader" else workers[index].worker_name
-                delay_seconds = generator.uniform(0, 0.8) * statistics.median(seconds[1:])
+                delay_seconds = generator.uniform(0, 0.8) * min(seconds)
                 fault = inject_fault(group.get_pid(name), action, delay_seconds)
                 title = f", {action} {name} after {delay_seconds:.1f} s"
             with fault:

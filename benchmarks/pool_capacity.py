@@ -1,6 +1,7 @@
 """A pool that shrinks and grows, Zipf-sized files, and data beyond the memory limit. Each worker has one core.
 
 Run from the repository root, on 7 cores or more: python -m benchmarks.pool_capacity
+The case `stream` runs one worker for each core, up to 4.
 """
 
 import argparse
@@ -25,7 +26,7 @@ from detnewton.concurrency.resources import count_cores
 from tests.support.waiting import wait_until
 
 FEATURE_COUNT = 100
-ROW_COUNT = 3_000_000
+ROW_COUNT = 2_000_000
 ZIPF_LAYOUTS = {
     "large files, one row group": (ROW_COUNT, 20, None),
     "large files, many row groups": (ROW_COUNT, 20, 20_000),
@@ -73,18 +74,28 @@ def measure_resizing(directory, repeat_count):
             print(f"window {window}, seconds: {'; '.join([*results, run_hours(8)])}", flush=True)
 
 
+def follow_allocations(client):
+    """Return each worker's bytes in the last progress report of the next retrain."""
+    [status] = wait_until(client.list_retrains)
+    reports = [item.progress for item in client.follow_retrain(status.id, interval_seconds=0.05) if item.progress]
+    return np.array([worker.byte_count for worker in reports[-1].workers])
+
+
 def measure_reads(title, directory, files, repeat_count):
     for index in range(repeat_count):
         snapshot = link_snapshot(directory / str(index) / "data" / "hour", files)
         with run_pool(build_topology(6), directory / str(index)) as (cluster, client):
             workers = list_workers(cluster)
             initial_counts = np.array([worker.io_counters().read_chars for worker in workers])
-            retrain = run_retrain(client, snapshot, files)
+            with ThreadPoolExecutor() as executor:
+                allocations = executor.submit(follow_allocations, client)
+                retrain, loads = run_retrain(client, snapshot, files), allocations.result()
             counts = [worker.io_counters().read_chars for worker in workers] - initial_counts
         print(
             f"{title}: read {counts.sum() / count_bytes(files):.2f}x the files, "
             f"reported {count_reported_bytes(retrain).total() / count_bytes(files):.2f}x; "
-            f"the busiest worker read {counts.max() / counts.mean():.2f}x the mean; {retrain.describe()}",
+            f"the busiest worker holds {loads.max() / loads.mean():.2f}x the mean, "
+            f"and read {counts.max() / counts.mean():.2f}x; {retrain.describe()}",
             flush=True,
         )
 
@@ -144,8 +155,8 @@ def read_peak_bytes(process):
 
 def measure_streaming(directory, repeat_count):
     files = write_files(directory / "files", [50_000] * 100, FEATURE_COUNT)
-    trials = itertools.product(range(repeat_count), (True, False), {1, min(count_cores(), 4)})
-    for index, (_, is_cached, worker_count) in enumerate(trials):
+    worker_count = min(count_cores(), 4)
+    for index, is_cached in enumerate([True, False] * repeat_count):
         snapshot = link_snapshot(directory / str(index) / "data" / "hour", files)
         limit = count_bytes(files) // 5 // worker_count
         time_reading(read_bytes, files * is_cached, worker_count)

@@ -2,6 +2,7 @@
 
 import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -85,8 +86,8 @@ def run_retrain(client, snapshot, files, **settings):
     status = client.wait_for_retrain(retrain_id, timeout_seconds=RETRAIN_TIMEOUT_SECONDS)
     assert status.state is RetrainState.PUBLISHED, status.reason
     model = client.get_model(status.version)
-    with threadpool_limits(1):
-        gap = estimate_model_gap(model, files)
+    with threadpool_limits(1), ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        gap = estimate_model_gap(model, files, executor.map)
     assert gap <= MAX_GAP and model.coverage == 1 and model.row_count == sum(len(file.labels) for file in files)
     rounds = [client.get_round(item.version) for item in status.rounds]
     return Retrain(status.finished_at - start_time, model, rounds, gap)

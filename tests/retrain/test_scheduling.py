@@ -11,7 +11,7 @@ from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.retrain.instructions import Broadcast
 from detnewton.retrain.records import Checkpoint, RoundRecord
 from detnewton.scheduler.division import Division
-from detnewton.scheduler.messages import SplitFailure, WorkerProgress
+from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.suspicion import RequestClock
 from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
@@ -69,14 +69,6 @@ def test_five_nearly_equal_row_groups_are_read_once_by_six_workers():
     files = [FileEntry(0, "shard", f"{index}.parquet", 160_000_000 + 1000 * index, True) for index in range(5)]
     division = Division(sum(file.byte_count for file in files) / 6, files[-1].byte_count)
     assert len(list(division.build_splits(files))) == 5
-
-
-def test_first_progress_report_is_not_extrapolated():
-    worker = Worker("w", "site", None, load=1000.0, has_open_primaries=True)
-    for byte_count, seconds, expected in (10, 2.0, None), (505, 2.25, pytest.approx(0.25)):
-        fields = {"completed_byte_count": byte_count, "elapsed_seconds": seconds}
-        worker.record_progress(WorkerProgress(retrain_id="", worker="w", request_digest="", **fields), seconds)
-        assert worker.estimate_remaining_seconds() == expected
 
 
 @pytest.mark.parametrize(("suspicion_factor", "is_late"), [(1, True), (5, False)])

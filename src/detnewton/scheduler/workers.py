@@ -115,8 +115,7 @@ class Worker:
         """Return whether the report, which is for the open request, shows progress."""
         byte_count = report.completed_byte_count - self.completed_byte_count
         if byte_count > 0:
-            if self.elapsed_seconds:  # The time to the first progress includes fixed costs, so it gives no rate.
-                self._seconds_per_byte = (report.elapsed_seconds - self.elapsed_seconds) / byte_count
+            self._seconds_per_byte = (report.elapsed_seconds - self.elapsed_seconds) / byte_count
             self.elapsed_seconds = report.elapsed_seconds
         has_advanced = byte_count > 0 or report.backup_byte_count > self._backup_byte_count
         self.completed_byte_count, self._backup_byte_count = report.completed_byte_count, report.backup_byte_count
