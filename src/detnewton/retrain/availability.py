@@ -56,7 +56,7 @@ def classify_splits(scheduler: Scheduler, is_open: np.ndarray, remaining_seconds
 def _classify_worker(worker: Worker, remaining_seconds: float) -> SplitStatus:
     if worker.is_silent:
         return SplitStatus.SILENT
-    if not (worker.is_late or worker.is_stalled):
+    if not (worker.is_slow or worker.is_stalled):
         return SplitStatus.EXPECTED
     has_evidence = worker.elapsed_seconds >= _MIN_EVIDENCE_SECONDS and worker.completed_byte_count > 0
     seconds = (

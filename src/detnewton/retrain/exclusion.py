@@ -41,8 +41,8 @@ class ExclusionPolicy:
         """Splits that are invalid whoever reads them."""
         self.invalid_splits: dict[int, str] = {}
         self.lost_splits: set[int] = set()
-        self.has_shortage = False
-        """The splits that have a usable worker cannot reach the minimum coverage."""
+        self.shortage_time = math.inf
+        """Since then, the splits that have a usable worker cannot reach the minimum coverage."""
         self._scheduler = scheduler
         self._readers = scheduler.readers
         self._table = scheduler.table
@@ -79,9 +79,10 @@ class ExclusionPolicy:
 
     def exclude_unavailable(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
         is_unavailable = statuses == SplitStatus.UNAVAILABLE
-        is_lost, had_shortage = is_unavailable | ~self.find_included(), self.has_shortage
-        self.has_shortage = bool(is_lost.any()) and not self._is_dispensable(is_lost, coverage)
-        if had_shortage and not self.has_shortage:
+        is_lost, had_shortage = is_unavailable | ~self.find_included(), self.shortage_time < math.inf
+        has_shortage = is_lost.any() and not self._is_dispensable(is_lost, coverage)
+        self.shortage_time = min(self.shortage_time, now) if has_shortage else math.inf
+        if had_shortage and not has_shortage:
             self._unavailable_since[:] = math.inf  # Workers often return together, so the others get a new grace.
         self._unavailable_since = np.where(is_unavailable, np.minimum(self._unavailable_since, now), math.inf)
         evidence_times = np.full(len(statuses), now)
@@ -89,7 +90,7 @@ class ExclusionPolicy:
             if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.
                 evidence_times[index] = failures.last_time
         is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
-        if not self.has_shortage:
+        if not has_shortage:
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
         self.lost_splits = set()
@@ -100,7 +101,8 @@ class ExclusionPolicy:
             raise InvalidDataError(f"snapshot {names[0]!r}: {cause}", {}, dict.fromkeys(names, cause))
 
     def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
-        since = np.minimum(self._silent_since, now - self._scheduler.clock.timeout)
+        clock = self._scheduler.clock
+        since = np.minimum(self._silent_since, max(now - clock.timeout, clock.start_time))
         self._silent_since = np.where(is_silent := statuses == SplitStatus.SILENT, since, math.inf)
         is_due = now >= self._silent_since + self._timing.straggler_timeout_seconds
         if (is_minor_due := now >= self._silent_since + self._timing.minor_timeout_seconds).any():
@@ -119,7 +121,7 @@ class ExclusionPolicy:
             index
             for index in candidates - self._table.find_shard_errors().keys()
             if (is_needed or not self._readers.is_unreadable(index))
-            and any(w.is_responsive and (is_needed or not w.is_late) for w in self._readers.list_readers(index))
+            and any(w.is_responsive and (is_needed or not w.is_slow) for w in self._readers.list_readers(index))
         }
         self.lost_splits -= returned
         self._readmitted_splits |= returned

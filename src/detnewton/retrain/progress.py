@@ -72,9 +72,9 @@ class ProgressReporter:
             collector.request.tag.round_number if collector else 0,
             not (collector and collector.is_closed),
         )
-        has_shortage = supervisor is not None and supervisor.exclusion.has_shortage
-        timeout = self._timing.straggler_grace_seconds if has_shortage else _STALL_SECONDS
-        is_delayed = is_waiting and now - self.advance_time >= timeout
+        shortage_time = supervisor.exclusion.shortage_time if supervisor else math.inf
+        delay_time = min(self.advance_time + _STALL_SECONDS, shortage_time + self._timing.straggler_grace_seconds)
+        is_delayed = is_waiting and now >= delay_time
         reasons = ["waiting for the workers' inventories" if is_waiting else "committing"]
         awaited_shards, errors, worker_errors = list[str](), dict[str, str](), dict[Worker, str]()
         if supervisor and assessment and is_waiting:

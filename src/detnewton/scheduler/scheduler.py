@@ -57,7 +57,7 @@ class Scheduler:
         return self._primaries.get(index)
 
     def has_punctual_work(self) -> bool:
-        return any(w.has_work and w.is_responsive and not w.is_late for w in self.workers.values())
+        return any(w.has_work and w.is_responsive and not w.is_slow for w in self.workers.values())
 
     def list_doubtful_splits(self) -> set[int]:
         """Return the uncovered splits that have no primary, or a suspected one."""

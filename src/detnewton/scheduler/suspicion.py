@@ -34,6 +34,7 @@ class RequestClock:
             self._resume_time = now  # The leader itself was paused or busy, and has messages to read.
         self._check_time = now
         median_times = self._find_median_times(workers)
+        median_load = median_low([worker.load for worker in workers if worker.primaries] or [1.0])
         for worker in workers:
             if not (worker.is_connected and (worker.has_work or worker.inventory is None)):
                 worker.is_stalled = False
@@ -49,7 +50,8 @@ class RequestClock:
             if worker.has_open_primaries:
                 # A site of one worker, or of slow ones, is compared with the others.
                 fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
-                self._judge_lateness(worker, min(median_times.get(worker.site, math.inf), fallback_time), now)
+                median_time = min(median_times.get(worker.site, math.inf), fallback_time)
+                self._judge_lateness(worker, median_time, worker.load / median_load, now)
 
     def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
         times = defaultdict(list)
@@ -59,7 +61,7 @@ class RequestClock:
         self.median_time = median_low([time for items in times.values() for time in items] or [math.inf])
         return {site: median_low(items) for site, items in times.items()}
 
-    def _judge_lateness(self, worker: Worker, median_time: float, now: float) -> None:
+    def _judge_lateness(self, worker: Worker, median_time: float, relative_load: float, now: float) -> None:
         duration, remaining_seconds = median_time - self.start_time, worker.estimate_remaining_seconds()
         delay = BACKUP_DELAY_SECONDS + _BACKUP_DELAY_SHARE * duration
         progress_time = max(worker.progress_time, self._resume_time)
@@ -70,3 +72,5 @@ class RequestClock:
         elif now > progress_time + max(self.timeout, delay):
             remaining_seconds = math.inf
         worker.is_late, worker.is_far_behind = remaining_seconds > delay, remaining_seconds > _FAR_BEHIND_FACTOR * delay
+        total_seconds = now + remaining_seconds - self.start_time
+        worker.is_slow = worker.is_late and total_seconds > relative_load * (duration + delay)

@@ -46,6 +46,8 @@ class Worker:
     is_stalled: bool = False
     """It reports, but without progress."""
     is_late: bool = False
+    is_slow: bool = False
+    """It is late even for the size of its load."""
     is_far_behind: bool = False
     """Repeating even its finished splits is faster than waiting for it."""
 
