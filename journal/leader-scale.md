@@ -54,3 +54,9 @@ The whole retrain did not finish in 170 s, with the 4,000 workers and 4 relays o
 late, and the leader read the footers of all doubtful splits in 8 threads, which stalled its loop for 0.2 to 0.6 s at a time.
 At most 256 measurements are now outstanding, so splits that are covered meanwhile are never measured. Collections of the
 middle generation took up to 0.16 s, and full ones 1.0 and 2.4 s as overloaded runs were being stopped. That is unsolved.
+
+## Open
+
+When other programs saturated the same cores, a loading round of 4 s lasted 25 s, with 8,566 repeated parts from 800 workers.
+A part is acknowledged only after the state machine has checked it, and is repeated at least every 2 s until then, so a leader
+that falls behind receives more work. No run on free cores has been made since the last changes.
