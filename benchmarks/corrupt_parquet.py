@@ -4,6 +4,7 @@ Run from the repository root: python -m benchmarks.corrupt_parquet
 """
 
 import argparse
+import faulthandler
 import itertools
 import os
 import signal
@@ -85,6 +86,7 @@ def corrupt_footers(path, table, generator, trial_count):
         content.tofile(path)
         if (pid := os.fork()) == 0:
             try:
+                faulthandler.register(signal.SIGALRM, chain=True)
                 signal.alarm(10)
                 os._exit(OUTCOMES.index(run_trial()))
             finally:

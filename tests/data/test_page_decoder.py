@@ -115,6 +115,15 @@ def test_corrupt_type_in_the_schema_is_refused(tmp_path):
         load_shard(tmp_path)
 
 
+def test_corrupt_row_group_count_drops_no_rows(tmp_path):
+    path = tmp_path / "shard.parquet"
+    pq.write_table(pa.table({"x": np.ones(9), "label": np.ones(9)}), path, store_schema=False)
+    path.write_bytes(b"\x16\x10".join(path.read_bytes().rsplit(b"\x16\x12", 1)))
+    assert pq.read_metadata(path).row_group(0).num_rows == 8
+    with pytest.raises(InputError, match="8 rows where the footer states 9"):
+        load_shard(tmp_path)
+
+
 def test_wrong_count_in_a_skipped_page_does_not_shift_the_rows(tmp_path):
     path, options = tmp_path / "shard.parquet", LAYOUTS[0] | {"use_dictionary": False}
     pq.write_table(pa.table({"x": np.arange(150.0)}), path, write_batch_size=50, data_page_size=1, **options)

@@ -152,6 +152,10 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     footer, tail = _read_footer(file)
     metadata, schema = footer.metadata, footer.schema_arrow
     count_bytes(metadata.serialized_size)
+    # Arrow silently drops the rows beyond a row group's count.
+    group_row_count = sum(metadata.row_group(index).num_rows for index in range(metadata.num_row_groups))
+    if group_row_count < metadata.num_rows:
+        raise ValueError(f"its row groups have {group_row_count} rows where the footer states {metadata.num_rows}")
     read_cell_count = _READ_CELL_COUNT if file.has_read_ahead else _DIRECT_READ_CELL_COUNT
     leaf_indexes: dict[str, list[int]] = {}
     for index, column_path in enumerate(footer.column_paths):
