@@ -48,7 +48,7 @@ about 4.5 ms of CPU, probably in contention for the GIL. Half of the 2.0 ms is A
 - **Prefetching in the CRC loop** was aimed at one instruction with 8% of the samples. It showed no gain within the noise.
 - **Decoding and storing are not fused.** That would save part of the remaining second of interpreter time.
 - **A first load still pays for new pages:** 3 to 13 s of system time, depending on the host.
-- **Vector columns stay with Arrow.** No file written by Spark itself was tested.
+- **Vector columns stay with Arrow.**
 
 ## Corrupt files
 
@@ -57,3 +57,17 @@ kernel refused 59,427, returned the original values for 597, and for 16,703 retu
 70 were accepted although Arrow refused them, mostly for a header field that the kernel does not use, presumably with the
 second change in the values. This found two missing checks, now added: the length prefix of boolean runs, and the range of
 narrow integers, where a corrupt int8 became -11,010,090.
+
+### A second pass, with row ranges and footers
+
+`benchmarks/corrupt_parquet.py` changes one byte, so that the cause is known, and also decodes only some rows, as a split does.
+20 of 7,680 chunks loaded wrong values where Arrow refused them or read others.
+
+- No checksum covers a page header, so a wrong count in a skipped page shifted a split's rows. The kernel now walks every
+  header and checks the total, and each decoded page must hold exactly its count. After that: 0 of 76,800.
+- A corrupt type in the schema reinterpreted a column (2 of 1,920 footers). It must now equal the chunk's type: 0 of 6,400.
+- A smaller row count in a row group silently dropped rows, in Arrow too. The counts must now reach the file's.
+- No footer aborted the process, in `_list_chunk_ranges` or in a load. Seven of the 6,400 trials reached their timeout of 10 s.
+
+Spark 4.3's files (`benchmarks/spark_output.py`: 6 codecs, both writer versions, every numeric type, nulls, vectors) equal pyarrow's
+reading, and the stricter kernel takes as many of their chunks as before.

@@ -1,0 +1,57 @@
+# A pool of 1,000 workers on one machine
+
+`benchmarks/consecutive_hours.py`: 1,000 workers on 8 cores, 4 sites with a relay each, 3 replicas, and 2,000 log-normal
+files of 100 features in each hour. Other jobs loaded the machine's other 24 cores unevenly, and the same code took 8 to 32 s
+for an undisturbed hour. Counts are therefore better evidence than times. Every model had a gap under 1e-8 and coverage 1.
+
+## Suspicion assumed that a healthy process runs within a second
+
+| Version | Undisturbed warm hours, s | For a retrain: changes of path | Repeated parts | Backups |
+|---|---|---|---|---|
+| bd2dd1e | 21, 22 | | | about 100 moves |
+| The new scheduler, untouched | 20 to 22 | 8,000 | 8,000 | 6 to 71 |
+| Workers at a lower priority | 14 to 22 | 2,200 | 3,000 | 400 to 1,500 |
+| And `suspicion_factor` 6.25, on a quiet machine | 7.9, 8.3 | 0 | 0 | 240 to 540 |
+| The same with all 32 cores busy | 14 to 32 | 55 | 85 | 370 to 970 |
+
+At first each relay and replica had 1/125 of a core, so the relays really did stall, and workers closed 3,265 connections.
+Now the workers' niceness gives them together the weight of one process for each core. That made the hubs punctual, and they
+then suspected the starved workers instead. Each suspicion costs messages, which starve the workers further.
+
+A local cluster knows its workers for each core, so it scales the report interval and every suspicion by one factor. Scaling
+by the report interval alone would also have slowed detection on 4,000 real machines. Measuring the workers' delays
+would also serve an overloaded deployment, and was not built.
+
+**Backups remain too many in round 1:** 10 to 40% of the splits. The guess was that a first progress report, which includes
+fixed costs, extrapolates too far. Ignoring it gave 160 to 970 backups, so that was reverted. The last row of the table has it.
+
+## A slow leader kept its lease
+
+A leader that ran for 10 ms in every 200 renewed on time, and its hour took 56 s instead of 14.
+
+The first remedy resigned from the event loop when timers were late 75% of the time, after asking a peer for its workers. It
+failed both ways. The slow leader never resigned (36 s), presumably because the request timed out. And on the busy machine it deposed
+a healthy leader in three of four consecutive hours.
+
+Now the lease's own thread skips renewals while the process gets under a tenth of a core. A busy process is not starved, because
+its CPU time counts. After each term that ends so, the replica's next term is exempt for twice as long.
+
+## Capacity and balance
+
+`benchmarks/pool_capacity.py`, six workers of one thread, three runs each.
+
+| Files | Bytes read | Reported | The busiest worker holds |
+|---|---|---|---|
+| Five equal ones, one row group each | 1.00 (1.40 before) | 1.00 | |
+| The same with ten row groups | 1.02 to 1.09 | 1.01 to 1.08 | |
+| Zipf, large, one row group | 1.33 to 1.67 | 1.33 to 1.66 | 1.10 to 1.13 |
+| Zipf, large, many | 1.07 to 1.11 | 1.06 to 1.10 | 1.05 to 1.14 |
+| Zipf, small, one row group | 1.16 | 1.00 | 1.03 |
+| Zipf, small, many | 1.27 to 1.45 | 1.07 to 1.22 | 1.04, 1.17, 1.22 |
+
+Five files are exactly 1.2 shares each, the limit above which a row group is cut, and two were a few bytes larger. Each part of
+a cut row group still reads all of it. Reading only its pages would be the real remedy.
+
+With 6, then 4, then 8 workers, all 54 hours were complete, half of them with a window. The last hour of each phase took
+1.58, 1.83 and 1.49 s; 0.63, 0.78 and 0.52 s; and 0.67, 0.60 and 0.40 s. With a window: 0.98, 1.18 and 0.48 s; 0.41, 0.51 and
+0.45 s; and 0.31, 0.26 and 0.33 s. These hours are too short, against the noise, to show proportionality.
