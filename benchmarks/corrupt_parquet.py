@@ -19,7 +19,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.data.chunks import ChunkLoader
-from detnewton.data.downloads import plan_requests
+from detnewton.data.downloads import ReadAhead
 from detnewton.data.remote_parquet import _list_chunk_ranges
 from detnewton.errors import DetnewtonError
 from detnewton.numerics.parquet.fields import Job
@@ -73,7 +73,7 @@ def corrupt_footers(path, table, generator, trial_count):
         with suppress(OSError, ValueError, KeyError, pa.ArrowException, DetnewtonError):
             for span in list_spans(path, []):
                 columns = list(range(span.pages.layout.metadata.num_columns))
-                plan_requests(_list_chunk_ranges(span.pages.layout, span.pages.row_groups, columns))
+                ReadAhead(span.pages.layout.file, _list_chunk_ranges(span.pages.layout, span.pages.row_groups, columns))
         with suppress(DetnewtonError):
             return classify_values(load_features(), intact_features, read_with_arrow)
         return OUTCOMES[0]
