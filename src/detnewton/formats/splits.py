@@ -69,7 +69,6 @@ class SplitSize(msgspec.Struct, frozen=True, array_like=True):
 class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """What the leader knows of one shard of one snapshot before any worker has answered."""
 
-    age: int
     shard: str
     files: Sequence[FileEntry] | None = None
     """None if the leader cannot list them. The workers' inventories then supply them."""

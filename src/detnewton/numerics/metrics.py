@@ -64,13 +64,3 @@ def compute_auc(statistics: np.ndarray) -> float:
     """Return the area under the ROC curve; rows in one bin count as ties."""
     non_clicks, clicks = statistics[3:].reshape(2, -1)
     return float(clicks @ (np.cumsum(non_clicks) - non_clicks / 2) / (clicks.sum() * non_clicks.sum()))
-
-
-def compute_unsampled_loss(
-    statistics: np.ndarray, bins: MarginBins, bin_center: float, negative_sampling_rate: float
-) -> float:
-    """Return the mean log-loss on the rows before their non-clicks were sampled, from the margin histograms."""
-    non_clicks, clicks = statistics[3:].reshape(2, -1) / [[negative_sampling_rate], [1.0]]
-    margins = bin_center + math.log(negative_sampling_rate) + bins.compute_midpoints()
-    loss = non_clicks @ np.logaddexp(0, margins) + clicks @ np.logaddexp(0, -margins)
-    return float(loss / (non_clicks.sum() + clicks.sum()))

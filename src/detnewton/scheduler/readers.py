@@ -4,8 +4,6 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
@@ -65,11 +63,6 @@ class Readers:
             keys = (worker.site, "") if worker.holdings[age].files is None else (worker,)
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
         return found
-
-    def list_age_volumes(self, mask: np.ndarray) -> list[Volume]:
-        """Return every volume of the snapshots that have a split in `mask`."""
-        ages = np.unique(self.table.ages[self.table.find_shards(mask)]).tolist()
-        return [volume for age in ages for volume in self._get_age_volumes(age).values()]
 
     def list_readers(self, index: int) -> list[Worker]:
         """Return the usable workers with a copy of the split that has not proved invalid."""
