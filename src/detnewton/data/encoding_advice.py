@@ -59,7 +59,7 @@ def _find_needed_options(
                 else:
                     needed.append((name, "categorical"))
         names_to_read = list(numeric_names)
-        for span in read_split_spans(table, names_to_read, split) if split else table.read_spans(names_to_read):
+        for span in read_split_spans(table, names_to_read, split):
             for name, option in list(_inspect_cells(span, numeric_names, table.is_text)):
                 if option == "categorical":
                     numeric_names.remove(name)

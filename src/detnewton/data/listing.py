@@ -27,7 +27,7 @@ from detnewton.data.tables import count_rows, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
-from detnewton.formats.splits import FileEntry, Split, SplitSize
+from detnewton.formats.splits import FileEntry, Split, SplitSize, sum_sizes
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
@@ -138,23 +138,17 @@ def measure_split(file: DataFile, split: Split, settings: DataSettings) -> Split
         else:
             row_count = sum(span.row_count for span in read_split_spans(open_table(file, settings), [], split))
         weight = settings.weight
-        weight_sum = _sum_weights(file, split, settings, weight) if weight and row_count else float(row_count)
+        weight_sum = sum_weights(file, settings, weight, split) if weight and row_count else float(row_count)
     return SplitSize(row_count, weight_sum)
 
 
 def measure_catalog_split(location: DataLocation, snapshot: str, split: Split, settings: DataSettings) -> SplitSize:
     """Return the sum of the sizes of the split's files. A field is None unless every file reveals it."""
     try:
-        files = {entry: locate_file(location, snapshot, entry) for entry in split.files}
+        files = [locate_file(location, snapshot, entry) for entry in split.files]
     except DetnewtonError:
         return SplitSize()
-    sizes = [measure_split(file, Split(entry, split.part, split.part_count), settings) for entry, file in files.items()]
-    row_counts = [size.row_count for size in sizes if size.row_count is not None]
-    weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
-    return SplitSize(
-        sum(row_counts) if len(row_counts) == len(sizes) else None,
-        math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
-    )
+    return sum_sizes([measure_split(file, split, settings) for file in files])
 
 
 def measure_row_group(file: DataFile) -> int:
@@ -165,7 +159,8 @@ def measure_row_group(file: DataFile) -> int:
     return 0
 
 
-def _sum_weights(file: DataFile, split: Split, settings: DataSettings, weight: str) -> float:
+def sum_weights(file: DataFile, settings: DataSettings, weight: str, split: Split | None = None) -> float:
+    """Return the sum of the column `weight` over `split`, or over the whole file."""
     table = open_table(file, settings)
     check_columns(table, [weight])
     return math.fsum(cells.read_weights(span, weight).sum() for span in read_split_spans(table, [weight], split))

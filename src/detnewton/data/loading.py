@@ -26,7 +26,7 @@ from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split, SplitSize
+from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
@@ -186,13 +186,7 @@ class SplitReader:
         return explain_error(error, file, self._settings, self.source.split, names)
 
     def measure_size(self) -> SplitSize:
-        sizes = [measure_split(file, self.source.split, self._settings) for file in self.source.files]
-        row_counts = [size.row_count for size in sizes if size.row_count is not None]
-        weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
-        return SplitSize(
-            sum(row_counts) if len(row_counts) == len(sizes) else None,
-            math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
-        )
+        return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
 
 
 class _Schema:

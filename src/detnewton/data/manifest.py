@@ -7,13 +7,12 @@ from dataclasses import dataclass
 
 import msgspec
 
-from detnewton.data import cells
-from detnewton.data.columns import check_columns
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.fingerprint import compute_file_fingerprint, compute_fingerprint, compute_revision
+from detnewton.data.listing import sum_weights
 from detnewton.data.names import validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
-from detnewton.data.tables import count_rows, open_table
+from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
@@ -142,7 +141,7 @@ def _measure_shard(shard: str, files: list[DataFile], settings: DataSettings) ->
         with translate_read_errors(f"shard {shard!r}: file {file.path}"):
             row_count += count_rows(file, settings)
             if weight is not None:
-                weight_sums.append(_sum_weights(file, settings, weight))
+                weight_sums.append(sum_weights(file, settings, weight))
     return ManifestEntry(
         shard=shard,
         row_count=row_count,
@@ -150,9 +149,3 @@ def _measure_shard(shard: str, files: list[DataFile], settings: DataSettings) ->
         fingerprint=compute_fingerprint(files),
         revision=compute_revision(files),
     )
-
-
-def _sum_weights(file: DataFile, settings: DataSettings, weight: str) -> float:
-    table = open_table(file, settings)
-    check_columns(table, [weight])
-    return math.fsum(cells.read_weights(span, weight).sum() for span in table.read_spans([weight]))

@@ -13,9 +13,9 @@ _ALIGNMENT_TOLERANCE = 0.25
 """A bound moves by at most this share of a split's rows to coincide with the start of a row group."""
 
 
-def read_split_spans(table: TableFile, names: list[str], split: Split) -> Iterator[RowSpan]:
-    """Yield the spans of `split`, which can read the columns `names`. The parts of a file partition its rows."""
-    if split.part_count == 1:
+def read_split_spans(table: TableFile, names: list[str], split: Split | None) -> Iterator[RowSpan]:
+    """Yield the spans of `split`, or of the whole file, for the columns `names`. A file's splits partition its rows."""
+    if split is None or split.part_count == 1:
         yield from table.read_spans(names)
         return
     spans = list(table.read_spans([]))

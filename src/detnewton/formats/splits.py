@@ -1,5 +1,6 @@
 """A snapshot's files, and the splits into which the leader divides them."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -64,6 +65,16 @@ class SplitSize(msgspec.Struct, frozen=True, array_like=True):
 
     row_count: int | None = None
     weight_sum: float | None = None
+
+
+def sum_sizes(sizes: Sequence[SplitSize]) -> SplitSize:
+    """A field of the sum is None unless each of `sizes` has it."""
+    row_counts = [size.row_count for size in sizes if size.row_count is not None]
+    weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
+    return SplitSize(
+        sum(row_counts) if len(row_counts) == len(sizes) else None,
+        math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
+    )
 
 
 class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):

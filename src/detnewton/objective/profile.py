@@ -10,7 +10,7 @@ import msgspec
 from detnewton.cell_text import MISSING_CATEGORY, normalize_category
 from detnewton.errors import InputError
 from detnewton.formats.settings import MAX_FEATURE_COUNT
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import SplitSize, sum_sizes
 from detnewton.objective.encoder import find_category_value
 from detnewton.objective.encoding import Encoding, InputColumn
 
@@ -136,13 +136,9 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
     total = ProfileSum()
     for profile in profiles:
         total.add_profile(profile)
-    row_count, weight_sum = (
-        sum(p.size.row_count or 0 for p in profiles),
-        sum(p.size.weight_sum or 0.0 for p in profiles),
-    )
     counts = {name: truncate_counts(v.counts, MAX_PROFILED_CATEGORY_COUNT) for name, v in total._vocabularies.items()}
     return SplitProfile(
-        size=SplitSize(row_count, weight_sum),
+        size=sum_sizes([profile.size for profile in profiles]),
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         distinguished_spellings={

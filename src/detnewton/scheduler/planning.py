@@ -1,6 +1,5 @@
 """Builds each snapshot's table from its catalog and the workers' holdings, and keeps both for later retrains."""
 
-import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord
-from detnewton.formats.splits import FileEntry, ShardExpectation, Split, SplitSize
+from detnewton.formats.splits import FileEntry, ShardExpectation, Split, sum_sizes
 from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.division import Division
 from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
@@ -192,13 +191,7 @@ class _TableBuilder:
         size, lister = shard.size, self._listers.get(shard.shard, ("",))[0]
         packed_names = tuple(file.shard for file in packed_files if file.shard != shard.shard) if packed_files else ()
         if packed_names:
-            sizes = [size, *(self._shards[name].size for name in packed_names)]
-            row_counts = [size.row_count for size in sizes if size.row_count is not None]
-            weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
-            size = SplitSize(
-                sum(row_counts) if len(row_counts) == len(sizes) else None,
-                math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
-            )
+            size = sum_sizes([size, *(self._shards[name].size for name in packed_names)])
         return ShardRecord(
             0, shard.shard, size, shard.is_upper_bound, "", shard.files is not None, lister, packed_names
         )
