@@ -23,6 +23,11 @@ def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[list[Any], np.
     return values, np.concatenate(indices)
 
 
+def convert_to_arrow(values: np.ndarray) -> pa.Array:
+    """Wrap contiguous numeric `values` without a copy. `pa.array` is avoided because it imports pandas."""
+    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
+
+
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:
     """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
     validity, data = chunk.buffers()

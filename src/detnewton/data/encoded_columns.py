@@ -9,6 +9,7 @@ from itertools import groupby
 import numpy as np
 import pyarrow as pa
 
+from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.data import cells
 from detnewton.data.table_file import RowSpan
 from detnewton.errors import InputError
@@ -64,9 +65,7 @@ class _FeatureReader:
                     "unavailable when the retrain chose its features"
                 )
             for feature in features:
-                values = compute_feature(feature, inputs)
-                buffers = [None, pa.py_buffer(values)]
-                yield pa.chunked_array([pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), buffers)])
+                yield pa.chunked_array([convert_to_arrow(compute_feature(feature, inputs))])
 
     def _get_offsets(self, column: InputColumn) -> np.ndarray:
         with self._locks[column.name]:

@@ -8,6 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.synthetic import SyntheticRows, generate_blocks
@@ -34,13 +35,8 @@ def _build_table(spec: SyntheticSpec, rows: SyntheticRows) -> pa.Table:
         columns[WEIGHT_COLUMN] = rows.weights
     if spec.has_offsets:
         columns[OFFSET_COLUMN] = rows.offsets
-    # Wrapping the buffers avoids `pa.array`, which imports pandas.
     with _WRAPPING_LOCK:
-        arrays = [
-            pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
-            for values in columns.values()
-        ]
-        return pa.Table.from_arrays(arrays, names=list(columns))
+        return pa.Table.from_arrays(list(map(convert_to_arrow, columns.values())), names=list(columns))
 
 
 def _get_shard_path(spec: SyntheticSpec, shard_index: int, output_directory: Path) -> Path:

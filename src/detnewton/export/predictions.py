@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet as pq
 
+from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data import cells
 from detnewton.data.columns import check_columns
@@ -85,8 +86,7 @@ def compute_span_margins(model: Model, span: RowSpan, executor: Executor) -> np.
 
 
 def _score_span(model: Model, span: RowSpan, executor: Executor) -> pa.Array:
-    probabilities = compute_probabilities(compute_span_margins(model, span, executor))
-    return pa.Array.from_buffers(pa.float64(), span.row_count, [None, pa.py_buffer(probabilities)])
+    return convert_to_arrow(compute_probabilities(compute_span_margins(model, span, executor)))
 
 
 def _build_output_schema(table: TableFile, keep_columns: list[str]) -> pa.Schema:
