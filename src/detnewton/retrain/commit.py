@@ -42,14 +42,25 @@ class CommitDraft:
     """A commit whose record is not encoded yet. That has every contribution, and the next request does not need it."""
 
     record: RoundRecord
-    _commit: Commit
+    blobs: dict[str, bytes]
+    """The other new blobs, by digest."""
+    reference_digest: str | None
+    parent: Checkpoint
 
     def encode_record(self) -> Commit:
-        commit, blob = self._commit, encode_value(self.record)
-        digest = compute_digest(blob)
-        dependencies = sorted([digest, *commit.dependency_digests])
-        return replace(
-            commit, blobs={digest: blob, **commit.blobs}, record_digest=digest, dependency_digests=dependencies
+        record, blob = self.record, encode_value(self.record)
+        blobs = {(digest := compute_digest(blob)): blob, **self.blobs}
+        references = filter(None, (self.parent.optimizer.reference_digest, self.reference_digest))
+        inputs = record.spec_digest, record.parent_checkpoint_digest, *self.parent.table_digests
+        return Commit(
+            model=record.model,
+            summary=record.summary,
+            outcome=record.outcome,
+            blobs=blobs,
+            record_digest=digest,
+            checkpoint_digest=record.checkpoint_digest,
+            reference_digest=self.reference_digest,
+            dependency_digests=sorted({*blobs, *inputs, *references}),
         )
 
 
@@ -107,20 +118,7 @@ class ClosedRound:
             blobs[reference_digest] = update.reference_blob
         if parent.checkpoint.optimizer.round_count == 0:
             blobs |= {record.spec_digest: spec_blob, parent.checkpoint_digest: parent.checkpoint_blob}
-        references = filter(
-            None, (parent.checkpoint.optimizer.reference_digest, reference_digest, *parent.checkpoint.table_digests)
-        )
-        commit = Commit(
-            model=model,
-            summary=record.summary,
-            outcome=outcome,
-            blobs=blobs,
-            record_digest="",
-            checkpoint_digest=result.checkpoint_digest,
-            reference_digest=reference_digest,
-            dependency_digests=sorted({*blobs, record.spec_digest, parent.checkpoint_digest, *references}),
-        )
-        return CommitDraft(record, commit), result
+        return CommitDraft(record, blobs, reference_digest, parent.checkpoint), result
 
     def _decide_outcome(self, update: Update, checkpoint: Checkpoint) -> tuple[Checkpoint, Outcome | None]:
         assert checkpoint.review is not None

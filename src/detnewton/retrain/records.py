@@ -8,7 +8,6 @@ from functools import partial
 from typing import Self, TypeVar
 
 import msgspec
-import numpy as np
 
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
@@ -140,9 +139,3 @@ def decode_stored(blob: bytes, expected_type: type[T]) -> T:
             f"stored {expected_type.__name__} has format version {format_version}; this release reads {FORMAT_VERSION}"
         )
     return decode_value(blob, expected_type)
-
-
-def find_file_order(feature_names: list[str]) -> np.ndarray:
-    """Return the index of each of `feature_names` in the sorted order."""
-    indices = {name: index for index, name in enumerate(sorted(feature_names))}
-    return np.array([indices[name] for name in feature_names], np.intp)

@@ -21,7 +21,7 @@ from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import ContributionLayout, RoundTask
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.messages import RoundRequest
-from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored, find_file_order
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored
 from detnewton.scheduler.split_table import SplitTable
 
 
@@ -157,8 +157,7 @@ def _verify_model(record: RoundRecord, parent: Parent, state: OptimizerState, re
     model = record.model
     _require(model.feature_names == parent.checkpoint.feature_names, "P5: the model's features are not the retrain's")
     _require(model.encoding == parent.checkpoint.encoding, "P5: the model's encoding is not the retrain's")
-    coefficients = np.zeros(len(model.coefficients))
-    coefficients[find_file_order(model.feature_names)] = model.coefficients
+    coefficients = np.array([value for _, value in sorted(zip(model.feature_names, model.coefficients, strict=True))])
     verify_step(state, parent.reference, record.inputs, record.step, coefficients, model.intercept, result.reference)
     accepted = result.checkpoint.optimizer.accepted
     is_accepted = accepted is not None and np.array_equal(accepted.coefficients, [*coefficients, model.intercept])
