@@ -67,6 +67,14 @@ def decode_value(data: bytes, expected_type: type[T]) -> T:
     return decoded
 
 
+class _StoredHeader(msgspec.Struct):
+    format_version: int
+
+
+def read_format_version(blob: bytes) -> int:
+    return decode_value(blob, _StoredHeader).format_version
+
+
 def compute_digest(data: bytes) -> str:
     """Return the content address of `data`."""
     return hashlib.sha256(data).hexdigest()

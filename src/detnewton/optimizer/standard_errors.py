@@ -44,8 +44,7 @@ def compute_standard_errors(model: CurvatureModel, moments: ColumnMoments, weigh
 
 def _find_null_directions(model: CurvatureModel, indicators: np.ndarray) -> np.ndarray:
     """Return, as columns, a basis of the steps of the indicator features and the intercept that change no margin."""
-    unpenalized = sum(share * model.hessians[group] for group, share in sorted(model.frame.group_shares.items()))
-    hessian = model.restore_gradient(model.restore_gradient(np.asarray(unpenalized)).T)
+    hessian = model.restore_gradient(model.restore_gradient(model.loss_hessian).T)
     means = hessian[-1, indicators] / hessian[-1, -1]
     covariance = hessian[np.ix_(indicators, indicators)] - hessian[-1, -1] * np.outer(means, means)
     scales = np.sqrt(np.maximum(np.diag(covariance), np.finfo(float).eps * hessian[-1, -1]))

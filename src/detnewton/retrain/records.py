@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 import msgspec
 
 from detnewton.errors import DetnewtonError
-from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value
+from detnewton.formats.codec import FORMAT_VERSION, compute_digest, decode_value, encode_value, read_format_version
 from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
@@ -127,13 +127,9 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
         )
 
 
-class _Header(msgspec.Struct):
-    format_version: int
-
-
 def decode_stored(blob: bytes, expected_type: type[T]) -> T:
     """Decode a record or a checkpoint."""
-    format_version = decode_value(blob, _Header).format_version
+    format_version = read_format_version(blob)
     if format_version != FORMAT_VERSION:
         raise DetnewtonError(
             f"stored {expected_type.__name__} has format version {format_version}; this release reads {FORMAT_VERSION}"

@@ -99,8 +99,7 @@ def list_window(
     names = islice(iterate_older_snapshots(inspector.location, spec.snapshot), LOOKBACK_FACTOR * window_size)
     older: list[Snapshot] = []
     skipped: dict[str, str] = {}
-    is_remote = any("://" in root for root in (config.root or "", *config.site_roots.values()))
-    thread_count = REMOTE_THREAD_COUNT if is_remote else 1
+    thread_count = 1 if inspector.location.is_local else REMOTE_THREAD_COUNT
     while batch := list(islice(names, window_size - 1 - len(older) - len(unreplaced_names))):
         for name, cause in zip(batch, map_in_threads(inspect_older_snapshot, batch, thread_count), strict=True):
             if cause is None:

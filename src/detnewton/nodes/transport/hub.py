@@ -46,6 +46,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerIdentity,
     WorkerMessage,
+    list_senders,
     reject_contribution,
 )
 from detnewton.scheduler.messages import Allocation
@@ -461,9 +462,7 @@ class Hub:
     def _check_identities(self, connection: Connection, message: WorkerMessage) -> list[Rejection]:
         """Return the rejections of a message that names a worker for which the connection cannot speak."""
         tag = message.tag if isinstance(message, Submission) else None
-        workers = (
-            [item.worker for item in message.contributions] if isinstance(message, Submission) else [message.worker]
-        )
+        workers = list_senders(message)
         if not connection.is_relay and len(workers) != 1:
             raise FrameError(RejectionReason.MALFORMED, f"expected 1 contribution from a worker, got {len(workers)}")
         if tag is not None:

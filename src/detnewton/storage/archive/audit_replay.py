@@ -13,7 +13,7 @@ from threadpoolctl import threadpool_limits
 
 from detnewton.concurrency.resources import count_cores
 from detnewton.errors import AuditError
-from detnewton.formats.codec import decode_value
+from detnewton.formats.codec import read_format_version
 from detnewton.formats.v1 import replay as v1_replay
 from detnewton.retrain.replay import VerifiedRound, verify_record
 from detnewton.storage.archive.audit_chain import check_equal
@@ -31,10 +31,6 @@ _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] =
     1: v1_replay.verify_record,
     2: verify_record,
 }
-
-
-class _RecordHeader(msgspec.Struct):
-    format_version: int
 
 
 def replay_versions(indexes: Sequence[VersionIndex], versions: Sequence[int]) -> int:
@@ -76,7 +72,7 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
 
 def _verify_record(digest: str, get_dependency: _ReadBlob) -> _Verified:
     try:
-        format_version = decode_value(get_dependency(digest), _RecordHeader).format_version
+        format_version = read_format_version(get_dependency(digest))
     except msgspec.DecodeError as error:
         raise AuditError(f"record {digest} is malformed: {error}") from error
     if format_version not in _VERIFIERS_BY_FORMAT_VERSION:
