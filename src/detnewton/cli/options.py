@@ -33,6 +33,12 @@ def add_json_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--json", action="store_true", help="print the result as JSON")
 
 
+def add_warm_start_option(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
+    )
+
+
 def add_node_options(parser: argparse.ArgumentParser, name_help: str) -> None:
     parser.add_argument("--config", type=Path, required=True, metavar="FILE", help="the deployment's TOML file")
     parser.add_argument("--name", type=_decode_unit_instance, required=True, help=name_help)

@@ -2,13 +2,13 @@
 
 import argparse
 import math
-from pathlib import Path
 
 from detnewton.api import FINISHED_STATES, RetrainStatus
 from detnewton.cli.connection import add_connection_options, add_model_option, create_client
 from detnewton.cli.options import (
     add_json_option,
     add_training_options,
+    add_warm_start_option,
     build_settings,
     get_given_options,
     parse_seconds,
@@ -42,9 +42,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--timeout", type=parse_seconds, default=math.inf, metavar="SECONDS", help="stop waiting; the retrain continues"
     )
-    parser.add_argument(
-        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
-    )
+    add_warm_start_option(parser)
     parser.add_argument(
         "--allow-older", action="store_true", help="let this snapshot's model replace that of a newer snapshot"
     )

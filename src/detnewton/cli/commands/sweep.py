@@ -12,6 +12,7 @@ from detnewton.cli.options import (
     add_json_option,
     add_optimizer_options,
     add_pool_options,
+    add_warm_start_option,
     build_settings,
     check_output_path,
     get_given_options,
@@ -41,9 +42,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
             help=f"the values to try (default: {text})",
         )
     parser.add_argument("--output", type=Path, metavar="MODEL_JSON", help="write the best model")
-    parser.add_argument(
-        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
-    )
+    add_warm_start_option(parser)
     add_pool_options(parser)
     add_model_option(parser)
     add_optimizer_options(parser, has_penalties=False)

@@ -10,6 +10,7 @@ from detnewton.cli.options import (
     add_json_option,
     add_optimizer_options,
     add_pool_options,
+    add_warm_start_option,
     build_settings,
     check_output_path,
 )
@@ -32,9 +33,7 @@ def configure_parser(parser: argparse.ArgumentParser) -> None:
         "--output", type=Path, default=Path("model.json"), metavar="MODEL_JSON", help="default: model.json"
     )
     add_pool_options(parser)
-    parser.add_argument(
-        "--warm-start", dest="initial_model", type=Path, metavar="MODEL_JSON", help="start from this model"
-    )
+    add_warm_start_option(parser)
     parser.add_argument("--replicas", type=int, choices=REPLICA_COUNTS, default=1, help="more than 1 needs etcd")
     parser.add_argument(
         "--state-directory", type=Path, metavar="DIR", help="keep versions and records here; a later run continues"

@@ -276,7 +276,4 @@ async def _fail_retrain(term: LeaderTerm, record: RetrainRecord, error: Exceptio
     outcome = Outcome(state=RetrainState.FAILED, reason=reason, is_input_error=isinstance(error, InputError))
     if not outcome.is_input_error:
         logger.error("retrain raised an exception", extra={"retrain": record.id}, exc_info=error)
-    async with term.lock_queue() as queue:
-        if term.is_active(record):
-            queue.finish(record.id, outcome, time.time())
-            await term.save_changes()
+    await term.finish_retrain(record, outcome)

@@ -178,10 +178,7 @@ class RetrainRunner:
         if await self._confirm_files(files, []):
             if outcome.damaged_snapshots and files.listing:
                 raise build_damage_error(files.listing, outcome.damaged_snapshots)
-            async with self._term.lock_queue() as queue:
-                if self._term.is_active(self.record):
-                    queue.finish(self.record.id, outcome, time.time())
-                    await self._term.save_changes()
+            await self._term.finish_retrain(self.record, outcome)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""

@@ -102,6 +102,13 @@ class LeaderTerm:
             if await self.store.transact([self._fence], operations) is None:
                 raise TermEndedError("another replica has become the leader")
 
+    async def finish_retrain(self, record: RetrainRecord, outcome: Outcome) -> None:
+        """Save an `outcome` that has no version, unless `record` is no longer active. It takes the queue's lock."""
+        async with self.lock_queue() as queue:
+            if self.is_active(record):
+                queue.finish(record.id, outcome, time.time())
+                await self.save_changes()
+
     async def save_commit(self, commit: Commit, combine_seconds: float) -> None:
         """Save a version, its round and its retrain's outcome in one transaction."""
         started_at, now = time.monotonic(), time.time()
