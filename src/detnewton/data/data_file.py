@@ -19,7 +19,7 @@ _HEAD_BYTES = 2**21 + 2**16
 _ARROW_TAIL_BYTES = 2**20
 
 
-class Store(ABC):
+class FileStore(ABC):
     """A file system or a bucket. Any thread may call it, and a failure raises `OSError`."""
 
     is_local = False
@@ -46,7 +46,7 @@ class Store(ABC):
 
 
 class DataFile(msgspec.Struct, frozen=True, gc=False):
-    store: Store
+    store: FileStore
     path: str
     size: int
     modification_time_ns: int | None

@@ -20,7 +20,7 @@ from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summ
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import SplitReader, SplitSource, estimate_parser_bytes
-from detnewton.data.scans import AllocatedSplit, LoadFailure, Scan, ScanAbortedError, SplitState
+from detnewton.data.scans import LoadFailure, PipelineSplit, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.split_rows import SplitRows
@@ -55,14 +55,14 @@ class _Load:
     """It belongs to its cached split, so it continues if a new allocation has that under another index."""
 
     cached: CachedSplit
-    owner: AllocatedSplit | None
+    owner: PipelineSplit | None
     parser_byte_count: int
     """Reserved from its start to its end."""
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
     progress_time: float = field(default_factory=time.monotonic)
 
-    def get_owner(self) -> AllocatedSplit:
+    def get_owner(self) -> PipelineSplit:
         if self.owner is None:
             raise _LoadCancelledError
         return self.owner
@@ -84,7 +84,7 @@ class SplitPipeline:
         self._on_change = on_change
         self._cache = SplitCache(memory_limit)
         self._condition = self._cache.condition
-        self._splits: dict[int, AllocatedSplit] = {}
+        self._splits: dict[int, PipelineSplit] = {}
         self._snapshots: Collection[str] = ()
         self._loads: dict[CachedSplit, _Load] = {}
         self._scans: set[Scan] = set()
@@ -104,7 +104,7 @@ class SplitPipeline:
                     self._splits[index] = previous.pop(index)
                     self._splits[index].source = source
                 else:
-                    self._splits[index] = AllocatedSplit(index, source, self._cache.get_split(source, columns))
+                    self._splits[index] = PipelineSplit(index, source, self._cache.get_split(source, columns))
             for split in previous.values():
                 self._leave_scan(split)
             for split in self._splits.values():
@@ -117,7 +117,7 @@ class SplitPipeline:
             forgotten = self._cache.forget_files(set(paths))
             for old in [split for split in self._splits.values() if split.cached in forgotten and not split.failure]:
                 cached, scan = self._cache.get_split(old.source, old.cached.key.columns), old.scan
-                self._splits[old.index] = AllocatedSplit(old.index, old.source, cached)
+                self._splits[old.index] = PipelineSplit(old.index, old.source, cached)
                 self._leave_scan(old)
                 if scan is not None and not scan.is_aborted:
                     scan.add_split(self._splits[old.index])
@@ -229,20 +229,20 @@ class SplitPipeline:
             load.owner = owners.get(load.cached)
         self._start_loads()
 
-    def _leave_scan(self, split: AllocatedSplit) -> None:
+    def _leave_scan(self, split: PipelineSplit) -> None:
         if split.scan and split.taken_chunks:
             self.stop_scan(split.scan)
         elif split.scan:
             split.scan.remove_split(split)
 
-    def _update_finished(self, split: AllocatedSplit) -> None:
+    def _update_finished(self, split: PipelineSplit) -> None:
         self._condition.notify_all()
         is_finished = split.cached.summary and len(split.finished_chunks) == len(split.cached.chunk_summaries)
         if split.scan and is_finished and not split.is_finished:
             split.is_finished = True
             self._on_change()
 
-    def _trim_backup(self, split: AllocatedSplit) -> None:
+    def _trim_backup(self, split: PipelineSplit) -> None:
         """A backup is kept whole or not at all."""
         if split.source.is_backup and (
             not split.finished_chunks <= split.cached.chunks.keys()
@@ -366,7 +366,7 @@ class SplitPipeline:
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
                 return
 
-    def _choose_thread_count(self, split: AllocatedSplit, chunk_byte_count: int) -> int:
+    def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
         loading = [load.owner.source.split.byte_count for load in self._loads.values() if load.owner]
         byte_share = split.source.split.byte_count / (sum(loading) or 1.0)
@@ -379,11 +379,11 @@ class SplitPipeline:
     def _count_allocated_bytes(self, *, includes_backups: bool = True) -> int:
         return sum(self._count_bytes(s) for s in self._splits.values() if includes_backups or not s.source.is_backup)
 
-    def _count_bytes(self, split: AllocatedSplit) -> int:
+    def _count_bytes(self, split: PipelineSplit) -> int:
         load = self._loads.get(split.cached)
         return split.cached.byte_count + (load.reserved_byte_count if load else 0)
 
-    def _count_usable_bytes(self, split: AllocatedSplit) -> int:
+    def _count_usable_bytes(self, split: PipelineSplit) -> int:
         file_byte_count = sum(other.source.split.byte_count for other in self._splits.values())
         is_streamed_backup = split.source.is_backup and file_byte_count > self.estimate_capacity()
         return self._reserve_byte_count if is_streamed_backup else self._row_capacity
@@ -416,7 +416,7 @@ class SplitPipeline:
             _evict_chunks(backups, self._count_allocated_bytes() + row_bytes - capacity)
         return self._cache.evict_to_fit(row_bytes + buffer_bytes)
 
-    def _check_streamable(self, split: AllocatedSplit, row_bytes: int) -> None:
+    def _check_streamable(self, split: PipelineSplit, row_bytes: int) -> None:
         """Start a backup again with smaller chunks if two of them do not fit in the reserve."""
         _evict_chunks([split], math.inf)
         if min(row_bytes, split.cached.max_chunk_bytes) <= self._reserve_byte_count // 2:
@@ -431,7 +431,7 @@ class SplitPipeline:
         scan.add_split(split)
         raise _LoadCancelledError
 
-    def _has_unfinished_chunk(self, split: AllocatedSplit) -> bool:
+    def _has_unfinished_chunk(self, split: PipelineSplit) -> bool:
         is_decoding = split.cached in self._loads and self._loads[split.cached].reserved_byte_count > 0
         return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
 
@@ -453,7 +453,7 @@ class SplitPipeline:
             load.get_owner().cached.decoded_row_count += share * row_count
             load.progress_time = time.monotonic()
 
-    def _publish_chunk(self, split: AllocatedSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
+    def _publish_chunk(self, split: PipelineSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:
         cached = split.cached
         if index == len(cached.chunk_summaries) and cached.summary is None:
             cached.chunk_summaries.append(summary)
@@ -470,13 +470,13 @@ class SplitPipeline:
         return DataUnavailableError(f"file {cached.path}: its rows changed since they were first read")
 
 
-def _is_unchanged(split: AllocatedSplit, source: SplitSource, columns: ColumnKey) -> bool:
+def _is_unchanged(split: PipelineSplit, source: SplitSource, columns: ColumnKey) -> bool:
     old, key = split.source, split.cached.key
     has_same_rows = (old.split, old.files) == (source.split, source.files) or key.rows == get_row_key(source)
     return has_same_rows and (old.snapshot, old.age, key.columns) == (source.snapshot, source.age, columns)
 
 
-def _evict_chunks(splits: Iterable[AllocatedSplit], byte_count: float) -> float:
+def _evict_chunks(splits: Iterable[PipelineSplit], byte_count: float) -> float:
     """Evict chunks that no scan needs until they add up to `byte_count`. Return how many bytes are still missing."""
     for split in splits if byte_count > 0 else ():
         for index in reversed(split.list_evictable_chunks()):

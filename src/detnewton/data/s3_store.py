@@ -17,7 +17,7 @@ import obstore
 from botocore.exceptions import BotoCoreError, ClientError, NoCredentialsError
 from pyarrow import fs
 
-from detnewton.data.data_file import DataFile, Directory, Store, build_tree
+from detnewton.data.data_file import DataFile, Directory, FileStore, build_tree
 from detnewton.data.errors import FILE_CHANGED_MESSAGE
 from detnewton.data.names import get_format
 
@@ -42,7 +42,7 @@ _IGNORED_OPTIONS = {"allow_bucket_creation", "allow_bucket_deletion", "allow_del
 """The other options of a URI for `pyarrow.fs`."""
 
 
-def resolve_s3_uri(uri: str) -> tuple[Store, str]:
+def resolve_s3_uri(uri: str) -> tuple[FileStore, str]:
     """Return the process's one store for the bucket and the options, and `BUCKET/KEY`. Send no request."""
     parts = urlsplit(uri)
     with _stores_lock:
@@ -50,7 +50,7 @@ def resolve_s3_uri(uri: str) -> tuple[Store, str]:
     return store, store.bucket + unquote(parts.path).rstrip("/")
 
 
-class _S3Store(Store):
+class _S3Store(FileStore):
     def __init__(self, authority: str, query: str) -> None:
         self._user_info, _, self.bucket = authority.rpartition("@")
         self._options = dict(parse_qsl(query))

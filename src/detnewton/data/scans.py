@@ -33,7 +33,7 @@ class SplitState:
 
 
 @dataclass(eq=False)
-class AllocatedSplit:
+class PipelineSplit:
     index: int
     source: SplitSource
     cached: CachedSplit
@@ -87,19 +87,19 @@ class Scan:
     is_complete: bool = False
     indices: list[int] = field(default_factory=list)
     """Once it is complete: the splits that it covered, in ascending order."""
-    splits: set[AllocatedSplit] = field(default_factory=set)
-    ready: deque[tuple[AllocatedSplit, int]] = field(default_factory=deque)
+    splits: set[PipelineSplit] = field(default_factory=set)
+    ready: deque[tuple[PipelineSplit, int]] = field(default_factory=deque)
     """The chunks that are in memory and not yet taken."""
-    last_chunk: tuple[AllocatedSplit, int] | None = None
+    last_chunk: tuple[PipelineSplit, int] | None = None
     """The reader's loop variable refers to it until the next one arrives, so evicting it would free nothing."""
     is_evaluating: bool = False
 
-    def add_split(self, split: AllocatedSplit) -> None:
+    def add_split(self, split: PipelineSplit) -> None:
         split.scan, split.taken_chunks, split.finished_chunks, split.is_finished = self, set(), set(), False
         self.splits.add(split)
         self.ready.extend((split, index) for index in sorted(split.cached.chunks))
 
-    def remove_split(self, split: AllocatedSplit) -> None:
+    def remove_split(self, split: PipelineSplit) -> None:
         split.scan = None
         self.splits.remove(split)
         self.ready = deque(item for item in self.ready if item[0] is not split)

@@ -10,7 +10,7 @@ import msgspec
 
 from detnewton.data import table_formats
 from detnewton.data.data_file import DataFile as DataFile
-from detnewton.data.data_file import Directory, Store
+from detnewton.data.data_file import Directory, FileStore
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.names import (
     FileFormat,
@@ -112,7 +112,7 @@ def describe_file(directory_uri: str, path: str, size: int, version: str) -> Dat
     return file if path else _detect_format(file)
 
 
-def list_directory_files(store: Store, path: str) -> list[DataFile]:
+def list_directory_files(store: FileStore, path: str) -> list[DataFile]:
     """Return the data files directly in the directory `path`."""
     return list(filter(None, _list_data_entries(store.list_directory, path).values()))
 
@@ -128,7 +128,7 @@ def _translate_listing_errors(path: str) -> Iterator[None]:
         raise InputError(f"cannot list {path!r}: the name {name!r} is not UTF-8") from error
 
 
-def _list_path(store: Store, path: str) -> dict[str, Directory] | DataFile:
+def _list_path(store: FileStore, path: str) -> dict[str, Directory] | DataFile:
     """Return the result of `_list_tree` if `path` is a directory, or else the file at `path`."""
     with _translate_listing_errors(path):
         try:
@@ -146,7 +146,7 @@ def _list_path(store: Store, path: str) -> dict[str, Directory] | DataFile:
     return _list_tree(store, path, list_directory)
 
 
-def _list_tree(store: Store, path: str, list_directory: Callable[[str], Directory]) -> dict[str, Directory]:
+def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Directory]) -> dict[str, Directory]:
     """Return the data entries of `path` and of each directory below it. Threads overlap the reads of commit markers."""
     tree: dict[str, Directory] = {}
     paths = [path]

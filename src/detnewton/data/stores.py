@@ -10,7 +10,7 @@ from urllib.parse import SplitResult, urlsplit
 
 from pyarrow import fs
 
-from detnewton.data.data_file import DataFile, Directory, Store, build_tree
+from detnewton.data.data_file import DataFile, Directory, FileStore, build_tree
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import get_format, sort_names
 from detnewton.errors import InputError
@@ -19,7 +19,7 @@ URI_SCHEME = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*://")
 _BLOCK_BYTES = 8 * 2**20
 
 
-class _ArrowStore(Store):
+class _ArrowStore(FileStore):
     def __init__(self, filesystem: fs.FileSystem) -> None:
         self._filesystem = filesystem
 
@@ -84,16 +84,16 @@ class _LocalStore(_ArrowStore):
 
 
 LOCAL_STORE = _LocalStore(fs.LocalFileSystem())
-_arrow_stores: dict[SplitResult, Store] = {}
+_arrow_stores: dict[SplitResult, FileStore] = {}
 
 
-def resolve_uri(uri: str) -> tuple[Store, str]:
+def resolve_uri(uri: str) -> tuple[FileStore, str]:
     """Return the store and the path that a local path or an object store URI names."""
     return _resolve_uri(uri if uri.startswith("/") or URI_SCHEME.match(uri) else os.path.abspath(uri))
 
 
 @lru_cache(maxsize=1024)
-def _resolve_uri(uri: str) -> tuple[Store, str]:
+def _resolve_uri(uri: str) -> tuple[FileStore, str]:
     if uri.startswith("/"):
         return LOCAL_STORE, os.path.normpath(uri)
     # Messages omit the URI, which may contain credentials.

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 import msgspec
 
-from detnewton.data.data_file import Directory, Store
+from detnewton.data.data_file import Directory, FileStore
 from detnewton.data.errors import translate_read_errors
 from detnewton.errors import InputError
 
@@ -42,7 +42,7 @@ def check_entry_names(directory: str, names: Iterable[str]) -> None:
             )
 
 
-def check_parents(store: Store, directory: str) -> None:
+def check_parents(store: FileStore, directory: str) -> None:
     """Raise `InputError` if `directory` is a partition of such a table, or an Iceberg table's `data` directory."""
     root = os.path.realpath(directory) if store.is_local else directory
     while "=" in posixpath.basename(root):
@@ -77,7 +77,7 @@ def find_uncommitted_names(directory: Directory) -> set[str]:
     return excluded_names
 
 
-def _list_names(store: Store, directory: str) -> list[str]:
+def _list_names(store: FileStore, directory: str) -> list[str]:
     try:
         return list(store.list_directory(directory))
     except (FileNotFoundError, NotADirectoryError, PermissionError):  # Credentials may be limited to the snapshot.

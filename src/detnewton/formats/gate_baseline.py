@@ -22,7 +22,7 @@ class _Settings(msgspec.Struct):
     negative_sampling_rate: float = 1.0
 
 
-class _Checkpoint(msgspec.Struct):
+class _LegacyCheckpoint(msgspec.Struct):
     gate_baseline: GateBaseline | None
     settings: _Settings = msgspec.field(default_factory=_Settings)
     """Only in format version 1, whose baseline describes the sampled rows."""
@@ -35,7 +35,7 @@ def remove_sampling(click_rate: float, negative_sampling_rate: float) -> float:
 
 def decode_gate_baseline(checkpoint_blob: bytes) -> GateBaseline | None:
     """Raise `msgspec.DecodeError` if the checkpoint is malformed."""
-    checkpoint = decode_value(checkpoint_blob, _Checkpoint)
+    checkpoint = decode_value(checkpoint_blob, _LegacyCheckpoint)
     baseline, rate = checkpoint.gate_baseline, checkpoint.settings.negative_sampling_rate
     if baseline is None or rate == 1:
         return baseline

@@ -9,7 +9,7 @@ from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
 
 
-class Verdict(NamedTuple):
+class CopyVerdict(NamedTuple):
     """On the copies of one shard."""
 
     rejections: dict[str, dict[str, str]]
@@ -24,7 +24,7 @@ class SnapshotComparison:
     def __init__(self, catalog: Catalog) -> None:
         self.reports: dict[str, SnapshotFingerprints] = {}
         """By worker."""
-        self.verdicts: dict[str, Verdict] = {}
+        self.verdicts: dict[str, CopyVerdict] = {}
         """By shard, unless its copies agree."""
         self.requested_files: dict[str, FileEntry] = {}
         """By path: those that await `set_leader_fingerprint`."""
@@ -70,7 +70,7 @@ class SnapshotComparison:
         names, self._changed_shards, has_changed = self._changed_shards, set(), False
         for name in filter(self._shards.__contains__, names):
             verdict = self._compare_copies(self._shards[name], dict(sorted(self._copies[name].items())))
-            has_changed |= verdict != self.verdicts.pop(name, Verdict({}, {}))
+            has_changed |= verdict != self.verdicts.pop(name, CopyVerdict({}, {}))
             if any(verdict):
                 self.verdicts[name] = verdict
         return has_changed
@@ -79,8 +79,8 @@ class SnapshotComparison:
         """Return the causes by path."""
         return {path: cause for v in self.verdicts.values() for path, cause in v.rejections.get(worker, {}).items()}
 
-    def _compare_copies(self, shard: ShardExpectation, copies: dict[str, ShardFingerprints]) -> Verdict:
-        verdict, listed_files = Verdict({}, {}), {file.path: file for file in shard.files or ()}
+    def _compare_copies(self, shard: ShardExpectation, copies: dict[str, ShardFingerprints]) -> CopyVerdict:
+        verdict, listed_files = CopyVerdict({}, {}), {file.path: file for file in shard.files or ()}
         file_count = len(listed_files or {path for copy in copies.values() for path in copy.files})
         groups: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
 

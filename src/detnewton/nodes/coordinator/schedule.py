@@ -70,14 +70,14 @@ async def run_schedules(term: LeaderTerm, config: DeploymentConfig) -> None:
         while True:
             changed = term.changes.get_next_change()
             for name in {DEFAULT_MODEL, *config.models, *term.queue.control.named_schedules} - tasks.keys():
-                tasks[name] = start_task(Scheduler(term, config, name).run())
+                tasks[name] = start_task(ScheduleRunner(term, config, name).run())
             await changed.wait()
     finally:
         for task in tasks.values():
             task.cancel()
 
 
-class Scheduler:
+class ScheduleRunner:
     def __init__(self, term: LeaderTerm, config: DeploymentConfig, model_name: str) -> None:
         self._term = term
         self._config = config

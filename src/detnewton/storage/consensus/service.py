@@ -22,7 +22,7 @@ from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.peers import Peers
 from detnewton.storage.consensus.recovery.routes import build_routes
 from detnewton.storage.consensus.recovery.state import MemberState
-from detnewton.storage.consensus.recovery.supervisor import BeforeVoting, Supervisor
+from detnewton.storage.consensus.recovery.supervisor import BeforeVoting, MemberSupervisor
 from detnewton.storage.consensus.separation import LeaderSeparator, WriteLock
 from detnewton.storage.consensus.sqlite_store import open_sqlite_store
 from detnewton.storage.consensus.store import Store
@@ -108,7 +108,7 @@ async def _open_replicated(
     peers = Peers(config, name, session)
     with lock_directory(directory):
         async with open_store() as store:
-            supervisor = Supervisor(config, member, store, peers, before_voting)
+            supervisor = MemberSupervisor(config, member, store, peers, before_voting)
             routes = build_routes(supervisor.state.get_report, Admissions(store, peers), peers, config.timeouts.write)
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)

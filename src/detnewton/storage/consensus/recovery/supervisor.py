@@ -33,7 +33,7 @@ _MAXIMUM_INTERVAL = 0.5
 _MAXIMUM_BACKOFF = 4.0
 
 
-class Supervisor:
+class MemberSupervisor:
     def __init__(
         self, config: ConsensusConfig, member: EtcdMember, store: EtcdStore, peers: Peers, before_voting: BeforeVoting
     ) -> None:
