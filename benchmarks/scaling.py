@@ -25,7 +25,6 @@ from benchmarks.training_runs import (
 )
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 
-SHARD_COUNT = 16
 SAMPLING_INTERVAL_SECONDS = 0.1
 
 
@@ -37,22 +36,23 @@ def sum_child_memory():
     return total
 
 
-def measure_peak_memory(directory):
+def measure_peak_memory(directory, option):
     """Return the largest sampled sum of proportional set sizes. Sampling slows the processes, so this is untimed."""
     with ThreadPoolExecutor(1) as executor:
-        training, peak = executor.submit(time_training, directory), 0
+        training, peak = executor.submit(time_training, directory, option), 0
         while wait([training], SAMPLING_INTERVAL_SECONDS).not_done:
             peak = max(peak, sum_child_memory())
     training.result()
     return peak
 
 
-def measure_shape(directory, shape, repeat_count):
+def measure_shape(directory, shape, arguments):
     row_count, feature_count = map(int, shape.split("x"))
-    generate_shards(directory, SHARD_COUNT, row_count, feature_count)
+    generate_shards(directory, arguments.shards, row_count, feature_count)
     os.sync()
-    peak, data_bytes = measure_peak_memory(directory), 4 * row_count * feature_count
-    runs = [time_training(directory) for _ in range(repeat_count)]
+    option = f"--replicas={arguments.replicas}"
+    peak, data_bytes = measure_peak_memory(directory, option), 4 * row_count * feature_count
+    runs = [time_training(directory, option) for _ in range(arguments.repeats)]
     gap = estimate_worst_gap(runs, directory)
     print(f"{shape}: {describe_runs(runs, gap)}, peak {peak / 1e9:.2f} GB for {data_bytes / 1e9:.2f} GB of float32")
     assert gap <= MAX_GAP
@@ -68,10 +68,12 @@ def measure_refusal(directory):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("shapes", nargs="*", metavar="ROWSxFEATURES")
+    parser.add_argument("--shards", type=int, default=16)
+    parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     for shape in arguments.shapes:
         with tempfile.TemporaryDirectory() as temporary_directory:
-            measure_shape(Path(temporary_directory, "data"), shape, arguments.repeats)
+            measure_shape(Path(temporary_directory, "data"), shape, arguments)
     with tempfile.TemporaryDirectory() as temporary_directory:
         measure_refusal(Path(temporary_directory))

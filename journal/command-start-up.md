@@ -8,7 +8,7 @@ which the six rounds were 0.8 s. 2M x 400 took 5.5 s. 1,000 workers with 3 repli
 
 All figures here come from a 32-core virtual machine that other jobs were using, at load averages of 13 to 220. Variants
 were run alternately. Wall times varied by up to 2x between runs of one variant, so small differences are not
-established. `benchmarks/train_command.py` repeats the whole-command cases and checks each model.
+established. `benchmarks/scaling.py` repeats the whole-command cases and checks each model.
 
 ## The critical path
 

@@ -20,7 +20,7 @@ A busy worker reports five times a second. Reports carry each split's summary on
 and the uplink no longer replaces a queued message by a newer one. A relay holds reports for 50 ms instead, and sends
 them before any submission.
 
-`benchmarks/transport.py --workers 1000 --compute-seconds 2 --rounds 3`, with every process on the same 2 cores. One run
+[The hub benchmark](hub-throughput.md) with 1,000 workers and 3 rounds of 2 s, and every process on the same 2 cores. One run
 each; the median and range of the leader's CPU time for a round of about 10,000 reports:
 
 | Path | Leader's CPU, ms |
