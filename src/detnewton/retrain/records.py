@@ -15,8 +15,9 @@ from detnewton.formats.reports import Outcome, RoundSummary
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import Reference
+from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import RoundInputs
-from detnewton.optimizer.start import change_splits, restart_optimizer
+from detnewton.optimizer.start import change_splits, plan_renewal, restart_optimizer
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.step import StepRecord
 from detnewton.optimizer.task import RoundTask
@@ -97,8 +98,28 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             raise DetnewtonError(f"the checkpoint's reference {reference_digest} is missing or corrupt")
         return cls(checkpoint, checkpoint_blob, digest, decode_value(reference_blob, Reference), reference_blob)
 
-    def derive_state(self, result: Checkpoint) -> OptimizerState:
-        """Return the optimizer's state for a round whose objective has the splits of `result`."""
+    def plan_round(
+        self, result: Checkpoint, is_renewal: bool, epoch: int, reopen_count: int
+    ) -> tuple[OptimizerState, RoundTask, RoundRequest]:
+        """Return the state, the task and the request of a round whose objective has the splits of `result`."""
+        state = self._derive_state(result)
+        if is_renewal:
+            state = plan_renewal(state) or state
+        task = build_task(state)
+        # A struct's map header counts its unset fields too, and widens at 16, which would change the earlier rounds.
+        fields = msgspec.structs.asdict(task)
+        encoded_task = encode_value({name: value for name, value in fields.items() if value is not msgspec.UNSET})
+        digest = compute_digest(encode_value((self.checkpoint_digest + result.layout_id, reopen_count, encoded_task)))
+        request = RoundRequest(
+            tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),
+            dimension=task.dimension,
+            reference_digest=state.reference_digest,
+            task=encoded_task,
+            layout_id=result.layout_id,
+        )
+        return state, task, request
+
+    def _derive_state(self, result: Checkpoint) -> OptimizerState:
         old, state = self.checkpoint, self.checkpoint.optimizer
         if result.review and not state.snapshot_query:
             state = msgspec.structs.replace(state, snapshot_query=result.review.build_query(state.settings))
@@ -110,21 +131,6 @@ class Parent(msgspec.Struct, frozen=True, eq=False):
             return sorted(readmitted | set(after.included_splits).difference(before.included_splits))
 
         return change_splits(state, list_added(old, result), list_added(result, old))
-
-    def build_request(
-        self, state: OptimizerState, task: RoundTask, epoch: int, reopen_count: int, layout_id: str
-    ) -> RoundRequest:
-        # A struct's map header counts its unset fields too, and widens at 16, which would change the earlier rounds.
-        fields = msgspec.structs.asdict(task)
-        encoded_task = encode_value({name: value for name, value in fields.items() if value is not msgspec.UNSET})
-        digest = compute_digest(encode_value((self.checkpoint_digest + layout_id, reopen_count, encoded_task)))
-        return RoundRequest(
-            tag=RoundTag(self.checkpoint.retrain_id, state.round_count + 1, epoch, digest[:32]),
-            dimension=task.dimension,
-            reference_digest=state.reference_digest,
-            task=encoded_task,
-            layout_id=layout_id,
-        )
 
 
 def decode_stored(blob: bytes, expected_type: type[T]) -> T:

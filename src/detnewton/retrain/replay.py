@@ -14,9 +14,7 @@ from detnewton.formats.splits import SplitSize
 from detnewton.model import Model
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.replay import verify_step
-from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import get_part_key
-from detnewton.optimizer.start import plan_renewal
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import ContributionLayout, RoundTask
 from detnewton.retrain.coverage import Coverage
@@ -58,11 +56,8 @@ def verify_record(record_digest: str, read_blob: Callable[[str], bytes]) -> Veri
         raise AuditError(f"record {record_digest} or a blob that it names is malformed: {error}") from error
     is_excluded = table.build_mask(checkpoint.excluded_splits)
     included_splits = checkpoint.included_splits or np.flatnonzero(~is_excluded).tolist()
-    state = parent.derive_state(checkpoint)
-    if record.summary.kind is RoundKind.RENEWAL:
-        state = plan_renewal(state) or state
-    summary, task = record.summary, build_task(state)
-    request = parent.build_request(state, task, summary.epoch, summary.reopen_count, checkpoint.layout_id)
+    summary, is_renewal = record.summary, record.summary.kind is RoundKind.RENEWAL
+    state, task, request = parent.plan_round(checkpoint, is_renewal, summary.epoch, summary.reopen_count)
     _verify_table(spec, table)
     _verify_admission(record, request, task, table, included_splits)
     _verify_coverage(record, spec, table, included_splits)

@@ -6,9 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import encode_value
-from detnewton.optimizer.request import build_task
 from detnewton.optimizer.responses import RoundInputs
-from detnewton.optimizer.start import plan_renewal
 from detnewton.retrain.collector import Collector
 from detnewton.retrain.messages import Columns
 from detnewton.retrain.records import Parent
@@ -24,11 +22,8 @@ class Round:
         self.draft = replace(parent.checkpoint, split_table=b"", included_splits=[], layout_id=layout_id)
         """The parent's checkpoint, with this round's splits."""
         self._set_included(is_included)
-        state = parent.derive_state(self.draft)
-        self.state = (plan_renewal(state) if is_renewal else None) or state
-        task = build_task(self.state)
-        request = parent.build_request(self.state, task, epoch, reopen_count, layout_id)
-        columns = Columns(tuple(state.feature_names), self.draft.encoding)
+        self.state, task, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
+        columns = Columns(tuple(self.state.feature_names), self.draft.encoding)
         self.collector = Collector(replace(request, columns=encode_value(columns)), task)
 
     def change_splits(self, is_included: np.ndarray) -> bool:
