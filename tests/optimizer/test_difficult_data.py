@@ -241,7 +241,7 @@ def test_a_sampled_hessian_never_misses_a_rare_feature():
     labels[np.arange(1, 7, 2) * 300_000 + 300] = labels[np.arange(1, 7, 2) * 290_000 + 600] = 1
     result = Driver().run_retrain(split_rows(features.astype(np.float32), labels, 1))
     assert result.model.converged
-    assert result.updates[-1].state.setback_count == 0
+    assert result.updates[-1].state.rejected_step_count == 0
 
 
 def test_duplicates_that_the_penalty_cannot_separate_are_named_with_a_remedy_that_works():

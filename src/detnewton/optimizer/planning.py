@@ -20,7 +20,7 @@ from detnewton.optimizer.line_search import (
 )
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
-from detnewton.optimizer.request import EXACT_SETBACK_COUNT
+from detnewton.optimizer.request import EXACT_REJECTION_COUNT
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState, Plan
@@ -33,7 +33,7 @@ _MAX_MOVEMENT = 0.7
 _MIN_FLOOR = 0.01
 _WORKERS_PER_SENDER = 32
 _MIN_CONTRACTION = 10.0
-"""Of the estimated gap: over two rounds, less is a setback; over one, less calls for a line search."""
+"""Of the estimated gap: over two rounds, less counts as a rejected step; over one, less calls for a line search."""
 
 
 def is_cold_start_better(moments: ColumnMoments, point: np.ndarray, objective: float) -> bool:
@@ -77,8 +77,9 @@ def plan_step(
     if estimate.gap_estimate > 1 and model.reference is not None and not is_newton:
         # The model predicts a negative objective, so its curvature is wrong or its gradient is only an estimate.
         state, was_rejected = replace(state, awaits_all=True), True
-    if setback := "the step did not lower the objective" if was_rejected else _find_setback(state, responses):
-        state = _record_setback(state, setback)
+    rejection_reason = "the step did not lower the objective" if was_rejected else _check_progress(state, responses)
+    if rejection_reason:
+        state = _record_rejected_step(state, rejection_reason)
     has_reference, is_long = model.reference is not None, estimate.gap_estimate > LONG_STEP_GAP
     state = _require_pooling(state, has_reference, is_long)
     is_slow = len(estimates) > 1 and estimates[-1] > estimates[-2] / _MIN_CONTRACTION and not _is_settling(state)
@@ -91,7 +92,10 @@ def plan_step(
         is_hessian_new = estimate.gap_estimate < GAP_TOLERANCE
     else:
         is_hessian_new = (
-            needs_hessian or bool(setback) or responses.task.is_coarse or _needs_hessian(state, estimate, is_slow)
+            needs_hessian
+            or bool(rejection_reason)
+            or responses.task.is_coarse
+            or _needs_hessian(state, estimate, is_slow)
         )
         is_unchanged = responses.task.frame is None and estimate.gap_estimate < GAP_TOLERANCE
         if not has_reference or is_unchanged or estimate.best_length == 0 or (was_rejected and not is_newton):
@@ -101,7 +105,9 @@ def plan_step(
         lengths = [0.0]
     shifts = [0.0] * len(lengths)
     # Otherwise larger errors hide that of the spread, as does the error of an estimated gradient.
-    is_ordinary = not (is_long or is_slow or state.setback_count or state.has_extrapolated) and method.uses_reference
+    is_ordinary = (
+        not (is_long or is_slow or state.rejected_step_count or state.has_extrapolated) and method.uses_reference
+    )
     if state.moments is not None and ((is_ordinary and point.is_complete) or not point.coefficients[:-1].any()):
         lengths, shifts = correct_spread(estimate, lengths, compute_click_rate(state.moments))
     candidates = [
@@ -110,7 +116,7 @@ def plan_step(
     ]
     if is_newton and point.is_complete and not needs_hessian and np.array_equal(candidates[0], point.coefficients):
         state = replace(state, max_length=0.0)
-    plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(setback))
+    plan = _choose_kind(state, responses, is_hessian_new, is_long or not has_reference or bool(rejection_reason))
     plan = replace(plan, is_coarse=is_long and _may_be_coarse(state))
     targets = _predict_targets(estimate, lengths, candidates) if plan.kind is RoundKind.DETERMINANTAL else {}
     return replace(state, plan=replace(plan, candidates=candidates, lengths=lengths, targets=targets)), shifts[0]
@@ -118,7 +124,7 @@ def plan_step(
 
 def _may_be_coarse(state: OptimizerState) -> bool:
     """The long steps of a cold start are limited by the change of the curvature, and not by its sampling error."""
-    return not state.is_warm and state.setback_count == 0 and get_method(state.settings).uses_reference
+    return not state.is_warm and state.rejected_step_count == 0 and get_method(state.settings).uses_reference
 
 
 def _should_extrapolate(state: OptimizerState, estimate: StepEstimate, responses: Responses) -> bool:
@@ -139,7 +145,8 @@ def _is_settling(state: OptimizerState) -> bool:
     return has_just_fallen or _is_solved_without_absent_splits(state)
 
 
-def _find_setback(state: OptimizerState, responses: Responses) -> str:
+def _check_progress(state: OptimizerState, responses: Responses) -> str:
+    """Return why a step that lowered the objective still counts as rejected, or "" if it does not."""
     assert state.frame is not None
     point, estimates = state.points[-1], state.gap_estimates
     if _is_settling(state):
@@ -157,14 +164,14 @@ def _find_setback(state: OptimizerState, responses: Responses) -> str:
     return f"the workers' Hessians hold only {floor:.2g} of the reference's curvature" if floor < _MIN_FLOOR else ""
 
 
-def _record_setback(state: OptimizerState, reason: str) -> OptimizerState:
-    setback_count = state.setback_count + 1
+def _record_rejected_step(state: OptimizerState, reason: str) -> OptimizerState:
+    rejected_step_count = state.rejected_step_count + 1
     return replace(
         state,
-        setback_count=setback_count,
+        rejected_step_count=rejected_step_count,
         gap_estimates=state.gap_estimates[-1:],
         pooling_reason=(state.pooling_reason or reason) * get_method(state.settings).may_pool,
-        awaits_all=state.awaits_all or setback_count >= EXACT_SETBACK_COUNT,
+        awaits_all=state.awaits_all or rejected_step_count >= EXACT_REJECTION_COUNT,
     )
 
 
@@ -180,7 +187,11 @@ def _require_pooling(state: OptimizerState, has_reference: bool, is_long: bool) 
 
 def _needs_hessian(state: OptimizerState, estimate: StepEstimate, is_slow: bool) -> bool:
     point, gap_estimate = state.points[-1], estimate.gap_estimate
-    if state.setback_count >= EXACT_SETBACK_COUNT or (is_slow and state.pooling_reason) or state.certificate is None:
+    if (
+        state.rejected_step_count >= EXACT_REJECTION_COUNT
+        or (is_slow and state.pooling_reason)
+        or state.certificate is None
+    ):
         return True
     terms = sum_terms(point)
     movement = terms[Term.MOVEMENT] + state.movement_rate * math.sqrt(2 * gap_estimate * estimate.objective)

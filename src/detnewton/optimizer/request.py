@@ -9,8 +9,8 @@ from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.task import PendingPoint, RoundTask
 
-EXACT_SETBACK_COUNT = 2
-"""From this many setbacks on, the retrain is damped Newton on the pooled Hessian of every row."""
+EXACT_REJECTION_COUNT = 2
+"""From this many rejected steps on, the retrain is damped Newton on the pooled Hessian of every row."""
 
 
 def compute_score_center(moments: ColumnMoments) -> float:
@@ -35,7 +35,8 @@ def build_task(state: OptimizerState) -> RoundTask:
         ],
         hessian_point=plan.candidates[0] if plan.is_hessian_new else state.hessian_point,
         is_hessian_new=plan.is_hessian_new,
-        is_sampled=state.setback_count < EXACT_SETBACK_COUNT and not (settings.standard_errors and state.awaits_all),
+        is_sampled=state.rejected_step_count < EXACT_REJECTION_COUNT
+        and not (settings.standard_errors and state.awaits_all),
         is_coarse=plan.is_coarse,
         hessian_senders=plan.hessian_senders,
         targets=plan.targets,

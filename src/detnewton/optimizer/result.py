@@ -57,9 +57,9 @@ def find_failure(state: OptimizerState, model: CurvatureModel, objective: float 
             f"{reason}: column {state.dependent_column!r} equals a combination of other columns to within rounding, "
             f"and at its scale l2 = {settings.l2} cannot decide between them; remove it, or set standardize"
         )
-    if state.setback_count and not state.pooling_reason:
+    if state.rejected_step_count and not state.pooling_reason:
         return f"{reason}: the workers' Hessians do not support the steps; use curvature 'auto'"
-    if is_stalled or state.setback_count:
+    if is_stalled or state.rejected_step_count:
         name = state.feature_names[find_extreme_column(model, state.moments)]
         remedy = (
             "subtract its offset or clip it"

@@ -113,11 +113,11 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     max_length: float = 1.0
     """The trust region: the multiple of the next step around which the line search looks."""
     gap_estimates: list[float] = []
-    """One for each round since the last setback."""
+    """One for each round since the last rejected step."""
     has_deferred_average: bool = False
     """The last step came from the reference, although the workers sent theirs."""
     pooling_reason: str = ""
     """Once it is set, every new Hessian is pooled."""
-    setback_count: int = 0
+    rejected_step_count: int = msgspec.field(default=0, name="setback_count")  # The key in stored checkpoints.
     awaits_all: bool = False
     """Speculation has failed, or has ceased to save waits."""

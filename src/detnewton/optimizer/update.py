@@ -17,7 +17,7 @@ from detnewton.optimizer import convergence, line_search, missing_splits, planni
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.reference import CurvatureModel, Reference
-from detnewton.optimizer.request import EXACT_SETBACK_COUNT, build_task
+from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
 from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
 from detnewton.optimizer.selection import compare_points, select_candidate
@@ -200,7 +200,7 @@ class _RoundUpdate:
         self._is_beyond_precision = rounding.decrement > GAP_TOLERANCE / 4
         if rounding.null_directions and not self._responses.pools_every_row:
             self._update_state(
-                setback_count=max(state.setback_count, EXACT_SETBACK_COUNT),
+                rejected_step_count=max(state.rejected_step_count, EXACT_REJECTION_COUNT),
                 pooling_reason=state.pooling_reason or "a column may be dependent",
                 awaits_all=True,
             )
@@ -277,7 +277,7 @@ class _RoundUpdate:
             restarted,
             known_objective=self._compute_loss(),
             pooling_reason=state.pooling_reason,
-            setback_count=int(not is_worse),
+            rejected_step_count=int(not is_worse),
             may_extrapolate=is_worse,
         )
         return self._stay_at(state.accepted)
