@@ -2,10 +2,10 @@
 
 ## Problem
 
-The leader's own time per round should stay within 250 ms for 1,000 direct workers and 500 ms for 4,000 behind relays,
-at 400 features with TLS. A benchmark that `benchmarks/leader_scale.py` has since replaced isolated the hub, with 16 KB requests and 7 KB replies. All figures
-here come from a 32-core machine shared with other jobs (load average 10 to 140), so only differences between
-alternating runs are meaningful.
+The leader's own time per round should stay within 250 ms for 1,000 direct workers and 500 ms for 4,000 behind relays, at 400
+features with TLS. A hub benchmark, which `benchmarks/leader_scale.py` has since replaced, isolated the hub with 16 KB
+requests and 7 KB replies. All figures here come from a 32-core machine shared with other jobs (load average 10 to 140), so
+only differences between alternating runs are meaningful.
 
 The first version took 159 ms of CPU for 1,000 direct workers, and 92 ms for 4,000 behind 4 relays. `perf` showed 20% in
 the kernel, 13% in OpenSSL, and, unexpectedly, 20% in Python's cycle collector.

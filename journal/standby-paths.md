@@ -34,7 +34,8 @@ workers to their standby relay at each assignment. A test of the bytes on a stan
 
 ## Cost
 
-[The hub benchmark](hub-throughput.md), TLS, replies after 1 s with progress reports, 4 cores of a busy machine. Medians of 6 rounds:
+[The hub benchmark](hub-throughput.md), TLS, replies after 1 s with progress reports, 4 cores of a busy machine. Medians of 6
+rounds:
 
 | | Hub CPU for a round | Round | Idle hub CPU | Hub memory |
 |---|---|---|---|---|
