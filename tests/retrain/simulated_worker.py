@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.fingerprints import format_fingerprint
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import Split, SplitSummary
@@ -15,7 +16,14 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, WorkerIdentity
-from detnewton.scheduler.messages import Allocation, Holding, Inventory, SnapshotFingerprints, SplitFailure
+from detnewton.scheduler.messages import (
+    Allocation,
+    Holding,
+    Inventory,
+    ShardFingerprints,
+    SnapshotFingerprints,
+    SplitFailure,
+)
 
 FULL_SHARE_BYTES = 3_300_000_000
 """2.5M rows of 400 features. The times below are the medians for that share on 200 machines with 2 vCPUs."""
@@ -60,7 +68,7 @@ class SimulatedWorker:
         self._capacity = min(spec.memory_limit / MEMORY_PER_FILE_BYTE, 1e18)
         self._cache = {}
         """By (snapshot, split), from the oldest to the newest: the file bytes."""
-        self._touched_byte_count = self._read_byte_count = 0
+        self._touched_byte_count, self._read_byte_count = 0 if cluster.has_slow_new_pages else math.inf, 0
         self._splits, self._summaries, self._failures, self._parts, self._loaded_shares = {}, {}, {}, {}, {}
         self._is_working, self._wake_time = False, math.inf
 
@@ -152,8 +160,17 @@ class SimulatedWorker:
                 capacity=round(self._capacity),
             )
         )
-        pairs = zip(assignment.snapshots, holdings, strict=True)
-        self.session.add_fingerprints({name: SnapshotFingerprints(h.digest, "", {}) for name, h in pairs if h.files})
+        self.session.add_fingerprints(
+            {assignment.snapshots[age]: self._fingerprint_holding(age, h) for age, h in enumerate(holdings) if h.files}
+        )
+
+    def _fingerprint_holding(self, age, holding):
+        shards = {}
+        for file in holding.files:
+            content_hash = str(hash(self._cluster.get_rows(self.spec, age, file).labels.tobytes()))
+            fingerprint = format_fingerprint(file.byte_count, content_hash)
+            shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
+        return SnapshotFingerprints(holding.digest, str(hash(encode_value(shards))), shards)
 
     def _send_message(self, message, is_repeat):
         self._cluster.send_to_leader(self, message, is_repeat)

@@ -163,8 +163,11 @@ class Result:
 class Simulation:
     """A cluster that outlives retrains: its saved blobs, its published model and its workers' caches."""
 
-    def __init__(self, *, timing=None, should_verify=True, row_group_byte_count=0, size_factor=1):
+    def __init__(
+        self, *, timing=None, should_verify=True, row_group_byte_count=0, size_factor=1, has_slow_new_pages=True
+    ):
         """Messages to the leader count `size_factor` times their size, which stands for more features."""
+        self.has_slow_new_pages = has_slow_new_pages
         self.row_group_byte_count = row_group_byte_count
         self._size_factor = size_factor
         self._planner = None

@@ -8,7 +8,6 @@ import pytest
 
 from detnewton.formats.reports import MoveCause, RetrainState, WorkerState
 from detnewton.retrain.instructions import Allocate
-from detnewton.retrain.messages import RejectionReason
 from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, create_pool, generate_large_hour
 from tests.retrain.faults import (
@@ -39,7 +38,7 @@ def run_first_hour():
 
 
 def run_warm(faults=None, reader_count=None, files=HOURS[1], **options):
-    simulation, first = Simulation(), run_first_hour()
+    simulation, first = Simulation(has_slow_new_pages=False), run_first_hour()
     simulation.blobs, simulation.published = copy.copy(first.blobs), first.published
     options.setdefault("workers", create_pool(files, reader_count))
     return simulation.run_retrain(files, faults=faults, **options)
@@ -78,17 +77,24 @@ def test_one_faulty_machine_costs_no_data_and_little_time(reader_count, limit, c
     result = run_warm(create_faults(undisturbed.model.round_count), reader_count)
     assert_complete(result)
     assert result.seconds <= limit * undisturbed.seconds
-    assert cause in {move.cause for move in result.moves if move.worker == VICTIM}
+    if causes := {move.cause for move in result.moves if move.worker == VICTIM}:
+        assert cause in causes
+    else:  # The queue alone has relieved it.
+        assert cause is MoveCause.SLOW and result.count_read_bytes()[VICTIM] <= 0.6 * FULL_SHARE_BYTES
     assert sum(summary.moved_split_count for summary in result.summaries) == sum(m.split_count for m in result.moves)
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_machines_of_varying_speed_load_each_split_about_once(seed):
+def test_machines_of_varying_speed_read_nothing_twice_except_for_backups(seed, monkeypatch):
     result = run_warm(UnevenMachines(seed))
     assert_complete(result)
-    assert sum(result.count_read_bytes().values()) <= 1.01 * 24 * FULL_SHARE_BYTES
-    assert {move.round_number for move in result.moves} == {1}
+    extra_byte_count = sum(result.count_read_bytes().values()) - 24 * FULL_SHARE_BYTES
+    assert extra_byte_count <= sum(move.byte_count for move in result.moves)
     assert not any(summary.reopen_count for summary in result.summaries)
+    monkeypatch.setattr("detnewton.scheduler.suspicion.BACKUP_DELAY_SECONDS", 1e9)
+    without_backups = run_warm(UnevenMachines(seed))
+    assert sum(without_backups.count_read_bytes().values()) == pytest.approx(24 * FULL_SHARE_BYTES)
+    assert result.seconds <= 1.05 * without_backups.seconds
 
 
 def test_a_fast_worker_steals_no_more_than_its_memory_holds():
@@ -106,10 +112,14 @@ def test_slow_workers_with_unusual_data_cost_little_time():
     assert result.seconds <= 1.5 * run_warm(None, 2, files, gate=False).seconds
 
 
-def test_a_late_reply_moves_nothing():
-    result = run_warm(RandomStragglers(NAMES, 0.02, seed=0))
-    assert_complete(result)
-    assert not result.moves
+@pytest.mark.parametrize("is_repeat_late", [False, True])
+def test_a_late_reply_is_backed_up_only_if_its_repeat_is_late_too(is_repeat_late):
+    faults = RandomStragglers(NAMES, 0.02, seed=0)
+    if not is_repeat_late:
+        faults.get_repeat_delays = lambda worker, round_number: [0.0]
+    assert_complete(result := run_warm(faults))
+    assert bool(result.moves) == is_repeat_late
+    assert all(faults.get_delays(move.worker, move.round_number) == [DELAY_SECONDS] for move in result.moves)
     assert result.seconds < DELAY_SECONDS / 4
 
 
@@ -152,10 +162,12 @@ def test_a_window_reads_only_its_new_hour_and_decays_the_others():
     assert (result.model.window, len(result.summaries[-1].shards)) == (4, 24)
 
 
-def test_an_old_owner_that_answers_after_a_move_is_not_counted():
-    result = run_warm(UnreachableWorkers([VICTIM], start=1.5, end=4.0))
+def test_a_split_counts_once_if_its_primary_answers_after_its_backup():
+    result = run_warm(UnreachableWorkers([VICTIM], start=1.5, end=5.4))
     assert_complete(result)
-    assert RejectionReason.STALE_ALLOCATION in {item.reason for item in result.rejections if item.worker == VICTIM}
+    assert [move.worker for move in result.moves] == [VICTIM]
+    assert sum(result.count_read_bytes().values()) > 24.1 * FULL_SHARE_BYTES
+    assert result.model.row_count == run_undisturbed().model.row_count
 
 
 def test_a_leader_failure_in_the_middle_of_a_move_loses_nothing():
@@ -180,7 +192,8 @@ def test_a_corrupt_copy_is_replaced_by_the_other():
     failure = SplitFailure(message="checksum mismatch", is_input_error=True)
     result = run_warm(LoadFailures(PATHS, failure, workers=[VICTIM]), reader_count=2)
     assert_complete(result)
-    assert MoveCause.FAILED in {move.cause for move in result.moves}
+    assert sum(count for name, count in result.count_read_bytes().items() if name != VICTIM) >= 23.99 * FULL_SHARE_BYTES
+    assert not result.outcome.shard_errors
 
 
 def test_a_file_that_no_worker_can_read_is_declared_with_its_cause():
@@ -209,6 +222,7 @@ def test_progress_shows_each_workers_state():
     progress = run_warm(UnreachableWorkers([VICTIM], start=0.5), timeout=2.5).progress
     states = {activity.worker: activity.state for activity in progress.workers}
     assert states == dict.fromkeys(NAMES, WorkerState.WORKING) | {VICTIM: WorkerState.SILENT}
-    assert all(0.4 < item.completed_share < 0.7 for item in progress.workers if item.worker != VICTIM)
-    (move,) = progress.moves
-    assert (move.worker, move.byte_count, move.recipient_count) == (VICTIM, FULL_SHARE_BYTES, 7)
+    byte_counts = [item.completed_share * item.byte_count for item in progress.workers if item.worker != VICTIM]
+    assert all(0.4 < byte_count / FULL_SHARE_BYTES < 0.7 for byte_count in byte_counts)
+    (move,) = run_warm(UnreachableWorkers([VICTIM], start=0.5), timeout=5.5).progress.moves
+    assert (move.worker, move.byte_count, move.cause) == (VICTIM, FULL_SHARE_BYTES / 2, MoveCause.SILENT)

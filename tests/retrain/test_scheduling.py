@@ -86,7 +86,7 @@ def test_files_with_two_readers_are_spread_evenly():
 def test_a_window_reads_only_each_workers_share_of_the_new_hour(file_count):
     shares = np.random.default_rng(0).uniform(0.5, 1.5, (7, file_count))
     hours = [create_files(4 * GIGABYTE * row / row.sum(), hour) for hour, row in enumerate(shares)]
-    simulation, workers = Simulation(should_verify=False), create_workers(hours[0], 24)
+    simulation, workers = Simulation(should_verify=False, row_group_byte_count=2**23), create_workers(hours[0], 24)
     for hour in range(2, len(hours)):
         result = simulation.run_retrain(hours[hour], older=hours[hour - 2 : hour][::-1], workers=workers, gate=False)
         assert hour == 2 or max(result.count_read_bytes().values()) <= 1.2 * 4 * GIGABYTE / 24
@@ -95,7 +95,7 @@ def test_a_window_reads_only_each_workers_share_of_the_new_hour(file_count):
 
 @pytest.mark.parametrize("is_same_snapshot", [False, True])
 def test_a_doubled_pool_is_used(is_same_snapshot):
-    simulation, files = Simulation(), create_files([4 * GIGABYTE] * 8)
+    simulation, files = Simulation(has_slow_new_pages=False), create_files([4 * GIGABYTE] * 8)
     workers = create_workers(files, 16)
     simulation.run_retrain(files, workers=workers[:8])
     files = files if is_same_snapshot else create_files([4 * GIGABYTE] * 8, hour=1)

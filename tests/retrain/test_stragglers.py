@@ -11,7 +11,6 @@ from detnewton.data.synthetic_spec import Layout
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TimingSettings
 from detnewton.optimizer.worker_step import WorkerStep
-from detnewton.retrain.messages import RejectionReason
 from tests.retrain.datasets import assert_optimal, generate_hour
 from tests.retrain.faults import (
     DELAY_SECONDS,
@@ -109,13 +108,16 @@ def test_a_large_shard_at_an_ordinary_speed_is_no_straggler(simulation):
     assert not any(summary.absent_shards for summary in simulation.run_retrain(shards).summaries)
 
 
-def test_standby_workers_hide_slow_shards():
+def test_a_standby_worker_replaces_a_slow_one_at_the_cost_of_one_load():
     undisturbed = Simulation().run_retrain(HOURS[0])
     options = {"faults": LateReplies(SLOW_SHARDS), "standby_shards": [*SLOW_SHARDS, NAMES[0]]}
     result = Simulation().run_retrain(HOURS[0], **options)
     assert_optimal(result, HOURS[0])
-    assert result.seconds == pytest.approx(undisturbed.seconds)
-    assert RejectionReason.DUPLICATE_SHARD in {rejection.reason for rejection in result.rejections}
+    (first_seconds, *later_seconds), (load_seconds, *expected_seconds) = (
+        [summary.timings["gather"] for summary in item.summaries] for item in (result, undisturbed)
+    )
+    assert first_seconds < 2.2 * load_seconds and later_seconds == pytest.approx(expected_seconds, abs=0.01)
+    assert not any(summary.absent_shards for summary in result.summaries)
 
 
 @pytest.mark.parametrize("start", [0, 4])

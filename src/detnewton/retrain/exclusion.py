@@ -81,10 +81,11 @@ class ExclusionPolicy:
         is_unavailable = statuses == SplitStatus.UNAVAILABLE
         is_lost, had_shortage = is_unavailable | ~self.find_included(), self.shortage_time < math.inf
         has_shortage = is_lost.any() and not self._is_dispensable(is_lost, coverage)
-        self.shortage_time = min(self.shortage_time, now) if has_shortage else math.inf
         if had_shortage and not has_shortage:
             self._unavailable_since[:] = math.inf  # Workers often return together, so the others get a new grace.
         self._unavailable_since = np.where(is_unavailable, np.minimum(self._unavailable_since, now), math.inf)
+        loss_time = self._unavailable_since[is_unavailable].max() if is_unavailable.any() else now
+        self.shortage_time = min(self.shortage_time, loss_time) if has_shortage else math.inf
         evidence_times = np.full(len(statuses), now)
         for index, failures in self._readers.failures.items():
             if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.

@@ -40,7 +40,7 @@ class Scheduler:
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
         self._report_seconds = report_seconds
-        self._queue = WorkQueue(self.readers)
+        self._queue = WorkQueue(self.readers, workers)
         self._deal_limit: float = PREFETCH_BYTES
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
@@ -257,10 +257,11 @@ class Scheduler:
     ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
-        A primary that is only a little late, for example by streaming, gets backups of its unfinished splits, and only
-        from workers that can keep them.
+        A primary that is only a little late, for example by streaming, gets backups only of its unfinished splits.
+        A worker that cannot keep a split backs it up only for a slow or unresponsive primary.
         """
         is_urgent = primary.is_far_behind or not primary.is_responsive
+        may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
         byte_budget = math.inf if is_urgent else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
         for index in (index for index in reversed(primary.primaries) if index in self.uncovered_splits and slots):
@@ -274,7 +275,7 @@ class Scheduler:
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
             worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
-            if worker and (is_urgent or self._estimate_load(worker, index) <= worker.capacity):
+            if worker and (may_stream or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
                     self._end_backup(next(w for w in reversed(attempts) if not w.is_responsive), index)

@@ -11,6 +11,8 @@ BACKUP_DELAY_SECONDS = 0.4
 _BACKUP_DELAY_SHARE = 0.1
 """A worker is late if it needs `BACKUP_DELAY_SECONDS`, and this share, more than its site's median worker."""
 _FAR_BEHIND_FACTOR = 2
+_SLOW_FACTOR = 3
+"""Of the median worker's time for the same load. A healthy worker reaches this when it loads into new pages."""
 _SILENT_REPORT_COUNT = 5
 _STALL_FACTOR = 5
 """Of the timeout, for weaker evidence: reports without progress, or the silence of a whole site."""
@@ -34,7 +36,7 @@ class RequestClock:
             self._resume_time = now  # The leader itself was paused or busy, and has messages to read.
         self._check_time = now
         median_times = self._find_median_times(workers)
-        median_load = median_low([worker.load for worker in workers if worker.primaries] or [1.0])
+        median_load = median_low([w.load / w.thread_count for w in workers if w.primaries] or [1.0])
         for worker in workers:
             if not (worker.is_connected and (worker.has_work or worker.inventory is None)):
                 worker.is_stalled = False
@@ -51,7 +53,7 @@ class RequestClock:
                 # A site of one worker, or of slow ones, is compared with the others.
                 fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
                 median_time = min(median_times.get(worker.site, math.inf), fallback_time)
-                self._judge_lateness(worker, median_time, worker.load / median_load, now)
+                self._judge_lateness(worker, median_time, worker.load / worker.thread_count / median_load, now)
 
     def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
         times = defaultdict(list)
@@ -73,4 +75,4 @@ class RequestClock:
             remaining_seconds = math.inf
         worker.is_late, worker.is_far_behind = remaining_seconds > delay, remaining_seconds > _FAR_BEHIND_FACTOR * delay
         total_seconds = now + remaining_seconds - self.start_time
-        worker.is_slow = worker.is_late and total_seconds > relative_load * (duration + delay)
+        worker.is_slow = worker.is_late and total_seconds > _SLOW_FACTOR * relative_load * duration

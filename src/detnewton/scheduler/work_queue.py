@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from itertools import islice
 
 import numpy as np
@@ -17,20 +17,25 @@ _FIRST_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.02, 1.0
 
 
 class WorkQueue:
-    def __init__(self, readers: Readers) -> None:
+    def __init__(self, readers: Readers, workers: Collection[str]) -> None:
         self.queued_splits: set[int] = set()
         # An empty file takes time too.
         self.byte_counts: list[float] = np.maximum(readers.table.byte_counts, 1.0).tolist()
         self._readers = readers
+        self._workers = workers
         self._retry_times: dict[int, float] = {}
 
     def add_splits(self, indices: Iterable[int]) -> None:
-        """They are dealt in path order, so that each worker gets a cross-section, but unusually large ones first."""
+        """They are dealt in path order, so that each worker gets a cross-section, but large ones first.
+
+        A split is large if it is twice the median, or a quarter of a worker's share.
+        """
         if not (indices := sorted(indices, reverse=True)):
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.queued_splits.update(indices)
-        for position in np.argsort(np.maximum(byte_counts, 2 * np.median(byte_counts)), kind="stable").tolist():
+        large_byte_count = min(2 * np.median(byte_counts), byte_counts.sum() / max(4 * len(self._workers), 1))
+        for position in np.argsort(np.maximum(byte_counts, large_byte_count), kind="stable").tolist():
             for volume in self._readers.get_volumes(indices[position]):
                 volume.queue[indices[position]] = None
 
@@ -138,7 +143,7 @@ class _Deal:
         return len(volumes[0].queue) + len(volumes[-1].queue) if len(volumes) > 1 else math.inf
 
     def _may_take(self, worker: Worker, index: int) -> bool:
-        """A worker that has failed the split, is late or has no room leaves it to a responsive reader that does not."""
+        """A worker that has failed the split, is slow or has no room leaves it to a responsive reader that does not."""
         if not any(rank := self._rank_reader(worker, index)) and index not in self._readers.failures:
             return True
         readers = self._readers.list_readers(index)
@@ -146,4 +151,4 @@ class _Deal:
 
     def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
         load = worker.load + self._byte_counts.get(worker, 0.0) + self._queue.byte_counts[index]
-        return self._readers.count_failures(worker, index), worker.is_late, load > worker.capacity
+        return self._readers.count_failures(worker, index), worker.is_slow, load > worker.capacity
