@@ -37,9 +37,8 @@ def main():
     late = [trial for trial in trials if trial.recovery_ratio > MAX_RECOVERY_RATIO]
     print(*errors, *late, sep="\n")
     ratios = np.percentile([trial.recovery_ratio for trial in trials], [50, 99, 100]).round(2).tolist()
-    print(
-        f"{len(trials)} retrains, {len(errors)} violations, {len(late)} late, {sum(t.coverage < 1 for t in trials)} partial"
-    )
+    partial_count = sum(trial.coverage < 1 for trial in trials)
+    print(f"{len(trials)} retrains, {len(errors)} violations, {len(late)} late, {partial_count} partial")
     print(f"undisturbed times from the last fault's end to the publication (median, 99%, worst): {ratios}")
     print(
         f"late against a warm retrain although workers restarted: {sum(t.warm_ratio > 2 for t in trials) - len(late)}"
