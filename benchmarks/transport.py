@@ -178,7 +178,7 @@ async def measure_hub(security, port, options):
     hub.set_assignment(Assignment(retrain_id="", epoch=1, snapshots=[""], data_settings=DataSettings()))
     print("inventories: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
     gatherer.start_phase(WorkerProgress)
-    asyncio.get_running_loop().call_soon(send_allocations, hub, options.features)
+    asyncio.get_running_loop().call_soon(send_allocations, hub)
     print("allocations: {:.0f} ms wall, {:.0f} ms hub CPU".format(*await gatherer.time_phase()))
     kind = RoundKind.POOLED if options.pooled else RoundKind.DETERMINANTAL
     point = np.ones(options.features + 1)
