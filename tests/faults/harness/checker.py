@@ -172,7 +172,7 @@ def _check_admission(stored, history, findings):
     counted = {
         "splits": [index for _, indices, _ in responses for index in indices],
         "parts": [(worker, part_number) for _, _, (worker, part_number, *_) in responses],
-        "steps of": [worker for _, _, (worker, *_, steps, _, is_supplement) in responses if steps or not is_supplement],
+        "steps of": [name for _, _, (name, *_, steps, _, is_supplement, _) in responses if steps or not is_supplement],
     }
     for name, keys in counted.items():
         repeated = [key for key, count in Counter(keys).items() if count > 1]
@@ -208,7 +208,9 @@ def _matches_table(task, stored):
 
 
 def _find_submissions(history, tag, contribution):
-    return [item for item in history.submissions[contribution[0], tag] if item["contributions"] == [contribution]]
+    """A record omits a contribution's last field, `snapshot_sums`, on which no step depends."""
+    submissions = history.submissions[contribution[0], tag]
+    return [item for item in submissions if [[*sent[:-1], None] for sent in item["contributions"]] == [contribution]]
 
 
 def _check_hessians(record, workers, history, findings):
