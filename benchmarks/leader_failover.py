@@ -17,6 +17,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
+
 from detnewton import Client
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.formats.settings import TrainingSettings
@@ -128,8 +130,8 @@ class Benchmark:
 
 
 def format_distribution(values):
-    deciles = statistics.quantiles(values, n=10, method="inclusive")
-    return f"min {min(values):.2f}, median {deciles[4]:.2f}, 90th percentile {deciles[8]:.2f}, max {max(values):.2f}"
+    percentiles = np.percentile(values, [0, 50, 90, 100])
+    return "min {:.2f}, median {:.2f}, 90th percentile {:.2f}, max {:.2f}".format(*percentiles)
 
 
 def main():
