@@ -75,10 +75,16 @@ def test_backups_and_stages_remain_after_the_retrain(tmp_path, start_cluster, pa
     cluster.pause_node("worker-1")  # Round 1 cannot close without the only worker of west.
     try:
         retrain_id = cluster.client.submit_retrain("hour-1")
-        expect(get_row(page, "workers", "worker-0")).to_contain_text("answered100%")
+        wait_until(lambda: (progress := cluster.client.get_retrain(retrain_id).progress) and progress.coverage > 0.79)
+        cluster.pause_node("worker-0")
+        cluster.pause_node("worker-2")  # No backup starts in round 2 until worker-0 has disconnected.
+        cluster.resume_node("worker-1")
+        wait_until(lambda: cluster.client.get_retrain(retrain_id).progress.round_number == 2)
         cluster.kill_node("worker-0")
+        wait_until(lambda: sum(worker.state == "connected" for worker in cluster.client.get_status().workers) == 2)
     finally:
         cluster.resume_node("worker-1")
+        cluster.resume_node("worker-2")
     retrain = cluster.client.wait_for_retrain(retrain_id)
     moves = [move for item in retrain.rounds for move in cluster.client.get_round(item.version).moves]
     move = next(move for move in moves if move.worker == "pool-east:worker-0")

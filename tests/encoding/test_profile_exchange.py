@@ -116,5 +116,6 @@ def test_no_encoding_is_chosen_below_the_minimum_coverage():
     exchange = Exchange(SHARD_WORKERS, categorical=("c",))
     assert exchange.run_until_allocated(200, silent_workers=SHARDS[:3]) is None
     progress = exchange.machine.get_progress(exchange.now)
-    assert (progress.state, "17 of 20 splits" in progress.reason) == ("delayed", True)
+    assert progress.state == "delayed"
+    assert "coverage is 85.0%, below 90%: waiting for 3 shards" in progress.reason
     assert exchange.run_until_allocated(6) == SHARDS

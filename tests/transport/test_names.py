@@ -16,7 +16,7 @@ async def test_one_pool_credential_serves_many_workers(network):
     await workers[0].stop()
 
     await wait_until_async(lambda: replica.get_routes().keys() == set(names[1:]))
-    assert [worker.opened_link_count for worker in workers] == [1] * 12
+    assert all(worker.opened_link_count == len(worker.uplink.links) > 0 for worker in workers[1:])  # None was closed.
 
 
 @pytest.mark.parametrize("name", ["pool:a", "shard-0"])
@@ -38,14 +38,14 @@ async def test_later_process_holds_the_name_until_it_stops(network, caplog, name
         earlier.report_progress(allocation_number=1)
         return earlier.opened_link_count >= 4
 
-    await wait_until_async(lambda: later.allocation)
+    await wait_until_async(lambda: later.allocation and len(later.uplink.links) == 2)  # One is a standby.
     await wait_until_async(report_until_refused_repeatedly)
     later.report_progress(allocation_number=2)
     reports = await wait_until_async(lambda: replica.get_messages(WorkerProgress))
 
     assert [report.allocation_number for report in reports] == [2]
     assert replica.events == [("connect", name), ("disconnect", name), ("connect", name)]
-    assert (later.opened_link_count, replica.get_routes()) == (1, {name: paths[1]})
+    assert (later.opened_link_count, replica.get_routes()) == (2, {name: paths[1]})
     assert f"a process that started later also has the name {name!r}" in caplog.text
     assert bool(replica.hub.refusal_counts[RejectionReason.DUPLICATE_WORKER]) == (paths != ("r0", "r0"))
 

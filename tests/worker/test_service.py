@@ -9,12 +9,12 @@ from msgspec import structs
 
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.fingerprint import compute_fingerprint
-from detnewton.data.listing import DataLocation, compute_listing_digest, compute_site_digests, list_snapshot_files
+from detnewton.data.listing import DataLocation, compute_site_digests, list_snapshot_files
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
 from detnewton.retrain.messages import RejectionReason, Submission
-from detnewton.scheduler.messages import Inventory, Role, WorkerProgress
+from detnewton.scheduler.messages import FingerprintReport, Inventory, Role, WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
@@ -37,17 +37,21 @@ async def test_expected_listing_is_not_sent(start_worker, tmp_path, paths):
         assert (await leader.assign_window("hour-0", site_digests=[site_digests])).holdings[0].files == expected_files
 
 
-async def test_pool_worker_sends_the_fingerprints_of_its_own_shards_before_it_answers(start_worker, tmp_path, paths):
-    leader, files = start_worker(), list_files(tmp_path)
-    digests = {"": compute_listing_digest(files)}
-    assert not (await leader.assign_window("hour-0", listing_digests=digests, needs_fingerprints=True)).fingerprints
+async def test_pool_worker_reports_the_fingerprints_of_only_its_allocated_shards(start_worker, tmp_path, paths):
+    leader, files = start_worker(), list_snapshot_files(DataLocation(str(tmp_path)), "hour-0")
+    await leader.assign_window(
+        "hour-0",
+        site_digests=[compute_site_digests(files)],
+        manifest_digests={"hour-0": "digest"},
+        shard_fingerprint_snapshots=["hour-0"],
+    )
     entry = next(iter(files))
     leader.allocate_splits({0: Split(entry)})
 
     await leader.run_round(paths[:1])
 
-    assert leader.get_messages(Inventory)[-1].fingerprints == {"shard-0": compute_fingerprint([files[entry]])}
-    assert isinstance(leader.messages[-1], Submission)
+    shards = (await wait_until_async(lambda: leader.get_messages(FingerprintReport)))[-1].snapshots["hour-0"].shards
+    assert {name: item.fingerprint for name, item in shards.items()} == {"shard-0": compute_fingerprint([files[entry]])}
 
 
 async def test_inventory_follows_late_files_and_the_marker(start_worker, tmp_path):
