@@ -115,11 +115,17 @@ async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_p
 
     leader.send_request()
 
-    failures = await wait_until_async(
-        lambda: [failure for failure in leader.collect_failures().values() if failure.is_input_error]
-    )
-    assert "its rows changed" in failures[0].message
-    assert leader.collect_failures().keys().isdisjoint(leader.list_answered_splits())
+    await wait_until_async(lambda: len({*leader.collect_failures(), *leader.list_answered_splits()}) == len(paths))
+    failures = leader.collect_failures()
+    assert failures and all("its rows changed" in failure.message for failure in failures.values())
+    assert failures.keys().isdisjoint(leader.list_answered_splits())
+
+    # The leader offers a failed split again, and rejects its part because the summary has another content hash.
+    leader.allocate_files(retried_splits=failures)
+    await wait_until_async(lambda: failures.keys() <= set(leader.list_answered_splits()))
+    summaries = [submission.parts[0].summaries for submission in leader.get_messages(Submission)]
+    for index in failures:
+        assert len({item[index].content_hash for item in summaries if index in item}) == 2
 
 
 @pytest.mark.parametrize(("memory_limit", "has_headroom"), [(10**9, True), (19 * 10**6, False)])
