@@ -83,6 +83,11 @@ def test_p5_steps_match_an_independent_recomputation_in_any_arrival_order(tmp_pa
         async with faults.disturb_submissions(trial.cluster, MessageFault.DELAY, 0.15):
             for _ in range(3):
                 await trial.clients.run_retrain()
+            # A round waits for most of these delays, so they alone may leave no shard absent.
+            async with faults.withhold_submissions(trial.cluster, SHARDS[-1]):
+                retrain = asyncio.create_task(trial.clients.run_retrain())
+                await trial.wait_for_versions(2)
+            await retrain
 
     result = run_passing_trial(tmp_path, retrain_with_delayed_submissions)
     assert result.findings.counts["rounds with absent shards"] > 0
