@@ -7,9 +7,14 @@ from pathlib import Path
 
 from detnewton.errors import InputError
 
+is_sync_enabled = True
+"""False only in the nodes of a cluster whose state is deleted when it stops. See journal/command-start-up.md."""
+
 
 def sync_path(path: Path) -> None:
     """Flush a file's content, or a directory's entries, to the disk."""
+    if not is_sync_enabled:
+        return
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

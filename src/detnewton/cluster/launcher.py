@@ -21,6 +21,7 @@ from typing import NoReturn
 
 import msgspec
 
+from detnewton import files
 from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
 from detnewton.cluster.nodes import Node, get_node_name, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
@@ -147,6 +148,7 @@ def _remove_path(path: Path) -> None:
 def main() -> NoReturn:
     settings = msgspec.json.decode(sys.argv[1], type=LauncherSettings)
     gc.disable()  # Imports allocate many objects and free few.
+    files.is_sync_enabled = not settings.is_state_temporary
     raise_descriptor_limit()
     launcher = Launcher(settings)
     configure_logging(LAUNCHER_NAME)

@@ -9,6 +9,7 @@ LAUNCHER_NAME = "(launcher)"
 class LauncherSettings(msgspec.Struct, frozen=True, kw_only=True):
     config_path: str
     """Read at each request, so the file need not exist when the launcher starts."""
+    is_state_temporary: bool = False
     runs_workers: bool
     """Otherwise it runs replicas and relays."""
     grace_seconds: float = 0.0

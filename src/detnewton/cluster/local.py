@@ -84,8 +84,14 @@ class LocalCluster:
             workers={worker.name: [worker.shard] for worker in workers if worker.shard is not None},
             pools={worker.name: worker.site for worker in workers if worker.shard is None and worker.site},
         )
+        self._wait_until_forked(self.server_group)  # A worker that finds no replica backs off.
         self.worker_group.start_nodes(workers)
         self._workers += workers
+
+    def _wait_until_forked(self, group: NodeGroup) -> None:
+        while not group.has_started_all():
+            self.describe_exits()
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited."""
@@ -119,9 +125,7 @@ class LocalCluster:
 
     def publish_description(self) -> ClusterDescription:
         """Write and return `cluster.json`, once every requested node has a pid."""
-        while not self.worker_group.has_started_all():
-            self.describe_exits()
-            time.sleep(POLL_INTERVAL_SECONDS)
+        self._wait_until_forked(self.worker_group)
         path = self.state.config_path
         etcd_path = find_etcd() if self.topology.replica_count > 1 else None
         description = ClusterDescription(

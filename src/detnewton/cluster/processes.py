@@ -157,6 +157,7 @@ def open_node_groups(state: StateDirectory) -> Iterator[tuple[NodeGroup, NodeGro
     server_settings = LauncherSettings(
         config_path=str(state.config_path),
         runs_workers=False,
+        is_state_temporary=state.is_temporary,
         grace_seconds=0.0 if state.is_temporary else REPLICA_GRACE_SECONDS,
         cleanup_path=str(state.path if state.is_temporary else state.description_path),
     )

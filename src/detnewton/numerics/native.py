@@ -11,7 +11,6 @@ import os
 import threading
 from array import array
 from functools import cache
-from importlib.metadata import version
 from pathlib import Path
 from typing import Any
 
@@ -83,9 +82,9 @@ def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
 
 
 def _get_cache_path(target: str) -> Path:
-    """Return a path that changes with everything that the machine code depends on."""
+    """Return a path that changes with the sources and the target. The code needs no library, whatever compiled it."""
     options = sorted(item for item in os.environ.items() if item[0].startswith("NUMBA_"))
-    digest = hashlib.sha256(repr((target, version("numba"), version("llvmlite"), options)).encode())
+    digest = hashlib.sha256(repr((target, options)).encode())
     for name in _SOURCE_MODULES:
         digest.update((Path(__file__).parent / f"{name}.py").read_bytes())
     directory = os.environ.get("XDG_CACHE_HOME") or os.path.expanduser("~/.cache")
@@ -93,12 +92,14 @@ def _get_cache_path(target: str) -> Path:
 
 
 def _read_cache(path: Path) -> bytes | None:
-    """Return None unless the file is intact and only this user can have written it."""
-    with contextlib.suppress(OSError), path.open("rb") as file:
-        status, checksum, machine_code = os.fstat(file.fileno()), file.read(_CHECKSUM_BYTES), file.read()
-        is_private = status.st_uid == os.geteuid() and not status.st_mode & 0o022
-        if is_private and checksum == hashlib.sha256(machine_code).digest():
-            return machine_code
+    """Return None unless the file is intact, and is part of the package or writable only by this user."""
+    installed_path = Path(__file__).with_name(path.name)
+    for candidate in installed_path, path:
+        with contextlib.suppress(OSError), candidate.open("rb") as file:
+            status, checksum, machine_code = os.fstat(file.fileno()), file.read(_CHECKSUM_BYTES), file.read()
+            is_private = status.st_uid == os.geteuid() and not status.st_mode & 0o022
+            if (is_private or candidate == installed_path) and checksum == hashlib.sha256(machine_code).digest():
+                return machine_code
     return None
 
 

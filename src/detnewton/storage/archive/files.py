@@ -1,6 +1,5 @@
 """Durable file writes, checksummed files and format versions. All functions block."""
 
-import os
 import uuid
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
@@ -9,6 +8,7 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
+from detnewton.files import sync_path
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormatError
 
@@ -48,8 +48,7 @@ def write_temporary_file(directory: Path, chunks: Iterable[Buffer]) -> Iterator[
     try:
         with path.open("xb") as file:
             file.writelines(chunks)
-            file.flush()
-            os.fsync(file.fileno())
+        sync_path(path)
         yield path
     finally:
         path.unlink(missing_ok=True)

@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import TypeVar
 
+from detnewton import files
 from detnewton.concurrency.coalescing import ReadCoalescer
 from detnewton.errors import InputError
 from detnewton.storage.consensus.directory import DATABASE_NAME, lock_directory
@@ -129,7 +130,9 @@ class SqliteStore(Store):
 def _prepare_database(connection: sqlite3.Connection, path: Path) -> None:
     try:
         # In WAL mode, FULL syncs the log at every commit. The default of some builds, NORMAL, does not.
-        connection.executescript("PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode=WAL; PRAGMA synchronous=FULL;")
+        connection.execute("PRAGMA locking_mode=EXCLUSIVE")
+        connection.execute(f"PRAGMA synchronous={'FULL' if files.is_sync_enabled else 'OFF'}")
+        connection.executescript("PRAGMA journal_mode=WAL;")
         [(format_version,)] = connection.execute("PRAGMA user_version").fetchall()
         if format_version == 0:
             connection.executescript(_SCHEMA)
