@@ -59,7 +59,7 @@ class InMemoryLeader(RecordingReplica):
                     (self.hub.send_rejection if isinstance(reply, Rejection) else self.hub.send_acknowledgement)(reply)
             elif not isinstance(instruction, Measure):
                 assert isinstance(instruction, CloseRound), instruction
-                commits.append(machine.build_commit(len(commits) + 1))
+                commits.append(machine.build_commit(len(commits) + 1).encode_record())
                 machine.confirm_commit()
         self.hub.set_assignment(None)
         return commits

@@ -23,9 +23,10 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
+from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
-from detnewton.optimizer.task import Contribution, RoundTask, Term, encode_moments
+from detnewton.optimizer.task import Contribution, CurvatureField, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
 
 
@@ -57,6 +58,7 @@ class WorkerStep:
         self._site = site
         self._thread_count = thread_count
         self._hessian: LocalHessian | None = None
+        self._hessian_row_count = 0
         self._hessian_key: tuple[object, ...] = ()
         self._hessian_source: tuple[object, ...] = ()
 
@@ -81,24 +83,25 @@ class WorkerStep:
             key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, model.transform.tobytes())
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
             source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
-            if key != self._hessian_key or (task.is_hessian_new and source != self._hessian_source):
+            is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
+            if not is_usable or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
         snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
-            self._hessian, self._hessian_key, self._hessian_source = (
-                hessian_sum.finish(terms[0, Term.WEIGHT]),
-                key,
-                source,
-            )
+            self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
+            self._hessian_key, self._hessian_source = key, source
         curvature = steps = np.zeros(0)
         if model is not None and self._hessian is not None:
             if task.kind is RoundKind.DETERMINANTAL:
                 steps = self._solve_locally(task, model, terms, row_count)
             if task.is_hessian_new:
                 group = None if task.kind is RoundKind.POOLED else model.frame.get_group(self._site)
-                curvature = self._hessian.describe_curvature(model, group)
+                is_needed = group is None or not task.is_coarse  # The next round replaces a coarse Hessian's floor.
+                curvature = (
+                    self._hessian.describe_curvature(model, group) if is_needed else np.zeros(len(CurvatureField))
+                )
         contribution = Contribution(
             self._worker,
             source_id,
@@ -164,7 +167,8 @@ class WorkerStep:
         """Return the step at each candidate, in the basis, then the log-determinant of the estimate."""
         assert self._hessian is not None and task.base is not None
         group, count = model.frame.get_group(self._site), len(task.candidates)
-        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}))
+        damping = model.build_damping(choose_raw_damping(model, max(1, row_count * model.frame.worker_count)))
+        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}, damping))
         changes = (terms[:count, Term.GRADIENT :] - terms[count, Term.GRADIENT :]) / (terms[0, Term.WEIGHT] or 1.0)
         steps = solver.solve((task.targets[group] + model.frame.group_shares[group] * changes) @ model.transform.T)
         if task.corrects_bias:

@@ -24,14 +24,13 @@ from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
-from detnewton.retrain.commit import ClosedRound
+from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.exclusion import InvalidDataError
 from detnewton.retrain.instructions import (
     Allocate,
     Broadcast,
     CloseRound,
-    Commit,
     Fingerprint,
     Finish,
     Instruction,
@@ -42,7 +41,7 @@ from detnewton.retrain.inventories import choose_feature_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import ProfileRound
-from detnewton.retrain.records import Checkpoint, Parent
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
 from detnewton.retrain.round import Round
 from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
@@ -52,8 +51,8 @@ from detnewton.scheduler.split_table import SplitTable
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
-_STEP_SECONDS_PER_WORKER = 2e-5
-_CHECK_SECONDS_PER_SPLIT = 5e-6
+_STEP_SECONDS_PER_WORKER = 6e-5
+_CHECK_SECONDS_PER_SPLIT = 1e-5
 """The intervals between scheduling steps, and between assessments of a request, grow with their cost."""
 _REPORTS_PER_SECOND = 4000
 _RENEWAL_SECONDS = 10.0
@@ -123,8 +122,8 @@ class RetrainMachine:
         self._assessment: Assessment | None = None
         self._closed: ClosedRound | None = None
         """Set from the close of a round until its commit is confirmed."""
-        self._built: tuple[Commit, Parent] | None = None
-        self._final_commit: Commit | None = None
+        self._built: tuple[CommitDraft, Parent] | None = None
+        self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
         self._measured_sizes: dict[int, SplitSize] = {}
@@ -140,6 +139,10 @@ class RetrainMachine:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
                 self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
+                if not (members.has_started or self._start.table_blobs):
+                    self._planner.prepare_tables(
+                        self._start.window, self.assignment.data_settings, len(members.workers)
+                    )
                 members.is_urgent, members.has_started = False, True
                 try:
                     self._advance_retrain(now)
@@ -160,7 +163,7 @@ class RetrainMachine:
         for (snapshot, file), fingerprint in fingerprints.items():
             self._copies.comparisons[snapshot].set_leader_fingerprint(file.path, fingerprint)
 
-    def build_commit(self, version: int) -> Commit:
+    def build_commit(self, version: int) -> CommitDraft:
         """Combine the closed round into `version`. Raise InputError if the data has no unique optimum."""
         assert self._closed is not None, "no round is closed"
         published = self._final_commit.model if self._final_commit else None
@@ -174,11 +177,11 @@ class RetrainMachine:
         If saving fails, discard the machine and resume from the store.
         """
         assert self._built is not None, "no commit has been built"
-        (commit, self._parent), self._built = self._built, None
+        (draft, self._parent), self._built = self._built, None
         self._is_over = self._final_commit is not None
-        if commit.outcome is not None:
-            self._final_commit = commit
-            is_published = commit.outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
+        if (outcome := draft.record.outcome) is not None:
+            self._final_commit = draft.record
+            is_published = outcome.state is RetrainState.PUBLISHED and self._start.spec.publish
             self._is_over = not is_published or plan_renewal(self._parent.checkpoint.optimizer) is None
         self._round, self._closed, self.members.is_urgent = None, None, True
 
@@ -199,7 +202,7 @@ class RetrainMachine:
         supervisor.scheduler.schedule_splits(now, allows_backups=self._final_commit is None)
         if now < self._check_time:
             return
-        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), PROGRESS_INTERVAL_SECONDS)
+        self._check_time = now + min(_CHECK_SECONDS_PER_SPLIT * len(supervisor.table), self.assignment.report_seconds)
         if self._final_commit is not None:
             self._check_renewal(supervisor, self._final_commit, now)
             return
@@ -240,7 +243,7 @@ class RetrainMachine:
         if previous and previous.collector and not members.profiles:
             for worker in workers.values():
                 known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
-                worker.cached_keys.update(previous.table.keys[index] for index in worker.answered_splits.union(known))
+                worker.cached_keys.update(previous.table.get_keys([*worker.answered_splits, *known]).tolist())
         if previous is None:
             self._copies.forget_absent_workers()
         for snapshot in (outdated_snapshots := self._copies.update_verdicts()):
@@ -250,7 +253,8 @@ class RetrainMachine:
         self._copies.set_table(table)
         scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
-        members.needs_plan, members.profiles = any(map(members.has_new_files, workers.values())), None
+        members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
+        members.profiles = None
         if self._parent is None:
             names = self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
@@ -349,7 +353,7 @@ class RetrainMachine:
         else:
             self._open_round(supervisor, now)
 
-    def _check_renewal(self, supervisor: Supervisor, final_commit: Commit, now: float) -> None:
+    def _check_renewal(self, supervisor: Supervisor, final_commit: RoundRecord, now: float) -> None:
         """A renewal has no backups, and is abandoned if it lacks the coverage."""
         assert self._round is not None and final_commit.outcome is not None
         supervisor.assess_request(now)

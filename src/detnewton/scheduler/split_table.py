@@ -1,9 +1,8 @@
 """The split table: the splits of a retrain's snapshots under consecutive indices, as arrays."""
 
-import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from itertools import accumulate, chain, islice
 
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 from detnewton.formats.settings import TrainingSettings, compute_decay
 from detnewton.formats.split_table import SplitRecord
 from detnewton.formats.splits import Split, SplitSize, SplitSummary
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.messages import SplitFailure, compute_split_key
 from detnewton.scheduler.snapshot_table import SnapshotTable
 
 
@@ -43,20 +42,35 @@ class SplitTable:
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
         self.training_weights = values[7] * self.decays[self.shard_indices]
+        self.squared_weights = values[8] * self.decays[self.shard_indices] ** 2
+        self.split_ages = np.repeat(np.arange(len(tables)), np.diff(self.offsets))
+        self._keys = np.concatenate([table.keys for table in tables])
+        for table, keys in zip(tables, np.split(self._keys, self.offsets[1:-1]), strict=True):
+            table.keys = keys  # A view, so that later retrains find the keys that this one computes.
 
     def __len__(self) -> int:
         return len(self.records)
 
-    @cached_property
-    def keys(self) -> list[int]:
-        return list(chain.from_iterable(table.keys for table in self.tables))
+    def get_keys(self, indices: Sequence[int] | np.ndarray) -> np.ndarray:
+        indices = np.asarray(indices, np.intp)
+        for index in indices[self._keys[indices] == 0].tolist():
+            self._keys[index] = compute_split_key(self.tables[self.get_age(index)].snapshot, self.get_split(index))
+        return self._keys.take(indices)
+
+    def find_indices(self, keys: Iterable[int]) -> list[int]:
+        """Return the index of each of `keys` that is in the table."""
+        (known_keys, indices), values = self._key_index, np.fromiter(keys, np.uint64)
+        starts, ends = known_keys.searchsorted(values), known_keys.searchsorted(values, "right")
+        return list(indices[starts[starts < ends]].tolist())
 
     @cached_property
-    def indices_by_key(self) -> dict[int, int]:
-        return dict(zip(self.keys, range(len(self)), strict=True))
+    def _key_index(self) -> tuple[np.ndarray, np.ndarray]:
+        keys = self.get_keys(indices := np.flatnonzero(~self.is_placeholder))
+        order = keys.argsort()
+        return keys[order], indices[order]
 
     def get_age(self, index: int) -> int:
-        return bisect.bisect_right(self.offsets, index) - 1
+        return int(self.split_ages.item(index))
 
     def get_split(self, index: int) -> Split:
         split = self.records[index].split
@@ -120,9 +134,9 @@ class SplitTable:
         age = self.get_age(index)
         table, table_index = self.tables[age], index - self.offsets[age]
         table.set_record(table_index, record)
-        *_, row_count, weight_sum, self.training_row_counts[index], weight = table.split_values[table_index].tolist()
-        self.sizes[0, index], self.sizes[1, index] = row_count, weight_sum
-        self.training_weights[index] = weight * compute_decay(age, self.settings.half_life)
+        values, decay = table.split_values[table_index].tolist(), compute_decay(age, self.settings.half_life)
+        self.sizes[0, index], self.sizes[1, index], self.training_row_counts[index] = values[4:7]
+        self.training_weights[index], self.squared_weights[index] = values[7] * decay, values[8] * decay**2
         self.records[index] = record
         self.revision += 1
 
