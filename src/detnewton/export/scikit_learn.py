@@ -2,6 +2,7 @@
 
 import warnings
 from decimal import Decimal
+from itertools import filterfalse
 from typing import Any
 
 import numpy as np
@@ -64,21 +65,38 @@ def _build_pipeline(model: Model) -> Pipeline:
         ("required", "passthrough", [term.name for term in required]),
     ]
     coefficients = [*(term.missing_margin for term in optional), *(term.coefficient for term in optional + required)]
+    unfitted_encoders = []
     # Each column is converted by itself: beside a floating-point column, large integers would be rounded.
     for index, (term, table) in enumerate(zip(category_terms, tables, strict=True)):
         # Fitting would sort the categories, which have mixed types, so they are set afterwards.
-        encoder = OneHotEncoder(categories=[list(map(str, range(len(table))))], handle_unknown="ignore")
+        placeholders = [list(map(str, range(len(keys)))) for keys in _group_keys(table)]
+        encoders = [OneHotEncoder(categories=[keys], handle_unknown="ignore") for keys in placeholders]
+        unfitted_encoders += encoders
         conversions = map(FunctionTransformer, [np.bytes_, np.object_] if _has_fractions(term) else [np.object_])
-        steps = *conversions, make_union(MissingIndicator(features="all"), encoder)
+        steps = *conversions, make_union(MissingIndicator(features="all"), *encoders)
         transformers.append((f"categories{index}", make_pipeline(*steps), [term.name]))
-        coefficients += [table.get(None, 0.0), *table.values()]
+        coefficients += [table.get(None, 0.0), *(table[key] for keys in _group_keys(table) for key in keys)]
     transformer = ColumnTransformer(transformers)
     transformer.fit(_build_frame(model, np.zeros((1, len(numeric_terms))), np.full((1, len(tables)), "0", object)))
+    for encoder in unfitted_encoders:
+        encoder.categories = "auto"  # Otherwise the placeholders would be saved.
     for index, table in enumerate(tables):
-        fitted_encoder = transformer.named_transformers_[f"categories{index}"][-1].named_transformers["onehotencoder"]
-        fitted_encoder.categories_ = [np.array(list(table), object)]
+        union = transformer.named_transformers_[f"categories{index}"][-1]
+        for (_, encoder), keys in zip(union.transformer_list[1:], _group_keys(table), strict=True):
+            encoder.categories_ = [np.array(keys, None if _is_short_text(keys[0]) else object)]
+            encoder.categories = "auto"
     intercept = model.intercept + sum(term.other_coefficient for term in category_terms)
     return make_pipeline(transformer, _build_classifier(model, coefficients, intercept))
+
+
+def _group_keys(table: dict[Any, float]) -> list[list[Any]]:
+    """Separate the keys that fit an array of text. skops writes 2 kB of JSON for each item of an object array."""
+    return [keys for select in (filter, filterfalse) if (keys := list(select(_is_short_text, table)))]
+
+
+def _is_short_text(key: object) -> bool:
+    """NumPy pads every item to the longest, and drops trailing NUL characters."""
+    return isinstance(key, bytes) or (isinstance(key, str) and len(key) <= 32 and not key.endswith("\0"))
 
 
 def _list_cell_values(term: CategoryTerm) -> dict[Any, float]:
