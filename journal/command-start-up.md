@@ -59,3 +59,45 @@ shards hold 600 kB.
 
 Replacing scipy.linalg, the largest import, with direct LAPACK calls. Most of its time goes to NumPy submodules that it
 loads and that the workers never use.
+
+## A second pass, after the scheduler was added
+
+`strace` showed that the critical path had moved to the replica's launcher, which opens 896 modules against the workers'
+680. The workers then dialled a port on which nothing listened yet, and had backed off to 200 ms. A tiny run made 96 syncs.
+
+Medians of six alternating tiny runs, at a load average near 1,000, so only the larger differences are established. Each
+row includes those above it. Release 0.2.0 took 1.81 s in the same series.
+
+| Change | Wall | Worst run |
+|---|---|---|
+| Before | 2.11 s | 2.24 s |
+| No syncs in a replica whose state is temporary | 1.93 s | 2.01 s |
+| Workers are forked after the replica | 1.88 s | 2.02 s |
+| SciPy's import skips `numpy.f2py`, `numpy.testing` and five more | 1.78 s | 1.94 s |
+
+`TMPDIR=/dev/shm` gave 1.36 s against 1.60 s, but a container's `/dev/shm` is too small for the parts of a CSV file.
+
+At 2M x 100 the first round took 1.0 s against 0.6 s in 0.2.0. Clearing new pages was 31% of the samples of a float64 run,
+and each decoding thread faults in a 16 MiB read buffer. Tasks of a quarter of the size, for local files with read-ahead,
+gave 0.66 and 0.55 s against 0.99 and 1.00 s in the adjacent runs. Four workers instead of eight used less processor time
+in most series, but the wall times were inconclusive, and CSV was not tried, so the default stays.
+
+The whole command on 2M x 100, median of three while other jobs saturated the cores, before that last change: generated
+4.8 s, dictionary 5.2 s, float64 6.8 s, one file 3.8 s. The load changed between these series. The goals of 6x and 3x glum
+were not shown. Imports alone take about 0.8 s. Not tried: forking the launchers from the command, which would skip about
+0.14 s of repeated imports, but would give every node the command line of `train`.
+
+## The other commands
+
+Seconds, single runs on three cores of that busy machine. Small is 2,000 x 5 and large is 200,000 x 400. The histories have six versions.
+
+| | generate | manifest | sweep of 3 | evaluate | predict | audit | backup | restore |
+|---|---|---|---|---|---|---|---|---|
+| Small | 1.35 | 0.56 | 2.38 | 0.53 | 0.54 | 0.74 | 0.44 | 0.72 |
+| Large | 2.07 | 0.57 | 4.84 | 1.30 | 1.28 | 0.97 | 0.58 | 0.59 |
+
+The estimator's grid search took 2.08, 0.64 and 0.53 s, against scikit-learn's 1.40, 0.39 and 2.03 s.
+
+The worst was the skops export of 1,900 categories: 12.0 s and 37.8 MB, against 6.8 s for five numeric features. skops
+writes a JSON node for each item of a list or an object array. Arrays of text gave 27.3 MB and 7.1 s of user time. Most
+of the rest was the placeholder categories, saved twice; without them it is 3.0 MB and 5.2 s of user time.

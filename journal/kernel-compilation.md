@@ -71,3 +71,13 @@ attribute lets LLVM delete it.
 
 On an idle machine the first `train` takes 2.2 to 2.8 s longer than later ones at 2M x 100: 3.7, 4.1 and 4.4 s, against
 glum's 3.2 s. What remains is Numba's import and its type inference, in Python.
+
+## Compiling when the wheel is built
+
+The page decoder takes 7.7 s to compile, against 2.1 to 3.3 s for each other kernel, so a first tiny `train` grew from
+5.1 to 7.8 s. Its profile is flat, and three quarters of it is Python: no option of Numba would bring it under glum's time.
+
+`hatch_build.py` therefore puts the cache file into the wheel. After `pip install .` into a new environment (63 s in all),
+`train` ran without creating its cache directory. The work has moved to the installation and has not shrunk. A wheel
+that is copied to another processor type compiles at its first start, as before. The file's name no longer depends on
+Numba's version: the build environment may have another one, and the machine code needs none of its symbols.

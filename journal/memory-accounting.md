@@ -39,3 +39,8 @@ A row group above half the limit is still read once for each of its chunks, thou
 Large blocks dropped the float32 rounding errors of columns with a small deviation, assuming that the penalty dominates
 them ([storage-precision.md](storage-precision.md)). The loader cannot know that: cached rows serve any `l2`, including 0,
 where the gap was 7e-3. They are now always kept, which doubles the memory of such float64 columns.
+
+## CSV parser threads
+
+With three parser threads, one reader's peak beyond its two spans was 66 to 163 MiB (10 and 100 columns, of floats and of
+digits), and up to 399 MiB if the heap was not trimmed after each span. The allowance rose from 48 to 160 MiB.

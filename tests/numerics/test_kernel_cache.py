@@ -1,8 +1,12 @@
 """The cache of the kernels' machine code."""
 
 import os
+import shutil
 import subprocess
 import sys
+from pathlib import Path
+
+from detnewton.numerics import native
 
 PROGRAM = """
 import sys, numpy as np
@@ -44,3 +48,12 @@ def test_only_an_intact_private_cache_file_replaces_compilation(tmp_path):
     directories = [tmp_path / name for name in ("intact", "truncated", "shared", "not-a-directory")]
     assert run_programs(*directories) == [CACHED, COMPILED, COMPILED, COMPILED]
     assert run_programs(*directories[:3]) == [CACHED] * 3
+
+
+def test_file_in_the_package_replaces_compilation(tmp_path, monkeypatch):
+    native.load_kernels()
+    path = native._get_cache_path(f"{native.create_target_machine().triple} {native.describe_processor()}")
+    package = shutil.copytree(Path(native.__file__).parents[1], tmp_path / "detnewton")
+    shutil.copyfile(path, package / "numerics" / path.name).chmod(0o666)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    assert run_programs(tmp_path / "cache") == [CACHED]

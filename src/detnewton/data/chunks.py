@@ -29,6 +29,8 @@ from detnewton.numerics.tile_memory import TileMemory
 
 _TASK_BYTES = 15 * 2**20
 """Of loaded rows. A thread reads about as much of the file at once."""
+_READ_AHEAD_TASK_BYTES = _TASK_BYTES // 4
+"""Where small reads cost no more than large ones, small buffers save page faults."""
 _BATCH_CELL_COUNT = 2**19
 THREAD_BUFFER_BYTES = 32 * 2**20
 """What a decoding thread holds: a task's column chunks, a page, a dictionary, and a batch with its rounding errors."""
@@ -155,7 +157,10 @@ class ChunkLoader:
 
     def load_rows(self, thread_count: int, report_progress: Callable[[float], None]) -> tuple[SplitRows, ChunkSummary]:
         columns = np.array([*self._plan.indexes.values(), *self._plan.absent_indexes])
-        task_count = math.ceil(self._row_count * self._plan.row_byte_count / _TASK_BYTES)
+        pages = self._segments[0].span.pages if len(self._segments) == 1 else None
+        has_read_ahead = pages is not None and pages.layout.file.is_local and pages.layout.file.has_read_ahead
+        task_bytes = _READ_AHEAD_TASK_BYTES if has_read_ahead else _TASK_BYTES
+        task_count = math.ceil(self._row_count * self._plan.row_byte_count / task_bytes)
         task_count = min(max(task_count, min(thread_count, len(columns) // self._batch_size)), len(columns))
         is_decodable = self._jobs[:, :, Job.IS_DECODED].min(axis=0) > 0
 
