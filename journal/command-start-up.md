@@ -87,6 +87,10 @@ The whole command on 2M x 100, median of three while other jobs saturated the co
 were not shown. Imports alone take about 0.8 s. Not tried: forking the launchers from the command, which would skip about
 0.14 s of repeated imports, but would give every node the command line of `train`.
 
+At a load average of 1,500, the final code took 4.98, 4.18 and 4.13 s on 2M x 400, against 0.2.0's 6.45, 5.26 and 4.81 s.
+It took 4.17 and 6.44 s against glum's 28.7 and 31.3 s, and on 2M x 100 3.35 and 2.10 s against 6.4 and 6.2 s. The load
+slows glum more, so these ratios overstate the gain.
+
 ## The other commands
 
 Seconds, single runs on three cores of that busy machine. Small is 2,000 x 5 and large is 200,000 x 400. The histories have six versions.
@@ -96,7 +100,7 @@ Seconds, single runs on three cores of that busy machine. Small is 2,000 x 5 and
 | Small | 1.35 | 0.56 | 2.38 | 0.53 | 0.54 | 0.74 | 0.44 | 0.72 |
 | Large | 2.07 | 0.57 | 4.84 | 1.30 | 1.28 | 0.97 | 0.58 | 0.59 |
 
-The estimator's grid search took 2.08, 0.64 and 0.53 s, against scikit-learn's 1.40, 0.39 and 2.03 s.
+`status` took 0.22 s with four workers. The estimator's grid search took 2.08, 0.64 and 0.53 s, against scikit-learn's 1.40, 0.39 and 2.03 s.
 
 The worst was the skops export of 1,900 categories: 12.0 s and 37.8 MB, against 6.8 s for five numeric features. skops
 writes a JSON node for each item of a list or an object array. Arrays of text gave 27.3 MB and 7.1 s of user time. Most
