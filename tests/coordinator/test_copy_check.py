@@ -21,7 +21,7 @@ STRAGGLER_TIMEOUT_SECONDS = 120.0
 
 def start_retrain(worker_names="ab", manifest=None, planner=None):
     planner, settings = planner or Planner(), TrainingSettings()
-    shard = ShardExpectation(shard=FILE.shard, files=[FILE], file_fingerprints=manifest)
+    shard = ShardExpectation(age=0, shard=FILE.shard, files=[FILE], file_fingerprints=manifest)
     catalog = Catalog(snapshot="hour", shards=[shard], digest="catalog")
     comparison = planner.get_comparison(catalog, settings.label)
     check = CopyCheck({"hour": comparison}, 0.2, STRAGGLER_TIMEOUT_SECONDS)

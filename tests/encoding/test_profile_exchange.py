@@ -28,7 +28,7 @@ class Exchange:
 
     def __init__(self, workers, **settings):
         spec = RetrainSpec(snapshot="hour", manifest=[], settings=TrainingSettings(**settings))
-        shards = [ShardExpectation(shard=file.shard, files=[file]) for file in FILES]
+        shards = [ShardExpectation(age=0, shard=file.shard, files=[file]) for file in FILES]
         catalog = Catalog(snapshot="hour", shards=shards, digest="digest", site_digests={"": "digest"})
         start = RetrainStart(
             retrain_id="id", spec=spec, window=Window(catalogs=[catalog], feature_names=["c"]), epoch=1

@@ -32,7 +32,7 @@ class InMemoryLeader(RecordingReplica):
         settings = TrainingSettings(l2=1e-3, gate=False, minimum_coverage=1.0, **settings)
         spec = RetrainSpec(snapshot=snapshot_directory.name, manifest=[], settings=settings)
         files = list_snapshot_files(DataLocation(str(snapshot_directory.parent)), spec.snapshot)
-        shards = [ShardExpectation(shard=entry.shard, files=[entry]) for entry in files]
+        shards = [ShardExpectation(age=0, shard=entry.shard, files=[entry]) for entry in files]
         catalog = Catalog(
             snapshot=spec.snapshot, shards=shards, digest="digest", site_digests=compute_site_digests(files)
         )

@@ -283,6 +283,7 @@ class Simulation:
             shard_files[entry.shard].append(entry)
         shards = [
             ShardExpectation(
+                age=0,
                 shard=shard,
                 files=entries if self._is_listed else None,
                 size=sizes.get(shard, SplitSize()),

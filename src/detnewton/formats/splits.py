@@ -80,6 +80,7 @@ def sum_sizes(sizes: Sequence[SplitSize]) -> SplitSize:
 class ShardExpectation(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     """What the leader knows of one shard of one snapshot before any worker has answered."""
 
+    age: int
     shard: str
     files: Sequence[FileEntry] | None = None
     """None if the leader cannot list them. The workers' inventories then supply them."""

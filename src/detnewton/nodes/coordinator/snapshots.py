@@ -293,6 +293,7 @@ class SnapshotInspector:
         shard_files = {shard: tuple(entries) for shard, entries in groupby(files, attrgetter("shard"))}
         shards = {
             entry.shard: ShardExpectation(
+                age=0,
                 shard=entry.shard,
                 files=shard_files.get(entry.shard),
                 size=SplitSize(entry.row_count, entry.weight_sum),
@@ -304,14 +305,14 @@ class SnapshotInspector:
         }
         for shard, entries in shard_files.items():
             if shard not in shards:
-                shards[shard] = ShardExpectation(shard=shard, files=entries, size=bound)
+                shards[shard] = ShardExpectation(age=0, shard=shard, files=entries, size=bound)
         late_shards = [shard for shard in config.shards if adds_configured and shard not in shards]
         if late_shards and (key := config.find_missing_bound(weight)):
             raise IncompleteSnapshotError(
                 f"the size of {len(late_shards)} configured shards (first: {late_shards[0]!r}) is unknown, "
                 f"and snapshots.{key} is not set"
             )
-        shards |= {shard: ShardExpectation(shard=shard, size=bound) for shard in late_shards}
+        shards |= {shard: ShardExpectation(age=0, shard=shard, size=bound) for shard in late_shards}
         return [shards[shard] for shard in sorted(shards)]
 
 
