@@ -36,7 +36,7 @@ _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
 _STALL_TIMEOUT_SECONDS = 5.0
-_HEADROOM_SHARE = 0.25
+_HEADROOM_SHARE = 0.5
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20

@@ -7,7 +7,7 @@ from detnewton.concurrency.resources import read_cgroup_limits
 _DEFAULT_LIMIT_SHARE = 0.8
 _PROCESS_BYTES = 400 * 10**6
 """A worker's memory beyond its limit: the libraries, the matrices and spare buffers."""
-_SCARCE_SHARE = 0.25
+_SCARCE_SHARE = 0.15
 _CGROUP_FILES = "memory.max", "memory.high", "memory.limit_in_bytes"
 
 
