@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from detnewton.formats.catalog import Catalog, Window
-from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.settings import TimingSettings, TrainingSettings
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.retrain.copies import CopyCheck
 from detnewton.scheduler.messages import FingerprintReport, Holding, Inventory, ShardFingerprints, SnapshotFingerprints
@@ -16,7 +16,7 @@ from detnewton.scheduler.workers import Worker
 
 FILE = FileEntry(0, "part", "part.parquet", 100, False)
 VALID, STALE = "100:valid", "100:stale"
-STRAGGLER_TIMEOUT_SECONDS = 120.0
+STRAGGLER_TIMEOUT_SECONDS = TimingSettings().straggler_timeout_seconds
 
 
 def start_retrain(worker_names="ab", manifest=None, planner=None):
@@ -24,7 +24,7 @@ def start_retrain(worker_names="ab", manifest=None, planner=None):
     shard = ShardExpectation(age=0, shard=FILE.shard, files=[FILE], file_fingerprints=manifest)
     catalog = Catalog(snapshot="hour", shards=[shard], digest="catalog")
     comparison = planner.get_comparison(catalog, settings.label)
-    check = CopyCheck({"hour": comparison}, 0.2, STRAGGLER_TIMEOUT_SECONDS)
+    check = CopyCheck({"hour": comparison}, TimingSettings())
     workers = {name: Worker(name, "site", None, is_connected=True) for name in worker_names}
     for name, worker in workers.items():
         holdings = [Holding([FILE], True, name)]
@@ -85,19 +85,29 @@ def test_conflict_without_a_reference_ends_when_a_holder_is_removed():
 
 
 @pytest.mark.parametrize(("worker_names", "counted_worker"), [("ab", "a"), ("b", "b")], ids=["uncounted", "sole"])
-def test_slow_holder_is_awaited_for_one_second(worker_names, counted_worker):
+def test_slow_holder_is_awaited_for_the_minor_timeout(worker_names, counted_worker):
     retrain = start_retrain(worker_names)
     for name in set(worker_names) - {"b"}:
         send_report(retrain, name, VALID)
+    retrain.check.update_verdicts()
     retrain.check.counted_splits[retrain.workers[counted_worker]].add(0)
-    assert [is_pending(retrain, now) for now in (5.0, 5.9, 6.0, 6.5)] == [True, True, False, False]
-    assert not retrain.check.discard_unverified_parts(retrain.readers, 6.5)
+    assert is_pending(retrain, 5.0) and is_pending(retrain, 14.9)
+    is_pending(retrain, 15.0)
+    retrain.check.update_verdicts()
+    retrain.comparison.set_leader_fingerprint(FILE.path, "")
+    assert not retrain.check.update_verdicts() and not is_pending(retrain, 15.0)
+    assert not retrain.check.discard_unverified_parts(retrain.readers, 15.0)
 
 
-def test_frozen_holder_is_not_awaited():
+def test_copy_whose_other_holder_is_frozen_is_compared_with_the_leaders():
     retrain = start_retrain()
-    send_report(retrain, "a", VALID)
-    assert not is_pending(retrain, 5.0, silent_workers="b")
+    send_report(retrain, "a", STALE)
+    retrain.check.update_verdicts()
+    assert is_pending(retrain, 10.0, silent_workers="b") and not retrain.check.update_verdicts()
+    assert is_pending(retrain, 10.0, silent_workers="b")
+    assert retrain.check.take_requested_files() == [("hour", FILE)]
+    retrain.comparison.set_leader_fingerprint(FILE.path, VALID)
+    assert retrain.check.update_verdicts() and FILE in retrain.workers["a"].rejected_copies[0]
 
 
 @pytest.mark.parametrize(("worker_names", "manifest"), [("ab", None), ("b", {FILE.path: VALID})])
@@ -105,8 +115,8 @@ def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(wor
     retrain = start_retrain(worker_names, manifest)
     retrain.check.counted_splits[retrain.workers["b"]].add(0)
     assert is_pending(retrain, 0.0) and is_pending(retrain, 30.0)
-    assert not is_pending(retrain, 32.0, silent_workers="b")
-    assert retrain.check.discard_unverified_parts(retrain.readers, 32.0) and retrain.workers["b"].is_usable
+    assert not is_pending(retrain, 40.0, silent_workers="b")
+    assert retrain.check.discard_unverified_parts(retrain.readers, 40.0) and retrain.workers["b"].is_usable
     assert not is_pending(retrain, STRAGGLER_TIMEOUT_SECONDS)
     assert retrain.check.discard_unverified_parts(retrain.readers, STRAGGLER_TIMEOUT_SECONDS)
     assert not retrain.workers["b"].is_usable

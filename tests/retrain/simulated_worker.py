@@ -55,6 +55,10 @@ class _Part:
     rows: dict = field(default_factory=dict)
 
 
+def compute_fingerprint(file, rows):
+    return format_fingerprint(file.byte_count, str(hash(rows.labels.tobytes())))
+
+
 class SimulatedWorker:
     """The `Engine` of its session. It works on one split at a time, with all its cores."""
 
@@ -167,8 +171,7 @@ class SimulatedWorker:
     def _fingerprint_holding(self, age, holding):
         shards = {}
         for file in holding.files:
-            content_hash = str(hash(self._cluster.get_rows(self.spec, age, file).labels.tobytes()))
-            fingerprint = format_fingerprint(file.byte_count, content_hash)
+            fingerprint = compute_fingerprint(file, self._cluster.get_rows(self.spec, age, file))
             shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
         return SnapshotFingerprints(holding.digest, str(hash(encode_value(shards))), shards)
 

@@ -14,14 +14,14 @@ from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import Outcome, RetrainState, RoundKind
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings, compute_decay
 from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Finish, Measure, Reply
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Fingerprint, Finish, Measure, Reply
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Rejection, Submission, WorkerMessage
 from detnewton.retrain.replay import verify_record
 from detnewton.scheduler.planning import Planner
 from tests.retrain.invariants import InvariantChecker
 from tests.retrain.rows import Rows
-from tests.retrain.simulated_worker import SimulatedWorker, WorkerSpec
+from tests.retrain.simulated_worker import SimulatedWorker, WorkerSpec, compute_fingerprint
 from tests.support.reference import Dataset, compute_gap
 
 __all__ = ["Faults", "Result", "Rows", "Simulation", "WorkerSpec"]
@@ -409,6 +409,11 @@ class Simulation:
                     self._send_to_worker(reply.worker, reply)
             case Measure(splits):
                 self._machine.set_split_sizes({key: self._measure_split(*item) for key, item in splits.items()})
+            case Fingerprint(files):
+                window = dict(zip(self._snapshots, self._window, strict=True))
+                self._machine.set_file_fingerprints(
+                    {(name, file): compute_fingerprint(file, window[name][file.path]) for name, file in files}
+                )
             case CloseRound():
                 self._save_commit()
             case Finish(outcome):

@@ -5,6 +5,7 @@ from collections import defaultdict
 from msgspec.structs import replace
 
 from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry
 from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.messages import FingerprintReport, Holding
@@ -12,20 +13,14 @@ from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
-_REPORT_TIMEOUT_FACTOR = 5
-"""In report intervals: how long a retrain waits for the fingerprints of a worker's uncounted copies."""
-
 
 class CopyCheck:
-    def __init__(
-        self, comparisons: dict[str, SnapshotComparison], report_seconds: float, straggler_timeout_seconds: float
-    ) -> None:
+    def __init__(self, comparisons: dict[str, SnapshotComparison], timing: TimingSettings) -> None:
         """`comparisons` are by snapshot, newest first."""
         self.comparisons = comparisons
         self.counted_splits: dict[Worker, set[int]] = defaultdict(set)
         """Those of each worker's accepted parts of the open request."""
-        self._report_timeout = _REPORT_TIMEOUT_FACTOR * report_seconds
-        self._straggler_timeout = straggler_timeout_seconds
+        self._report_timeout, self._straggler_timeout = timing.minor_timeout_seconds, timing.straggler_timeout_seconds
         self._verified_splits: dict[Worker, set[int]] = defaultdict(set)
         self._holdings: dict[Worker, list[Holding]] = {}
         """As reported. `Worker.holdings` omit the rejected copies."""
@@ -39,8 +34,8 @@ class CopyCheck:
         for (snapshot, comparison), holding in zip(self.comparisons.items(), worker.holdings, strict=True):
             if (report := comparison.reports.get(worker.name)) and report.holding_digest != holding.digest:
                 comparison.set_report(worker.name, None)
-            if holding.files is None:
-                comparison.add_shared_reader()
+            if holding.files is None:  # It reads the leader's copies.
+                comparison.require_leader_fingerprints(None)
             elif holding.files:
                 self._awaited_snapshots[worker].add(snapshot)
         self._restrict_worker(worker, table)
@@ -105,16 +100,23 @@ class CopyCheck:
         return files
 
     def is_pending(self, readers: Readers, now: float) -> bool:
-        """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts."""
-        is_pending = any(comparison.requested_files for comparison in self.comparisons.values())
+        """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts.
+
+        The leader's copies take the place of those of a worker whose report is no longer expected.
+        """
+        is_pending = False
         for worker, snapshots in self._awaited_snapshots.items():
-            is_reachable = worker.is_usable and now < worker.contact_time + self._report_timeout
-            if is_reachable and ((is_required := self._has_unverified_split(worker, readers)) or snapshots):
-                timeout = self._straggler_timeout if is_required else self._report_timeout
-                is_pending |= now < self.wait_start_times.setdefault(worker, now) + timeout
-            elif not snapshots:
+            if not ((is_required := self._has_unverified_split(worker, readers)) or snapshots):
                 self.wait_start_times.pop(worker, None)
-        return is_pending
+                continue
+            timeout = self._straggler_timeout if is_required else self._report_timeout
+            end_time = self.wait_start_times.setdefault(worker, now) + timeout
+            if worker.is_usable and now < min(end_time, worker.contact_time + self._report_timeout):
+                is_pending = True
+                continue
+            for (snapshot, comparison), holding in zip(self.comparisons.items(), self._holdings[worker], strict=True):
+                comparison.require_leader_fingerprints(holding.files or () if snapshot in snapshots else ())
+        return is_pending or any(comparison.is_pending for comparison in self.comparisons.values())
 
     def discard_unverified_parts(self, readers: Readers, now: float) -> bool:
         """Return whether the open request must be repeated, because a counted copy can no longer be compared."""

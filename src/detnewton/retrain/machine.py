@@ -113,7 +113,7 @@ class RetrainMachine:
             manifest_digests={c.snapshot: c.digest for c in catalogs if comparisons[c.snapshot].has_manifest},
             shard_fingerprint_snapshots=[name for name, item in comparisons.items() if item.needs_shard_fingerprints],
         )
-        self._copies = CopyCheck(comparisons, self.assignment.report_seconds, timing.straggler_timeout_seconds)
+        self._copies = CopyCheck(comparisons, timing)
         self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()

@@ -1,6 +1,7 @@
 """Compares the workers' copies of one snapshot with its manifest, with the leader's copies and with each other."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from detnewton.formats.catalog import Catalog
@@ -35,7 +36,12 @@ class SnapshotComparison:
         """By shard and worker."""
         self._leader_fingerprints: dict[str, str] = {}
         self._changed_shards: set[str] = set()
-        self._has_shared_readers = False
+        self._leader_shards: set[str] = set()
+        """Their copies must equal the leader's even if they agree with each other."""
+
+    @property
+    def is_pending(self) -> bool:
+        return bool(self.requested_files or self._changed_shards)
 
     def set_report(self, worker: str, report: SnapshotFingerprints | None) -> None:
         previous = self.reports.pop(worker, None)
@@ -59,11 +65,12 @@ class SnapshotComparison:
             self._leader_fingerprints = {path: value for path, value in self._leader_fingerprints.items() if value}
             self._changed_shards.update(self._copies)
 
-    def add_shared_reader(self) -> None:
-        """A worker reads the leader's copies, so every other copy must equal those."""
-        if not self._has_shared_readers:
-            self._has_shared_readers = True
-            self._changed_shards.update(self._copies)
+    def require_leader_fingerprints(self, files: Iterable[FileEntry] | None) -> None:
+        """`files` is None for the whole snapshot."""
+        if len(self._leader_shards) < len(self._shards):
+            names = self._shards.keys() if files is None else self._shards.keys() & {file.shard for file in files}
+            self._changed_shards |= (names - self._leader_shards) & self._copies.keys()
+            self._leader_shards |= names
 
     def update_verdicts(self) -> bool:
         """Return whether one has changed."""
@@ -103,7 +110,7 @@ class SnapshotComparison:
             if expected := self._leader_fingerprints.get(path):
                 for worker in (worker for worker, value in fingerprints.items() if value != expected):
                     reject_copy(worker, path, "the leader's")
-            elif file and expected is None and (has_conflict or self._has_shared_readers):
+            elif file and expected is None and (has_conflict or shard.shard in self._leader_shards):
                 self.requested_files[path] = file
             elif has_conflict:
                 names = " and ".join(map(repr, {value: worker for worker, value in fingerprints.items()}.values()))
