@@ -89,7 +89,13 @@ class LocalCluster:
         )
         niceness = _choose_niceness(len(self._workers) + len(workers))
         self.worker_group.start_nodes([replace(worker, niceness=niceness) for worker in workers])
+        self._wait_until_forked(self.server_group)  # A worker that finds no replica backs off.
         self._workers += workers
+
+    def _wait_until_forked(self, group: NodeGroup) -> None:
+        while not group.has_started_all():
+            self.describe_exits()
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited."""
@@ -123,9 +129,7 @@ class LocalCluster:
 
     def publish_description(self) -> ClusterDescription:
         """Write and return `cluster.json`, once every requested node has a pid."""
-        while not self.worker_group.has_started_all():
-            self.describe_exits()
-            time.sleep(POLL_INTERVAL_SECONDS)
+        self._wait_until_forked(self.worker_group)
         path = self.state.config_path
         etcd_path = find_etcd() if self.topology.replica_count > 1 else None
         description = ClusterDescription(
