@@ -123,3 +123,18 @@ def test_shared_file_that_contradicts_the_manifest_is_invalid(tmp_path, start_cl
     status = run_retrain(start_cluster(tmp_path / "data", "--workers", 2, replica_count=1).client, "hour-1")
     assert status.state == "failed"
     assert "differs from the manifest's fingerprint" in status.reason
+
+
+def test_backup_worker_does_not_reuse_the_rows_of_a_file_that_was_rewritten_with_the_same_size(tmp_path, start_cluster):
+    paths = write_hour(tmp_path / "data", 1, range(6), stale_indices=range(6))
+    cluster = start_cluster(tmp_path / "data", "--workers", 3, replica_count=1)
+    client = cluster.client
+    assert run_retrain(client, "hour-1").state == "published"
+    cluster.pause_node("worker-0")  # The other workers then cache its splits too.
+    assert run_retrain(client, "hour-1", l2=1e-3, warm_start=False).state == "published"
+    cluster.resume_node("worker-0")
+    write_hour(tmp_path / "data", 1, range(6))
+    assert run_retrain(client, "hour-1").state == "published"
+    cluster.pause_node("worker-0")
+    assert run_retrain(client, "hour-1", l2=1e-3).state == "published"
+    assert compute_model_gap(client.get_model(), paths) <= 1e-8

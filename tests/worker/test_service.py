@@ -276,8 +276,9 @@ async def test_shard_is_loaded_before_its_allocation(start_worker, tmp_path, pat
     leader.worker.handle_assignment(None)
     await wait_until_async(lambda: reads.counts["hour-2/shard-0"])
 
-    assert len((await leader.assign_window("hour-2")).cached_keys) == 1
+    cached_keys = (await leader.assign_window("hour-2")).cached_keys
     leader.allocate_files()
+    assert [task.key in cached_keys for task in leader.tasks] == [True]
     await leader.run_round(new_paths)
     assert set(reads.counts.values()) == {1}
 

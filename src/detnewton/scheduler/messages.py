@@ -132,6 +132,6 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=Tr
 
 
 def compute_split_key(snapshot: str, split: Split) -> int:
-    """Return a name for `split` that is the same for every copy, in every retrain and under every leader."""
-    files = [(file.path, file.byte_count) for file in split.files]
+    """Return a name for `split` that is the same in every retrain and under every leader, until a file is replaced."""
+    files = [(file.path, file.byte_count, file.version) for file in split.files]
     return xxhash.xxh3_64_intdigest(encode_value((snapshot, files, split.part, split.part_count)))

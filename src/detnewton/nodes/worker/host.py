@@ -9,6 +9,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from detnewton.data.pipeline import ColumnKey, Scan, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.errors import DetnewtonError
 from detnewton.formats.codec import decode_value
@@ -90,7 +92,8 @@ class SplitHost:
         ]
         sources = dict(enumerate(map(self._build_source, splits), -len(splits)))
         self._pipeline.allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))), snapshots)
-        return {compute_split_key(snapshots[age], split): (snapshots[age], split) for split, age, _ in splits}
+        items = [(snapshots[age], item) for split, age, _ in splits for item in (split, _remove_versions(split))]
+        return {compute_split_key(*item): item for item in items}
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
@@ -219,6 +222,12 @@ class _HessianCache:
         self.lock = threading.Lock()
         self.source: _HessianSource | None = None
         self.source_id = 0
+
+
+def _remove_versions(split: Split) -> Split:
+    """Return `split` as the leader plans it if it cannot list the files itself."""
+    file, *packed_files = (replace(file, version="") for file in split.files)
+    return replace(split, file=file, packed_files=tuple(packed_files))
 
 
 @lru_cache(maxsize=1)
