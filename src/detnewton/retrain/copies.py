@@ -152,5 +152,7 @@ class CopyCheck:
                 digest = compute_digest(encode_value((holding.digest, sorted(causes))))
                 # Without the marker, the remaining files are not taken for a whole shard.
                 worker.holdings[age] = replace(holding, files=files, is_marked=False, digest=digest)
-                for item in table.tables[age : age + 1] if table else ():
-                    worker.cached_keys -= {item.keys[i] for path in causes for i in item.file_splits.get(path, ())}
+                if table:
+                    offset, file_splits = table.offsets[age], table.tables[age].file_splits
+                    indices = [offset + index for path in causes for index in file_splits.get(path, ())]
+                    worker.cached_keys -= set(table.get_keys(indices).tolist())
