@@ -254,7 +254,7 @@ class RetrainMachine:
         scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
         members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
-        members.profiles = None
+        members.profiles = self._assessment = None
         if self._parent is None:
             names = self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names
