@@ -82,6 +82,17 @@ def test_rejection_revert_override_and_staleness(cluster, page):
         restarted.stop()
 
 
+def test_skipped_snapshot_is_listed_with_its_cause(cluster, page):
+    for path in (cluster.data_directory / SNAPSHOTS[1]).iterdir():
+        path.write_bytes(path.read_bytes()[:1000])
+    retrain = run_retrain(cluster.client, SNAPSHOTS[2], window=2)
+    assert (retrain.state, list(retrain.skipped_snapshots)) == ("published", [SNAPSHOTS[1]])
+    page.goto(f"{cluster.urls[0]}/#token={cluster.reader_token}")
+    expect(page.locator("#retrain tbody tr")).to_have_text([SNAPSHOTS[1] + retrain.skipped_snapshots[SNAPSHOTS[1]]])
+    run_retrain(cluster.client, SNAPSHOTS[3], window=2)
+    expect(page.locator("#retrain")).not_to_contain_text("Skipped snapshot")
+
+
 def test_candidate_that_failed_the_gate_is_red_and_has_no_advice_to_promote_it(cluster, page):
     run_retrain(cluster.client, SNAPSHOTS[0])
     assert run_retrain(cluster.client, SNAPSHOTS[1], l2=100, publish=False).state == "candidate"

@@ -54,6 +54,14 @@ function describeShards({ progress, shard_errors: finalErrors, state }) {
   return createTable("shards", columns, [...causes], { getKey: ([shard]) => shard });
 }
 
+function describeSkippedSnapshots({ skipped_snapshots: causes }) {
+  const columns = [
+    ["Skipped snapshot", ([snapshot]) => snapshot, "text"],
+    ["Cause", ([, cause]) => cause, "text"],
+  ];
+  return createTable("skipped-snapshots", columns, Object.entries(causes), { getKey: ([snapshot]) => snapshot });
+}
+
 function describeEffect(retrain, published) {
   const inService = published ? `v${published.version} of ${published.snapshot} is in service` : "none is in service";
   if (retrain.state === "published") {
@@ -90,6 +98,7 @@ export function renderRetrain({ retrain, retrainId, model, modelName }) {
     retrain.progress && describeProgress(retrain),
     renderStages(retrain),
     describeShards(retrain),
+    describeSkippedSnapshots(retrain),
   ];
 }
 
