@@ -189,6 +189,8 @@ tests:
       - {series: 'detnewton_expected_workers{job="detnewton", instance="a", site="east"}', values: 200x20}
       - {series: 'detnewton_expected_workers{job="detnewton", instance="a", site="west"}', values: 200x20}
       - {series: 'detnewton_connected_workers{job="detnewton", instance="a", site="west"}', values: 200x20}
+      - {series: 'detnewton_failed_workers{job="detnewton", instance="a", site="east"}', values: 0x20}
+      - {series: 'detnewton_failed_workers{job="detnewton", instance="a", site="west"}', values: 0x9 1x10}
       - {series: 'detnewton_elections_won_total{job="detnewton", instance="a"}', values: 0+1x20}
       - {series: 'detnewton_disk_free_bytes{job="detnewton", instance="a"}', values: 10x20}
       - {series: 'detnewton_disk_size_bytes{job="detnewton", instance="a"}', values: 100x20}
@@ -198,6 +200,11 @@ tests:
         exp_alerts:
           - exp_labels: {job: detnewton, site: east, severity: warning}
             exp_annotations: {summary: Site east has lost more than 5% of its workers.}
+      - alertname: DetnewtonWorkersFailed
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: detnewton, site: west, severity: warning}
+            exp_annotations: {summary: Connected workers of site west failed in the latest retrain.}
       - alertname: DetnewtonLeaderFlapping
         eval_time: 16m
         exp_alerts:

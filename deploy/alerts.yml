@@ -127,6 +127,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Site {{ $labels.site }} has lost more than 5% of its workers.
+      - alert: DetnewtonWorkersFailed
+        expr: max by (job, site) (detnewton_failed_workers) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Connected workers of site {{ $labels.site }} failed in the latest retrain.
       - alert: DetnewtonDiskLow
         expr: detnewton_disk_free_bytes / detnewton_disk_size_bytes < 0.15
         for: 10m

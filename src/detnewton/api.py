@@ -241,6 +241,8 @@ class WorkerStatus(msgspec.Struct, frozen=True, kw_only=True):
     state: ConnectionState = ConnectionState.CONNECTED
     disconnected_at: float | None = None
     """Unix time."""
+    error: str = ""
+    """Why a connected worker has failed in the current retrain, or else in the last one."""
 
 
 class ForgetRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,13 +2,17 @@
 
 import subprocess
 import time
+from contextlib import ExitStack
 
 import pytest
+from moto.server import ThreadedMotoServer
 
 from detnewton import Client
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.expected_workers import SAVE_INTERVAL_SECONDS
 from tests.support.commands import run_command
+from tests.support.deployment import run_deployment, run_node
+from tests.support.object_store import BUCKET, HOST, StoreProxy, create_client, format_uri
 from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
@@ -74,6 +78,55 @@ def test_stopped_pool_worker_is_unresponsive_after_a_retrain_without_it(tmp_path
         cluster.resume_node("worker-0")
     client.wait_for_retrain(client.submit_retrain("hour-1"))
     wait_until(lambda: count_workers(client) == {"default": (3, 3)}, timeout_seconds=10)
+
+
+def test_worker_whose_key_is_refused_is_reported_until_it_reads_again(tmp_path, monkeypatch, request, capfd):
+    for name, value in {"EC2_METADATA_DISABLED": "true", "ACCESS_KEY_ID": "valid", "SECRET_ACCESS_KEY": "-"}.items():
+        monkeypatch.setenv(f"AWS_{name}", value)
+    server = ThreadedMotoServer(HOST, port=0, verbose=False)
+    server.start()
+    request.addfinalizer(server.stop)
+    store = create_client(port := server.get_host_and_port()[1])
+    store.create_bucket(Bucket=BUCKET)
+    for hour in range(3):
+        for path in write_shards(tmp_path / f"hour-{hour}", shard_count=6, row_count=60_000, seed=hour):
+            store.put_object(Bucket=BUCKET, Key=f"keys/hour-{hour}/{path.name}", Body=path.read_bytes())
+        store.put_object(Bucket=BUCKET, Key=f"keys/hour-{hour}/_SUCCESS")
+
+    with ExitStack() as stack:
+        proxy, directory = stack.enter_context(StoreProxy(port)), tmp_path / "deployment"
+        init_options = ["--data", format_uri(proxy.server_port, "keys", credentials="")]
+        worker_options = ["--name=pool-default", "--threads=1"]
+        client = stack.enter_context(run_deployment(directory, init_options, [worker_options]))
+        [healthy] = wait_until(lambda: client.get_status().workers)
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "revoked")
+        stack.enter_context(run_node("worker", "--config", directory / "deployment.toml", *worker_options))
+        wait_until(lambda: len(client.get_status().workers) == 2)
+
+        def publish_hour(hour):
+            assert client.wait_for_retrain(client.submit_retrain(f"hour-{hour}", window=2)).state == "published"
+
+        publish_hour(0)
+        assert client.get_status().problems == []
+        proxy.failure_share, proxy.failure, proxy.failing_key = 1, (403, "InvalidAccessKeyId"), "revoked"
+        publish_hour(1)  # The worker still answers for its cached splits of hour 0.
+        status = client.get_status()
+        [failed], [problem] = [worker for worker in status.workers if worker.error], status.problems
+        assert failed.worker != healthy.worker and failed.worker in problem.actions[0].text
+        assert problem.message == "1 of 2 connected workers failed in the latest retrain."
+        assert all("access to bucket clicks is denied" in text for text in (problem.cause, capfd.readouterr().err))
+        proxy.failure_share = 0
+        publish_hour(2)
+        wait_until(lambda: client.get_status().problems == [])
+
+
+def test_shard_workers_report_the_bytes_of_their_files(tmp_path, start_cluster):
+    paths = [write_shards(tmp_path / "data" / f"hour-{hour}", 2, 20_000 * (hour + 1), seed=hour) for hour in range(2)]
+    client = start_cluster(tmp_path / "data", replica_count=1).client
+    for hour in range(2):
+        rounds = client.wait_for_retrain(client.submit_retrain(f"hour-{hour}")).rounds
+        counts = [count for item in rounds for count in client.get_round(item.version).read_byte_counts.values()]
+        assert counts == pytest.approx([path.stat().st_size for path in paths[hour]], rel=0.01)
 
 
 def test_leader_that_misses_one_request_is_not_reported_as_absent(tmp_path, start_cluster):

@@ -47,6 +47,8 @@ class StoreProxy(ThreadingHTTPServer):
         self.bytes_per_second = bytes_per_second
         """Of each connection."""
         self.failure_share, self.failure = 0.0, (503, "SlowDown")
+        self.failing_key = ""
+        """Only requests whose access key contains this text fail."""
         self.truncation_count = 0
         """The number of further GET responses that end after half of their body."""
         self.generator = random.Random(0)
@@ -80,7 +82,7 @@ class _Handler(BaseHTTPRequestHandler):
         proxy.requests.append(request := Request(operation, unquote(url.path), self.headers.get("Authorization", "")))
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         time.sleep(proxy.latency_seconds)
-        if proxy.generator.random() < proxy.failure_share:
+        if proxy.generator.random() < proxy.failure_share and proxy.failing_key in request.authorization:
             request.status, code = proxy.failure
             content = b"" if operation == "HEAD" else f"<Error><Code>{code}</Code></Error>".encode()
             self._send_headers(request.status, [("Content-Length", len(content))])

@@ -43,6 +43,7 @@ class ReplicaReadings:
     worker_counts: dict[str, int] = field(default_factory=dict)
     """Workers connected to this replica, by site."""
     expected_worker_counts: dict[str, int] = field(default_factory=dict)
+    failed_worker_counts: dict[str, int] = field(default_factory=dict)
     latest_version: int | None = None
     latest_round: RoundSummary | None = None
     weights: WeightDiagnostics | None = None
@@ -108,10 +109,12 @@ class _StateCollector:
                 yield GaugeMetricFamily(f"detnewton_{name}", description, float(value))
         workers = GaugeMetricFamily("detnewton_connected_workers", "Connected workers.", labels=["site"])
         expected = GaugeMetricFamily("detnewton_expected_workers", "Connected or missing workers.", labels=["site"])
+        failed = GaugeMetricFamily("detnewton_failed_workers", "Connected workers with an error.", labels=["site"])
         for site in sorted(self.state.worker_counts | self.state.expected_worker_counts):
             workers.add_metric([site], self.state.worker_counts.get(site, 0))
             expected.add_metric([site], self.state.expected_worker_counts.get(site, 0))
-        yield from (workers, expected)
+            failed.add_metric([site], self.state.failed_worker_counts.get(site, 0))
+        yield from (workers, expected, failed)
         outcome = GaugeMetricFamily("detnewton_last_retrain_state", "1 for the last retrain's end.", labels=["state"])
         for final_state in _FINAL_STATES:
             outcome.add_metric([final_state.value], final_state == self.state.last_outcome)

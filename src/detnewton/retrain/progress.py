@@ -145,11 +145,12 @@ def _find_errors(supervisor: Supervisor, mask: np.ndarray) -> dict[str, str]:
 
 
 def _describe_worker(worker: Worker, read_error: str) -> WorkerActivity:
-    error = worker.error or (worker.inventory.error if worker.inventory else "") or read_error
+    own_error = worker.error or ("" if worker.read_byte_count else worker.read_error)
+    error = own_error or (worker.inventory.error if worker.inventory else "") or read_error
     return WorkerActivity(
         worker=worker.name,
         site=worker.site,
-        state=_classify_worker(worker, has_failed=bool(worker.error or (error and not worker.has_read))),
+        state=_classify_worker(worker, has_failed=bool(own_error or (error and not worker.has_read))),
         split_count=len(worker.primaries),
         byte_count=round(worker.load),
         completed_share=1 - worker.outstanding_byte_count / worker.load if worker.primaries else 0.0,

@@ -89,7 +89,8 @@ class Readers:
     def clear_failures(self, index: int) -> None:
         """The split has been read. A copy that is invalid stays so."""
         if index in self.failures and not any(cause.is_input_error for cause in self.failures[index].causes.values()):
-            del self.failures[index]
+            for worker, cause in self.failures.pop(index).causes.items():
+                worker.read_error = cause.message
 
     def is_unreadable(self, index: int) -> bool:
         causes = self.failures[index].causes if index in self.failures else {}

@@ -27,6 +27,8 @@ class Worker:
     read_byte_count: int = 0
     has_read: bool = False
     """It has made progress, so a read that it fails is evidence against the file."""
+    read_error: str = ""
+    """Why it failed a split that has been read since."""
 
     primaries: dict[int, int] = field(default_factory=dict)
     backups: dict[int, int] = field(default_factory=dict)

@@ -62,6 +62,10 @@ def _find_unresponsive_workers(progress: Progress | None) -> set[str]:
     return {activity.worker for activity in progress.workers if activity.state in states}
 
 
+def _find_worker_errors(progress: Progress) -> dict[str, str]:
+    return {activity.worker: activity.error for activity in progress.workers if activity.state is WorkerState.FAILED}
+
+
 class ExpectedWorkers:
     """One leader term's copy."""
 
@@ -75,13 +79,17 @@ class ExpectedWorkers:
         self._save_lock = asyncio.Lock()
         self._unresponsive_workers: set[str] = set()
         self._retrain_end_time = 0.0
+        self._worker_errors: dict[str, str] = {}
 
     def record_retrain_end(self, progress: Progress | None) -> None:
         """A stopped process stays connected until its heartbeats time out. Until then, a retrain is the evidence."""
         self._unresponsive_workers, self._retrain_end_time = _find_unresponsive_workers(progress), time.monotonic()
+        if progress:
+            self._worker_errors = _find_worker_errors(progress)
 
     def record_disconnect(self, worker: ConnectedWorker) -> None:
         """A worker is expected even if it came and went between two updates."""
+        self._worker_errors.pop(worker.identity.name, None)
         if worker.identity.name not in self._workers:
             self._update_workers(worker)
 
@@ -93,12 +101,13 @@ class ExpectedWorkers:
         names = _find_unresponsive_workers(progress)
         if time.monotonic() - self._retrain_end_time < _HEARTBEAT_TIMEOUT_SECONDS:
             names |= self._unresponsive_workers
-        return [
-            replace(worker, state=ConnectionState.UNRESPONSIVE)
-            if worker.worker in names and worker.state is ConnectionState.CONNECTED
-            else worker
-            for worker in self._update_workers()
-        ]
+        errors = self._worker_errors | (_find_worker_errors(progress) if progress else {})
+
+        def describe_worker(worker: WorkerStatus) -> WorkerStatus:
+            state = ConnectionState.UNRESPONSIVE if worker.worker in names else worker.state
+            return replace(worker, state=state, error=errors.get(worker.worker, ""))
+
+        return [describe_worker(w) if w.state is ConnectionState.CONNECTED else w for w in self._update_workers()]
 
     async def forget_workers(self, request: ForgetRequest) -> list[WorkerStatus]:
         """Stop expecting the disconnected workers that match `request`, and return them."""

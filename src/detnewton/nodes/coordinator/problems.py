@@ -19,7 +19,7 @@ def list_problems(
         if model.name in unpublished:
             problems += _check_last_retrain(model, *unpublished[model.name])
         problems += _check_published_model(model)
-    problems += _check_sites(status)
+    problems += [*_check_sites(status), *_check_workers(status)]
     return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
 
 
@@ -175,6 +175,16 @@ def _check_sites(status: ClusterStatus) -> Iterator[Problem]:
             message=f"Site {site.site} is {condition}: {responsive_count} of {expected_count} workers respond.",
             cause="; ".join(f"{state}: {list_names(items)}" for state, items in names.items() if items),
             actions=[action],
+        )
+
+
+def _check_workers(status: ClusterStatus) -> Iterator[Problem]:
+    if errors := {worker.worker: worker.error for worker in status.workers if worker.error}:
+        yield Problem(
+            severity=Severity.WARNING,
+            message=f"{len(errors)} of {len(status.workers)} connected workers failed in the latest retrain.",
+            cause=next(iter(errors.values())),
+            actions=[Action(f"Read the logs of {list_names(list(errors))}, and remove the cause.")],
         )
 
 

@@ -77,6 +77,7 @@ async def get_metrics(call: Call) -> web.Response:
         live_replica_count=sum(bool(health and health.is_ready) for health in (view.health, *view.peers.values())),
         worker_counts=Counter(worker.identity.site for worker in replica.leader.hub.get_workers()),
         expected_worker_counts=Counter(worker.site for worker in view.workers),
+        failed_worker_counts=Counter(worker.site for worker in view.workers if worker.error),
         latest_version=view.health.latest_version,
         latest_round=latest.decode_summary() if latest else None,
         weights=next((item.weights for item in reversed(rounds) if item.weights), None),

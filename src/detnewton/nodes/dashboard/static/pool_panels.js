@@ -63,15 +63,17 @@ export function renderWorkers({ status, now, retrain, summaries = [] }) {
   const activities = new Map(progress?.workers.map((activity) => [activity.worker, activity]));
   const workers = [...status.workers, ...status.disconnected_workers].map((worker) => {
     const activity = activities.get(worker.worker);
-    return { ...worker, activity, state: worker.state === "connected" ? (activity?.state ?? "connected") : worker.state };
+    const connectedState = activity?.state ?? (worker.error ? "failed" : "connected");
+    const state = worker.state === "connected" ? connectedState : worker.state;
+    return { ...worker, activity, state, error: activity?.error ?? worker.error };
   });
   const collator = new Intl.Collator("en", { numeric: true });
   const hasProblem = (worker) => PROBLEM_STATES.includes(worker.state);
   workers.sort((a, b) => hasProblem(b) - hasProblem(a) || collator.compare(a.worker, b.worker));
-  const describeState = ({ state, disconnected_at: disconnectedAt, activity }) => [
+  const describeState = ({ state, disconnected_at: disconnectedAt, error }) => [
     createBadge(state),
     disconnectedAt !== null && ` for ${formatAge(now - disconnectedAt)}`,
-    activity?.error && createText("bad", activity.error),
+    error && createText("bad", error),
   ];
   const describeName = ({ worker, shard }) => [worker, shard && shard !== worker && createText("muted", shard)];
   const columns = [
