@@ -68,6 +68,11 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     return source.response_byte_count + min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
 
 
+def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
+    """Return the memory that profiling takes. Of a Parquet file, it decodes whole columns of a row group."""
+    return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
+
+
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
     """Return the file's features in file order, and False if it is known to have no rows."""
     with translate_read_errors(f"file {file.path}"):

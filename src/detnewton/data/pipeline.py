@@ -10,6 +10,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -42,7 +43,7 @@ _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
 _DEFAULT_MEMORY_RATIO = 1.5
-_PARSER_SHARE = 0.25
+PARSER_SHARE = 0.25
 """Of the limit, for all CSV, Arrow and remote files that are being read."""
 
 
@@ -154,6 +155,18 @@ class SplitPipeline:
             if not self._cache.memory.grow_spare_bytes(max_spare_bytes):
                 return
 
+    @contextmanager
+    def reserve_buffers(self, byte_count: int) -> Iterator[None]:
+        """Count the buffers of a read that loads no rows. Unallocated splits are evicted for them."""
+        with self._condition:
+            self._cache.evict_to_fit(byte_count)
+            self._cache.reserve_bytes(0, byte_count)
+        try:
+            yield
+        finally:
+            _trim_heap()
+            self._cache.release_bytes(byte_count)
+
     def start_scan(self, indices: Iterable[int]) -> Scan:
         """Scans must have disjoint splits. Read or stop each one, because its chunks hold memory until it does."""
         scan = Scan()
@@ -260,8 +273,8 @@ class SplitPipeline:
             if len(loads) >= self._choose_load_count(split.source):
                 return
             parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
-            parser_bytes = min(parser_bytes, int(_PARSER_SHARE * self._count_usable_bytes(split)))
-            if parser_bytes + sum(load.parser_byte_count for load in loads) > _PARSER_SHARE * self.memory_limit:
+            parser_bytes = min(parser_bytes, int(PARSER_SHARE * self._count_usable_bytes(split)))
+            if parser_bytes + sum(load.parser_byte_count for load in loads) > PARSER_SHARE * self.memory_limit:
                 return
             self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes)
             self._cache.evict_to_fit(parser_bytes)
@@ -309,7 +322,7 @@ class SplitPipeline:
         cached, chunk_count = load.cached, 0
         with self._condition:
             # Half of the memory leaves room to load one chunk while another is evaluated.
-            share = (1 - _PARSER_SHARE * bool(load.parser_byte_count)) / 2
+            share = (1 - PARSER_SHARE * bool(load.parser_byte_count)) / 2
             cached.max_chunk_bytes = cached.max_chunk_bytes or int(share * self._count_usable_bytes(load.get_owner()))
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
@@ -349,9 +362,7 @@ class SplitPipeline:
             result = reader.load_chunk(chunk, self._cache.memory, thread_count, report_progress)
         finally:
             if load.parser_byte_count or chunk.peak_byte_count > row_bytes:
-                # Parsers and vector columns use the heap, whose arenas each keep their peak size.
-                pa.default_memory_pool().release_unused()
-                pa.system_memory_pool().release_unused()
+                _trim_heap()
             with self._condition:
                 load.reserved_byte_count, load.cached.decoded_row_count = 0, 0.0
                 self._cache.release_bytes(byte_count)
@@ -483,3 +494,9 @@ def _evict_chunks(splits: Iterable[AllocatedSplit], byte_count: float) -> float:
             if (byte_count := byte_count - split.evict_chunk(index)) <= 0:
                 return byte_count
     return byte_count
+
+
+def _trim_heap() -> None:
+    """Parsers and vector columns use the heap, whose arenas each keep their peak size."""
+    pa.default_memory_pool().release_unused()
+    pa.system_memory_pool().release_unused()

@@ -104,12 +104,12 @@ class SplitHost:
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
+        key = ColumnKey(settings, columns.names, columns.encoding)
+        self._pipeline.allocate_splits(sources if request.task else {}, key, self._assignment.snapshots)
         if request.task:
             self._profiler = None
-            key = ColumnKey(settings, columns.names, columns.encoding)
-            self._pipeline.allocate_splits(sources, key, self._assignment.snapshots)
         else:
-            self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline.thread_count)
+            self._profiler = self._profiler or Profiler(self._identity.name, settings, self._pipeline)
             self._profiler.set_splits(sources, list(columns.names))
 
     def start_part(

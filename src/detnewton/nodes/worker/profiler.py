@@ -1,13 +1,16 @@
 """Evaluates the parts of a request for profiles, from which the leader chooses a retrain's encoding."""
 
-from collections.abc import Callable
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import partial
 
 import numpy as np
 
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.listing import measure_split
-from detnewton.data.pipeline import ScanAbortedError, SplitSource
+from detnewton.data.loading import estimate_profile_bytes
+from detnewton.data.pipeline import PARSER_SHARE, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.data.profiling import profile_split
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
@@ -21,10 +24,12 @@ from detnewton.scheduler.messages import SplitFailure
 
 
 class Profiler:
-    def __init__(self, worker: str, settings: DataSettings, thread_count: int) -> None:
+    def __init__(self, worker: str, settings: DataSettings, pipeline: SplitPipeline) -> None:
         self._worker = worker
         self._settings = settings
-        self._thread_count = thread_count
+        self._pipeline = pipeline
+        self._memory_condition = threading.Condition()
+        self._reserved_byte_count = 0
         self._column_names: list[str] = []
         self._jobs: dict[int, _Job] = {}
         self._parts: dict[int, set[int]] = {}
@@ -42,10 +47,12 @@ class Profiler:
         needed = self._parts[number] = set(jobs)
 
         def run_job(index: int) -> None:
-            jobs[index].read_profile(self._settings, self._column_names, partial(needed.__contains__, index))
+            if index in needed and not jobs[index].profile:
+                with self._reserve_memory(jobs[index].source):
+                    jobs[index].read_profile(self._settings, self._column_names, partial(needed.__contains__, index))
 
         def evaluate() -> PartResult:
-            list(map_in_threads(run_job, list(jobs), self._thread_count))
+            list(map_in_threads(run_job, list(jobs), self._pipeline.thread_count))
             self._parts.pop(number, None)
             profiles = {index: job.profile for index, job in jobs.items() if job.profile and index in needed}
             empty = np.zeros(0)
@@ -63,6 +70,22 @@ class Profiler:
 
     def get_progress(self) -> dict[int, SplitProgress]:
         return {index: SplitProgress(job.completed_share, failure=job.failure) for index, job in self._jobs.items()}
+
+    @contextmanager
+    def _reserve_memory(self, source: SplitSource) -> Iterator[None]:
+        """Wait until the split's buffers fit beside those of the splits that are being profiled."""
+        capacity = int(PARSER_SHARE * self._pipeline.memory_limit)
+        byte_count = min(estimate_profile_bytes(source, len(self._column_names)), capacity)
+        with self._memory_condition:
+            self._memory_condition.wait_for(lambda: self._reserved_byte_count + byte_count <= capacity)
+            self._reserved_byte_count += byte_count
+        try:
+            with self._pipeline.reserve_buffers(byte_count):
+                yield
+        finally:
+            with self._memory_condition:
+                self._reserved_byte_count -= byte_count
+                self._memory_condition.notify_all()
 
 
 class _Job:
