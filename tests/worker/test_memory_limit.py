@@ -1,8 +1,14 @@
+import re
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.csv
 import pytest
 
 from detnewton.concurrency.resources import count_cores
 from detnewton.config.worker import WorkerConfig, parse_byte_count
 from detnewton.data.system_memory import find_default_memory_limit
+from tests.support.shards import build_columns
 
 
 def write_system_files(root, membership, limits):
@@ -54,3 +60,16 @@ def test_default_follows_the_machine_or_the_cgroup(tmp_path, membership, limits,
     write_system_files(tmp_path, membership, limits)
     assert find_default_memory_limit(1, tmp_path) == 0.8 * total - 4 * 10**8
     assert 0 < 100 * find_default_memory_limit(100, tmp_path) < total
+
+
+def test_peak_resident_size_follows_the_limit_while_files_are_profiled_and_loaded(tmp_path, start_cluster):
+    (directory := tmp_path / "data" / "hour-0").mkdir(parents=True)
+    pyarrow.csv.write_csv(pa.table(build_columns(50_000, feature_count=50)), directory / "part-0.csv")
+    for index in range(1, 8):
+        (directory / f"part-{index}.csv").hardlink_to(directory / "part-0.csv")
+    options = ["--workers=1", "--memory-limit=200MB", "--set=worker.thread_count=8"]
+    cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
+    retrain = cluster.client.wait_for_retrain(cluster.client.submit_retrain("hour-0", missing="indicator"))
+    status = Path(f"/proc/{cluster.get_process('worker-0').pid}/status").read_text()
+    assert retrain.state == "published"
+    assert 1024 * int(re.search(r"VmHWM:\s*(\d+)", status)[1]) < (200 + 400) * 10**6
