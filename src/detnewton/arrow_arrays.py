@@ -1,26 +1,38 @@
 """Arrow columns as NumPy arrays, and as their distinct values, so that Python interprets each of those once."""
 
+from collections.abc import Iterator
+from itertools import chain
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
+_BATCH_VALUE_COUNT = 2**14
 
-def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[list[Any], np.ndarray]:
+
+def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[Iterator[Any], np.ndarray]:
     """Return Python values, with text as bytes, and each row's index among them. A value may repeat or have no row."""
     if pa.types.is_float16(column.type):
         column = column.cast(pa.float32())
     if not pa.types.is_dictionary(column.type):
         column = column.dictionary_encode()
-    values: list[Any] = []
-    indices, dictionary, start = [np.empty(0, np.int64)], None, 0
+    dictionaries: list[pa.Array] = []
+    indices, start, stop = [np.empty(0, np.int64)], 0, 0
     for chunk in filter(len, getattr(column, "chunks", [column])):
-        if dictionary is None or not chunk.dictionary.equals(dictionary):
-            dictionary, start = chunk.dictionary, len(values)
-            is_text = dictionary.type in (pa.string(), pa.large_string(), pa.string_view())
-            values += [None, *(dictionary.cast(pa.large_binary()) if is_text else dictionary).to_pylist()]
+        if not dictionaries or not chunk.dictionary.equals(dictionaries[-1]):
+            dictionaries.append(chunk.dictionary)
+            start, stop = stop, stop + 1 + len(chunk.dictionary)
         indices.append(convert_to_numpy(chunk.indices.cast(pa.int64()), np.dtype(np.int64), -1) + (start + 1))
-    return values, np.concatenate(indices)
+    return chain.from_iterable(map(_convert_dictionary, dictionaries)), np.concatenate(indices)
+
+
+def _convert_dictionary(dictionary: pa.Array) -> Iterator[Any]:
+    """Yield None, then the values. They are converted in batches, because a column of ids has one for each row."""
+    is_text = dictionary.type in (pa.string(), pa.large_string(), pa.string_view())
+    dictionary = dictionary.cast(pa.large_binary()) if is_text else dictionary
+    yield None
+    for start in range(0, len(dictionary), _BATCH_VALUE_COUNT):
+        yield from dictionary.slice(start, _BATCH_VALUE_COUNT).to_pylist()
 
 
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:

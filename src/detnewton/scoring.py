@@ -166,7 +166,8 @@ def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
     if hasattr(values, "dictionary_encode") and len(values) >= _MIN_FACTORIZED_ROW_COUNT:
         from detnewton.arrow_arrays import factorize_column
 
-        return factorize_column(values)
+        distinct_values, row_indices = factorize_column(values)
+        return list(distinct_values), row_indices
     if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT:
         indices, distinct = values.factorize()
         return [*distinct.tolist(), None], indices

@@ -83,7 +83,7 @@ def test_variant_gives_the_clean_rows(tmp_path, variant):
 def test_initial_spaces_are_ignored_only_if_the_header_has_them(tmp_path, content, expected):
     (span,) = open_table(write_file(tmp_path, content), DETECTED_DIALECT).read_spans(["site"])
     values, indices = factorize_column(*span.read_columns(["site"]))
-    assert [values[index] for index in indices] == expected
+    assert list(map(list(values).__getitem__, indices)) == expected
 
 
 @pytest.mark.parametrize("name", ["ROWS.CSV.GZ", "rows.txt.gzip", "export.gz"])

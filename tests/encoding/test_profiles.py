@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import tracemalloc
 from decimal import Decimal
 
 import numpy as np
@@ -90,6 +91,21 @@ def test_profile_is_bounded_and_keeps_exact_counts_of_frequent_categories(tmp_pa
     assert (len(counts["c"]), counts["id"]) == (MAX_PROFILED_CATEGORY_COUNT, {})
     expected = pd.Series(values).value_counts()[:500]
     assert [counts["c"][str(value)] for value in expected.index] == expected.tolist()
+
+
+def test_ids_of_a_large_row_group_are_not_all_held_as_objects(tmp_path, monkeypatch):
+    monkeypatch.setattr("detnewton.data.profiling._MAX_PENDING_CATEGORY_COUNT", MAX_PROFILED_CATEGORY_COUNT)
+    ids = [f"{index:0200}" for index in range(150_000)]
+    pq.write_table(pa.table({"id": ["", *["first"] * 5, *ids, *["last"] * 7]}), tmp_path / "rows.parquet")
+    tracemalloc.start()
+    try:
+        profile = profile_file(tmp_path / "rows.parquet", ["id"], categorical=("id",))
+        _, peak_byte_count = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_byte_count < sum(map(len, ids)) / 2
+    recurring = {category: count for category, count in profile.category_counts["id"].items() if count > 1}
+    assert (recurring, profile.missing_columns) == ({"first": 5, "last": 7}, ["id"])
 
 
 def test_counts_of_all_parts_decide_what_is_rare_in_any_order(tmp_path):

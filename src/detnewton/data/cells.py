@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import starmap
 from typing import Any
 
 import numpy as np
@@ -100,16 +101,18 @@ def _check_cells(is_valid: np.ndarray, values: np.ndarray, name: str, span: RowS
         raise _describe_cell(name, span, index, f"{rule}, got {'NaN' if np.isnan(values[index]) else values[index]}")
 
 
-def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[list[Any], np.ndarray]:
-    """Return `factorize_column`, after checking that the text of a CSV file was decoded with its own encoding."""
+def factorize_categories(column: pa.ChunkedArray, name: str, span: RowSpan) -> tuple[Iterator[Any], np.ndarray]:
+    """Return `factorize_column`. Its values raise `InputError` if a CSV file was not decoded with its own encoding."""
     values, indices = factorize_column(column)
-    for index, value in enumerate(values if span.text_source else ()):
+
+    def decode_text(index: int, value: Any) -> Any:
         try:
-            values[index] = value and value.decode()
+            return value and value.decode()
         except UnicodeDecodeError:
             cause = f"{value[:80]!r} is not UTF-8: {ENCODING_ADVICE}"
             raise _describe_cell(name, span, int((indices == index).argmax()), cause) from None
-    return values, indices
+
+    return starmap(decode_text, enumerate(values)) if span.text_source else values, indices
 
 
 def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputError:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -19,7 +19,7 @@ from detnewton.objective.encoder import convert_to_category
 from detnewton.objective.profile import MAX_CATEGORY_LENGTH, MAX_PROFILED_CATEGORY_COUNT, SplitProfile, truncate_counts
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
-"""Kept for each column between spans."""
+"""Kept for each column once it has twice as many."""
 
 
 def profile_split(
@@ -52,11 +52,14 @@ def profile_split(
                     missing_columns.add(name)
                 report_progress()
             for name, column in zip(categorical_names, span.read_columns(categorical_names), strict=True):
-                _add_counts(counts[name], *cells.factorize_categories(column, name, span))
-                if counts[name].pop(MISSING_CATEGORY, 0):
-                    missing_columns.add(name)
-                if len(counts[name]) > _MAX_PENDING_CATEGORY_COUNT:
-                    counts[name] = Counter(truncate_counts(counts[name], _MAX_PENDING_CATEGORY_COUNT))
+                for category, count in _count_categories(*cells.factorize_categories(column, name, span)):
+                    if category == MISSING_CATEGORY:
+                        missing_columns.add(name)
+                    else:
+                        counts[name][category] += count
+                    if len(counts[name]) > 2 * _MAX_PENDING_CATEGORY_COUNT:
+                        counts[name] = Counter(truncate_counts(counts[name], _MAX_PENDING_CATEGORY_COUNT))
+                        report_progress()
                 report_progress()
     if settings.missing and row_count:
         missing_columns.update(set(column_names) - stored_names)
@@ -67,7 +70,7 @@ def profile_split(
     )
 
 
-def _add_counts(counts: Counter[str], values: list[object], indices: np.ndarray) -> None:
-    for value, count in zip(values, np.bincount(indices, minlength=len(values)).tolist(), strict=True):
+def _count_categories(values: Iterator[object], indices: np.ndarray) -> Iterator[tuple[str, int]]:
+    for value, count in zip(values, np.bincount(indices).tolist(), strict=False):
         if count and len(category := convert_to_category(value)) <= MAX_CATEGORY_LENGTH:
-            counts[category] += count
+            yield category, count
