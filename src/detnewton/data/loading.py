@@ -42,6 +42,8 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 8
 """The files of a packed split whose requests overlap."""
+_FACTORIZED_CELL_BYTES = 128
+"""While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -249,6 +251,7 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names)
     encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,
