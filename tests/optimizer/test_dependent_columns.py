@@ -68,6 +68,15 @@ def test_standardize_does_not_scale_up_the_rounding_error_of_a_constant():
     assert model.converged and abs(model.coefficients[0]) < 1e-6
 
 
+def test_standardize_distinguishes_float32_rounding_from_a_small_range():
+    features, labels = generate_rows(ROW_COUNT)
+    is_positive, divisors = features[:, :2] > 0, np.arange(1, ROW_COUNT + 1, dtype=np.float32)
+    expected = train_rows(is_positive * [2.0, 0.01], labels, standardize=True, l2=0.01).model.coefficients
+    columns = np.column_stack([is_positive * [2.0, 0.01] + [20270102, 1e6], np.float32(0.7) * divisors / divisors])
+    *coefficients, rounded = train_rows(columns, labels, standardize=True, l2=0.01).model.coefficients
+    assert abs(rounded) < 1e-3 and coefficients == pytest.approx(expected, rel=1e-3)
+
+
 @pytest.mark.parametrize("l2", [0.0, 1e-6])
 @pytest.mark.parametrize("kind", ["sentinel", "odd categories", "even categories", "duplicate"])
 def test_the_lasso_converges_on_collinear_columns(kind, l2):
