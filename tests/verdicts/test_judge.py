@@ -125,14 +125,29 @@ def test_a_window_of_one_may_change_its_units():
     assert trainer.run_retrain([build_hour(6, units=[1e6] * 4)]).violations == []
 
 
-def test_constant_and_binary_columns_have_no_units():
+def test_a_constant_and_the_frequency_of_a_flag_may_change():
     trainer, hours = Trainer(window=3, standardize=True), []
-    for number, value in enumerate([1.0, 1.0, 1e6]):
+    for number, value in enumerate([1.0, 1.0, 1e6, 0.0, 1e-3]):
         hours.append(build_hour(number))
         for columns in hours[-1].sites.values():
-            columns.update(constant=np.full(3000, value), flag=value * (np.arange(3000) % 3 == 0))
+            columns.update(constant=np.full(3000, value), flag=np.arange(3000) < min(10 * value, 1500))
+            columns["counter"] = 20.0**number - np.arange(3000) % 2
         result = trainer.run_retrain(hours)
         assert (result.violations, result.skipped) == ([], {})
+
+
+@pytest.mark.parametrize(("name", "factor", "offset"), [("flag", 255, 0), ("flag", 1e6, 0), ("relevance", 0, -999)])
+@pytest.mark.parametrize("unfit_number", [1, 3])
+def test_a_scaled_flag_or_a_sentinel_in_every_row_has_other_units(name, factor, offset, unfit_number):
+    hours = [build_hour(number) for number in range(4)]
+    for hour in hours:
+        for columns in hour.sites.values():
+            columns["flag"] = np.arange(3000) % 3 == 0
+            if hour.number == unfit_number:
+                columns[name] = factor * columns[name] + offset
+    result = Trainer(window=4).run_retrain(hours)
+    [cause] = result.violations if unfit_number == 3 else [result.skipped.pop("hour-1"), *result.skipped]
+    assert f"column {name!r} has other units" in cause and "nan" not in cause
 
 
 @pytest.mark.parametrize("is_overridden", [False, True])

@@ -47,18 +47,21 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
     def add_snapshot(self, snapshot: "ColumnScales") -> "ColumnScales":
         bounds, added = self.get_bounds(), snapshot.get_bounds()
         lows, highs = bounds + _CONTRACTION * np.nan_to_num(added - bounds)
+        highs = np.where(added[0] > highs, added[0], highs)  # A constant raises an upper bound, but creates none.
         return self.from_bounds(np.fmin(lows, added[0]), np.fmax(highs, added[1]))
 
     def find_change(self, snapshot: "ColumnScales", feature_names: list[str]) -> FailedCheck | None:
         (lows, highs), (snapshot_lows, snapshot_highs) = self.get_bounds(), snapshot.get_bounds()
         for gaps in (snapshot_lows - highs, lows - snapshot_highs):
             exceeds = gaps > _LOG_LIMITS
+            exceeds[_DEVIATION] |= np.isnan(gaps[_DEVIATION])  # A constant is judged by its peak alone.
             is_changed = exceeds[_DEVIATION] & (exceeds[_TYPICAL] | exceeds[_PEAK]) | (gaps[_PEAK] > _LOG_OFFSET_LIMIT)
             if is_changed.any():
                 column = int(is_changed.argmax())
                 measure, adjective = (_TYPICAL, "typical") if exceeds[_TYPICAL, column] else (_PEAK, "largest")
                 value, baseline = (
-                    float(np.exp(item.get_bounds()[:, measure, column].mean(dtype=float))) for item in (snapshot, self)
+                    float(np.exp(np.nanmean(item.get_bounds()[:, measure, column], dtype=float)))
+                    for item in (snapshot, self)
                 )
                 message = (
                     f"column {feature_names[column]!r} has other units: its {adjective} magnitude is {value:.3g}, "
@@ -79,10 +82,14 @@ def measure_scales(sums: ColumnSums, effective_size: float) -> ColumnScales:
         measures = np.array([typical, np.where(has_peak, np.log(peaks), np.nan), np.log(moments.variances) / 2])
     # Only a column of one or two values reaches the Bhatia-Davis bound on its variance.
     variance_bounds = (moments.maxima - moments.means) * (moments.means - moments.minima)
-    measures[:, (moments.variances >= 0.999 * variance_bounds) | (moments.variances == 0)] = np.nan
+    has_few_values = (moments.variances >= 0.999 * variance_bounds) | (moments.variances == 0)
+    is_flag = (moments.minima == 0) != (moments.maxima == 0)
+    measures[_TYPICAL, has_few_values] = measures[_DEVIATION, has_few_values & ~is_flag] = np.nan
+    measures[_PEAK, peaks == 0] = np.nan
     widths = np.zeros_like(measures)
     widths[_TYPICAL] = margins
-    return ColumnScales.from_bounds(measures - widths, measures + widths)
+    # A constant may take any value in the next snapshot, so it is compared only with a column that varies.
+    return ColumnScales.from_bounds(measures - widths, np.where(has_few_values & ~is_flag, np.nan, measures + widths))
 
 
 def find_medoid(snapshots: Sequence[ColumnScales], feature_names: list[str]) -> ColumnScales:
