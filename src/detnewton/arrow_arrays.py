@@ -35,6 +35,11 @@ def _convert_dictionary(dictionary: pa.Array) -> Iterator[Any]:
         yield from dictionary.slice(start, _BATCH_VALUE_COUNT).to_pylist()
 
 
+def convert_to_arrow(values: np.ndarray) -> pa.Array:
+    """Wrap contiguous numeric `values` without a copy. `pa.array` is avoided because it imports pandas."""
+    return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, pa.py_buffer(values)])
+
+
 def convert_to_numpy(chunk: pa.Array, dtype: np.dtype, null_value: float) -> np.ndarray:
     """`Array.to_numpy` and `fill_null` are avoided because they import pandas, which takes 0.3 s."""
     validity, data = chunk.buffers()

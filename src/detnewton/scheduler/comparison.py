@@ -1,6 +1,7 @@
 """Compares the workers' copies of one snapshot with its manifest, with the leader's copies and with each other."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from detnewton.formats.catalog import Catalog
@@ -9,7 +10,7 @@ from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
 
 
-class Verdict(NamedTuple):
+class CopyVerdict(NamedTuple):
     """On the copies of one shard."""
 
     rejections: dict[str, dict[str, str]]
@@ -24,7 +25,7 @@ class SnapshotComparison:
     def __init__(self, catalog: Catalog) -> None:
         self.reports: dict[str, SnapshotFingerprints] = {}
         """By worker."""
-        self.verdicts: dict[str, Verdict] = {}
+        self.verdicts: dict[str, CopyVerdict] = {}
         """By shard, unless its copies agree."""
         self.requested_files: dict[str, FileEntry] = {}
         """By path: those that await `set_leader_fingerprint`."""
@@ -35,7 +36,12 @@ class SnapshotComparison:
         """By shard and worker."""
         self._leader_fingerprints: dict[str, str] = {}
         self._changed_shards: set[str] = set()
-        self._has_shared_readers = False
+        self._leader_shards: set[str] = set()
+        """Their copies must equal the leader's even if they agree with each other."""
+
+    @property
+    def is_pending(self) -> bool:
+        return bool(self.requested_files or self._changed_shards)
 
     def set_report(self, worker: str, report: SnapshotFingerprints | None) -> None:
         previous = self.reports.pop(worker, None)
@@ -59,18 +65,19 @@ class SnapshotComparison:
             self._leader_fingerprints = {path: value for path, value in self._leader_fingerprints.items() if value}
             self._changed_shards.update(self._copies)
 
-    def add_shared_reader(self) -> None:
-        """A worker reads the leader's copies, so every other copy must equal those."""
-        if not self._has_shared_readers:
-            self._has_shared_readers = True
-            self._changed_shards.update(self._copies)
+    def require_leader_fingerprints(self, files: Iterable[FileEntry] | None) -> None:
+        """`files` is None for the whole snapshot."""
+        if len(self._leader_shards) < len(self._shards):
+            names = self._shards.keys() if files is None else self._shards.keys() & {file.shard for file in files}
+            self._changed_shards |= (names - self._leader_shards) & self._copies.keys()
+            self._leader_shards |= names
 
     def update_verdicts(self) -> bool:
         """Return whether one has changed."""
         names, self._changed_shards, has_changed = self._changed_shards, set(), False
         for name in filter(self._shards.__contains__, names):
             verdict = self._compare_copies(self._shards[name], dict(sorted(self._copies[name].items())))
-            has_changed |= verdict != self.verdicts.pop(name, Verdict({}, {}))
+            has_changed |= verdict != self.verdicts.pop(name, CopyVerdict({}, {}))
             if any(verdict):
                 self.verdicts[name] = verdict
         return has_changed
@@ -79,8 +86,8 @@ class SnapshotComparison:
         """Return the causes by path."""
         return {path: cause for v in self.verdicts.values() for path, cause in v.rejections.get(worker, {}).items()}
 
-    def _compare_copies(self, shard: ShardExpectation, copies: dict[str, ShardFingerprints]) -> Verdict:
-        verdict, listed_files = Verdict({}, {}), {file.path: file for file in shard.files or ()}
+    def _compare_copies(self, shard: ShardExpectation, copies: dict[str, ShardFingerprints]) -> CopyVerdict:
+        verdict, listed_files = CopyVerdict({}, {}), {file.path: file for file in shard.files or ()}
         file_count = len(listed_files or {path for copy in copies.values() for path in copy.files})
         groups: dict[tuple[str, int], dict[str, str]] = defaultdict(dict)
 
@@ -103,7 +110,7 @@ class SnapshotComparison:
             if expected := self._leader_fingerprints.get(path):
                 for worker in (worker for worker, value in fingerprints.items() if value != expected):
                     reject_copy(worker, path, "the leader's")
-            elif file and expected is None and (has_conflict or self._has_shared_readers):
+            elif file and expected is None and (has_conflict or shard.shard in self._leader_shards):
                 self.requested_files[path] = file
             elif has_conflict:
                 names = " and ".join(map(repr, {value: worker for worker, value in fingerprints.items()}.values()))
