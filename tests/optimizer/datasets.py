@@ -33,7 +33,10 @@ def assert_optimal(result, shards):
         )
         for shard in shards
     ]
-    gap = plain_newton.compute_gap(exact_shards, model.l2, model.coefficients, model.intercept)
+    # The duality certificate holds from any start. Without one, `compute_gap` solves again from the cold start.
+    parameters = model.coefficients, model.intercept
+    optimum = plain_newton.solve_newton(exact_shards, model.l2, parameters)
+    gap = plain_newton.compute_gap(exact_shards, model.l2, *parameters, optimum if optimum.converged else None)
     assert gap <= model.gap_bound + 2e-13 <= 1.0001e-8
 
 
