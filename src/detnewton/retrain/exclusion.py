@@ -47,7 +47,7 @@ class ExclusionPolicy:
         self._readers = scheduler.readers
         self._table = scheduler.table
         self._timing = timing
-        self._disconnect_grace = timing.disconnect_grace_seconds
+        self.disconnect_grace = timing.disconnect_grace_seconds
         self._overdue_splits: set[int] = set()
         self._readmitted_splits: set[int] = set()
         self._unavailable_since, self._silent_since = np.full((2, len(self._table)), math.inf)
@@ -90,7 +90,7 @@ class ExclusionPolicy:
         for index, failures in self._readers.failures.items():
             if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.
                 evidence_times[index] = failures.last_time
-        is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
+        is_due = evidence_times >= self._unavailable_since + self.disconnect_grace
         if not has_shortage:
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
@@ -126,25 +126,22 @@ class ExclusionPolicy:
         }
         self.lost_splits -= returned
         self._readmitted_splits |= returned
-        if returned and 2 * self._disconnect_grace <= self._timing.straggler_timeout_seconds:
+        if returned and 2 * self.disconnect_grace <= self._timing.straggler_timeout_seconds:
             # The grace period was too short, and each change of the included splits may restart the optimizer.
-            self._disconnect_grace *= 2
+            self.disconnect_grace *= 2
 
-    def compute_max_wait(self) -> float:
-        """Return how long a round with the minimum coverage stays open for workers that keep reconnecting."""
-        return 2 * self._disconnect_grace
-
-    def explain_splits(self, mask: np.ndarray) -> dict[str, str]:
+    def explain_splits(self, mask: np.ndarray, only_errors: bool = False) -> dict[str, str]:
         """Return a cause for each name that `SplitTable.group_by_name` gives to `mask`, up to a limit."""
         causes = {}
-        for name, indices in list(self._table.group_by_name(mask).items())[:_MAX_EXPLAINED_COUNT]:
+        for name, indices in list(self._table.group_by_name(mask, _MAX_EXPLAINED_COUNT).items())[:_MAX_EXPLAINED_COUNT]:
             default = "no connected worker could read it"
             if not self._overdue_splits.isdisjoint(indices):
                 default = "its readers were silent beyond the timeout, or could not meet the deadline"
-            causes[name] = next(filter(None, map(self.find_error, indices)), f"shard {name!r}: {default}")
+            if (error := next(filter(None, map(self._find_error, indices)), "")) or not only_errors:
+                causes[name] = error or f"shard {name!r}: {default}"
         return causes
 
-    def find_error(self, index: int) -> str | None:
+    def _find_error(self, index: int) -> str | None:
         table = self._table
         shard_error = table.tables[table.get_age(index)].shard_errors.get(table.records[index].shard_index)
         return self.invalid_splits.get(index) or (

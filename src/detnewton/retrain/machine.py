@@ -48,6 +48,7 @@ from detnewton.scheduler.messages import PROGRESS_INTERVAL_SECONDS
 from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
+from detnewton.scheduler.suspicion import RequestClock
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
@@ -127,7 +128,6 @@ class RetrainMachine:
         self._final_commit: RoundRecord | None = None
         self._is_over = False
         self._counted: tuple[str, int] | None = None
-        self._measured_sizes: dict[int, SplitSize] = {}
         self._step_time = self._check_time = -math.inf
 
     @property
@@ -157,7 +157,8 @@ class RetrainMachine:
 
     def set_split_sizes(self, sizes: dict[int, SplitSize]) -> None:
         """Answer a `Measure` instruction."""
-        self._measured_sizes |= sizes
+        if supervisor := self.members.supervisor:
+            supervisor.measured_sizes |= sizes
 
     def set_file_fingerprints(self, fingerprints: dict[tuple[str, FileEntry], str]) -> None:
         """Answer a `Fingerprint` instruction."""
@@ -207,8 +208,6 @@ class RetrainMachine:
         if self._final_commit is not None:
             self._check_renewal(supervisor, self._final_commit, now)
             return
-        supervisor.set_split_sizes(self._measured_sizes, now)
-        self._measured_sizes = {}
         supervisor.outdated_snapshots |= self._copies.update_verdicts()
         if files := self._copies.take_requested_files():
             self._instructions.append(Fingerprint(files))
@@ -252,7 +251,8 @@ class RetrainMachine:
         resumed = None if previous or outdated_snapshots else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
         self._copies.set_table(table)
-        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now, self._timing.suspicion_factor)
+        clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
+        scheduler = Scheduler(table, workers, clock)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
         members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
         members.profiles = self._assessment = None

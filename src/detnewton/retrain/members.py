@@ -112,7 +112,6 @@ class Members:
         if supervisor is None or (collector := supervisor.collector) is None or collector.is_closed:
             return
         if report.request_digest == collector.request.tag.request_digest:
-            worker.record_report(report)
             has_advanced = supervisor.scheduler.add_report(worker, report, now)
             has_failures = bool(supervisor.scheduler.readers.failures)
             if has_advanced or (worker.has_work and not (worker.is_late or worker.is_stalled or has_failures)):

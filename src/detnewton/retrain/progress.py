@@ -68,10 +68,8 @@ class ProgressReporter:
     def build_progress(self, supervisor: Supervisor | None, assessment: Assessment | None, now: float) -> Progress:
         """`assessment` is None before the first request, and between rounds."""
         collector = supervisor.collector if supervisor else None
-        number, is_waiting = (
-            collector.request.tag.round_number if collector else 0,
-            not (collector and collector.is_closed),
-        )
+        number = collector.request.tag.round_number if collector else 0
+        is_waiting = not (collector and collector.is_closed)
         shortage_time = supervisor.exclusion.shortage_time if supervisor else math.inf
         delay_time = min(self.advance_time + _STALL_SECONDS, shortage_time + self._timing.straggler_grace_seconds)
         is_delayed = is_waiting and now >= delay_time
@@ -86,7 +84,8 @@ class ProgressReporter:
                 f"{table.name_counts[is_awaited].sum()} shards to {action if collector else 'be listed by a worker'}"
             )
             reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
-            errors = _find_errors(supervisor, (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included)
+            is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
+            errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             failures = supervisor.scheduler.readers.failures.values()
             worker_errors = {worker: cause.message for item in failures for worker, cause in item.causes.items()}
             if is_delayed:
@@ -136,12 +135,6 @@ def _explain_delay(supervisor: Supervisor, statuses: np.ndarray) -> list[str]:
         for text, mask in masks.items()
         if (names := table.list_shard_names(mask, _LISTED_ITEM_COUNT))
     ]
-
-
-def _find_errors(supervisor: Supervisor, mask: np.ndarray) -> dict[str, str]:
-    groups, find_error = supervisor.table.group_by_name(mask, _LISTED_ITEM_COUNT), supervisor.exclusion.find_error
-    errors = {name: next(filter(None, map(find_error, groups[name])), "") for name in list(groups)[:_LISTED_ITEM_COUNT]}
-    return {name: error for name, error in errors.items() if error}
 
 
 def _describe_worker(worker: Worker, read_error: str) -> WorkerActivity:

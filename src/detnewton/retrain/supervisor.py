@@ -43,6 +43,7 @@ class Supervisor:
         self.counted_splits: set[int] = set()
         """Their summaries are this retrain's. The others may be those of files that have since been replaced."""
         self.outdated_snapshots: set[str] = set()
+        self.measured_sizes: dict[int, SplitSize] = {}
         self.quorum_time = math.inf
         self._timing = timing
         self._deadline = deadline
@@ -93,6 +94,11 @@ class Supervisor:
 
     def assess_request(self, now: float) -> Assessment:
         """Raise `InvalidDataError` if invalid splits end the retrain."""
+        while self.measured_sizes:
+            key, size = self.measured_sizes.popitem()
+            for index in self.table.find_indices([key]):
+                self._measurement_times[index] = now
+                self.table.set_size(index, size)
         table, coverage = self.table, self.get_coverage()
         is_open = table.build_mask([*self.scheduler.uncovered_splits, *table.find_shard_errors()])
         is_open = (is_open | table.is_placeholder) & self.is_included
@@ -133,7 +139,7 @@ class Supervisor:
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
-        is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
+        is_timed_out = now >= self.quorum_time + 2 * self.exclusion.disconnect_grace
         return is_timed_out or not assessment.has_status(SplitStatus.UNAVAILABLE)
 
     def take_unmeasured_splits(self) -> dict[int, tuple[str, Split]]:
@@ -141,13 +147,6 @@ class Supervisor:
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
         splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
         return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
-
-    def set_split_sizes(self, sizes: dict[int, SplitSize], now: float) -> None:
-        for key, size in sizes.items():
-            for index in self.table.find_indices([key]):
-                self._measurement_times[index] = now
-                if self.table.records[index].summary is None:
-                    self.table.set_size(index, size)
 
     def _is_grace_over(self, now: float) -> bool:
         """Late workers get a grace period after the last one that was on schedule has answered."""

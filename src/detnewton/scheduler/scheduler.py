@@ -7,7 +7,6 @@ See journal/scheduler.md.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
-from functools import partial
 
 import numpy as np
 
@@ -31,19 +30,11 @@ _Candidates = dict[object, list[tuple[tuple[bool, int], Worker]]]
 class Scheduler:
     """For one split table. `workers` is shared with the caller, who adds to it."""
 
-    def __init__(
-        self,
-        table: SplitTable,
-        workers: dict[str, Worker],
-        report_seconds: float,
-        now: float,
-        suspicion_factor: float = 1.0,
-    ) -> None:
+    def __init__(self, table: SplitTable, workers: dict[str, Worker], clock: RequestClock) -> None:
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers)
-        self._start_clock = partial(RequestClock, report_seconds, suspicion_factor=suspicion_factor)
-        self.clock = self._start_clock(now)
+        self.clock = clock
         self.uncovered_splits: set[int] = set()
         """The included splits that are in no accepted part of the open request."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
@@ -104,7 +95,8 @@ class Scheduler:
         self._queue.add_splits(orphans)
         for worker in self.workers.values():
             worker.start_request(now)
-        self.clock, self._backups, self._successors = self._start_clock(now), {}, {}
+        self.clock.start_request(now)
+        self._backups, self._successors = {}, {}
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
@@ -116,17 +108,15 @@ class Scheduler:
         """Take in a report on the open request. Return whether it shows progress."""
         self.clock.record_response(worker, now)
         for index, failure in report.failures.items():
-            if worker.primaries.get(index) == failure.attempt and index not in worker.answered_splits:
+            is_primary = worker.primaries.get(index) == failure.attempt and index not in worker.answered_splits
+            if is_primary or worker.backups.get(index) == failure.attempt:
                 self.readers.add_failure(worker, index, failure, now)
-                self._remove_primary(index)
-                self._queue.retry_split(index)
-            elif worker.backups.get(index) == failure.attempt:
-                self.readers.add_failure(worker, index, failure, now)
-                self._end_backup(worker, index)
-            else:
-                continue
-            if self.table.records[index].summary is None:
                 self.table.set_size(index, failure.size)
+                if is_primary:
+                    self._remove_primary(index)
+                    self._queue.retry_split(index)
+                else:
+                    self._end_backup(worker, index)
         return worker.record_progress(report, now)
 
     def is_allocated(self, worker: Worker, splits: Collection[int], is_backup: bool) -> bool:

@@ -118,12 +118,13 @@ class SplitTable:
             table.columns_digest = columns_digest
 
     def set_size(self, index: int, size: SplitSize) -> None:
-        """Record a measurement of a split that has not been loaded. Of two that differ, the larger counts."""
+        """Record a measurement, unless the split has been loaded. Of two that differ, the larger counts."""
         record = self.records[index]
         row_counts = [value for value in (record.size.row_count, size.row_count) if value is not None]
         weight_sums = [value for value in (record.size.weight_sum, size.weight_sum) if value is not None]
         merged = SplitSize(max(row_counts, default=None), max(weight_sums, default=None))
-        if merged != record.size and all(0 <= value < math.inf for value in (*row_counts, *weight_sums)):
+        is_valid = all(0 <= value < math.inf for value in (*row_counts, *weight_sums))
+        if record.summary is None and merged != record.size and is_valid:
             self._set_record(index, replace(record, size=merged))
 
     def set_summary(self, index: int, summary: SplitSummary, worker: str, site: str) -> None:

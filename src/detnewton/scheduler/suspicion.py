@@ -19,12 +19,15 @@ _STALL_FACTOR = 5
 
 
 class RequestClock:
-    def __init__(self, report_seconds: float, now: float, suspicion_factor: float = 1.0) -> None:
+    def __init__(self, report_seconds: float, suspicion_factor: float, now: float) -> None:
+        self.timeout = _SILENT_REPORT_COUNT * report_seconds
+        self._backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
+        self.start_request(now)
+
+    def start_request(self, now: float) -> None:
         self.start_time = now
         self.median_time = math.inf
         """When half of the responsive workers had answered."""
-        self.timeout = _SILENT_REPORT_COUNT * report_seconds
-        self._backup_delay = suspicion_factor * BACKUP_DELAY_SECONDS
         self._response_times: dict[str, float] = {}
         """By site: the first sign that the request has arrived there."""
         self._check_time, self._resume_time = now, -math.inf

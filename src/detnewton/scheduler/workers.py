@@ -108,15 +108,12 @@ class Worker:
     def record_advance(self, now: float) -> None:
         self.progress_time, self.is_stalled, self.has_read = now, False, True
 
-    def record_report(self, report: WorkerProgress) -> None:
-        """Take in what holds whichever request the report is for."""
+    def record_progress(self, report: WorkerProgress, now: float) -> bool:
+        """Return whether the report, which is for the open request, shows progress."""
         self.read_byte_count = max(self.read_byte_count, report.read_byte_count)
         self.capacity = report.capacity or self.capacity
         if report.allocation_number > self.inventory_number:
             self.received_number = max(self.received_number, report.allocation_number)
-
-    def record_progress(self, report: WorkerProgress, now: float) -> bool:
-        """Return whether the report, which is for the open request, shows progress."""
         byte_count = report.completed_byte_count - self.completed_byte_count
         if byte_count > 0:
             self._seconds_per_byte = (report.elapsed_seconds - self.elapsed_seconds) / byte_count
