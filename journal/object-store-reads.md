@@ -62,3 +62,10 @@ A * marks runs from before the rounding was changed.
   backup both read is the likely cause.
 - The leader reads one footer for the feature names, and a footer above the prediction takes one more request.
 - An Arrow IPC file is received whole, whatever the selected columns.
+
+## On separate cores
+
+The nodes had 4 cores, and the proxy and MinIO 2 each, while other jobs saturated the machine. The local copy was not cached.
+Round 1 on S3 took 2.0x, 2.4x and 4.2x the larger of the local time and the link's for 8 x 160 MB, and 2.7x and 4.4x for
+200 x 4 MB. Shared cores were therefore not the whole cause, which is still unknown. A 4 MB file took a median of 2 requests and at
+most 4. Ten adjacent columns took 1.12x their bytes in one run on one core, where each footer was fetched up to three times.

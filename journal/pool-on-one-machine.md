@@ -35,6 +35,7 @@ a healthy leader in three of four consecutive hours.
 
 Now the lease's own thread skips renewals while the process gets under a tenth of a core. A busy process is not starved, because
 its CPU time counts. After each term that ends so, the replica's next term is exempt for twice as long.
+In one trial the successor was elected after 2.2 s, and the hour took 26 s, against 22 to 30 s for its neighbours.
 
 ## Capacity and balance
 
@@ -55,3 +56,12 @@ a cut row group still reads all of it. Reading only its pages would be the real 
 With 6, then 4, then 8 workers, all 54 hours were complete, half of them with a window. The last hour of each phase took
 1.58, 1.83 and 1.49 s; 0.63, 0.78 and 0.52 s; and 0.67, 0.60 and 0.40 s. With a window: 0.98, 1.18 and 0.48 s; 0.41, 0.51 and
 0.45 s; and 0.31, 0.26 and 0.33 s. These hours are too short, against the noise, to show proportionality.
+
+With 2 GB at 5x the memory limit, the peak was 135 to 153 MB above the limit. One worker's round took 1.8x to 2.6x a plain read
+from the page cache, and 0.5x, 1.4x and 2.4x one from a shared disk. Four workers, in one run, took 1.8x and 1.6x, which is
+1.2x and 0.9x pyarrow's time.
+
+## Not shown
+
+The longest run on the final lease had 15 warm hours, not 100: a median of 21 s, and a slowest hour of 32 s, which had no fault.
+A frozen leader was not reached. `train --workers 1000` took 47 s, after a first run that was stopped at 80 s for an unknown cause.
