@@ -1,5 +1,7 @@
 # Assigning splits to a pool
 
+Superseded by the work queue in [scheduler.md](scheduler.md).
+
 The first assignment sets the load time, which is over half of a warm retrain. It has to be balanced, to keep what the
 workers have cached, and to need no footer: at 20,000 files, reading those would take longer than the retrain.
 

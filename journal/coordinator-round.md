@@ -1,5 +1,7 @@
 # The coordinator's time for a round
 
+These figures precede [scheduler.md](scheduler.md), and `benchmarks/leader_scale.py` has replaced their benchmark.
+
 ## Measuring it
 
 My first benchmark let simulated workers answer at once from a cache. It gave 603 ms for 1,000 direct workers, but each

@@ -1,5 +1,7 @@
 # Coverage and exclusion with splits
 
+[scheduler.md](scheduler.md) has since replaced moves, and a minor share of the data now has a [shorter timeout](../docs/training.md#slow-and-missing-data).
+
 0.1.0 estimated an unreadable shard's size from the other shards, and published a snapshot with half of its rows missing
 as coverage 0.92. It also took a shard's directory to be complete as soon as a worker had loaded it.
 

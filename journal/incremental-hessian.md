@@ -1,5 +1,7 @@
 # Recomputing only the rows whose curvature changed
 
+Superseded by [optimizer-rebuild.md](optimizer-rebuild.md).
+
 ## Problem
 
 `train` on 2M x 400 and 16 vCPUs took 7.7 to 8.2 s in 6 rounds of 0.7 to 1.1 s. With 16 busy workers, a shard's gradient

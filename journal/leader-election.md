@@ -1,5 +1,7 @@
 # Leader election
 
+The lease time and the failover sequence are superseded by [failover-exchanges.md](failover-exchanges.md).
+
 Target: losing the leader adds at most 5 s (goal 3 s), and reads elsewhere fail for at most 2 s, also when etcd's leader
 dies with it. The fence gives safety, so failure detection is free to be fast and sometimes wrong.
 

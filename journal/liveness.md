@@ -1,5 +1,7 @@
 # Detecting dead peers without dropping live ones
 
+The short timeout on a worker's link to its relay is superseded by [standby-paths.md](standby-paths.md).
+
 ## Problem
 
 A dead host should be noticed within seconds, since a round may be waiting for its shard. One short ping timeout also

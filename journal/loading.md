@@ -1,5 +1,7 @@
 # Loading a shard
 
+The decision against a Parquet decoder is superseded by [parquet-decoder.md](parquet-decoder.md).
+
 **Problem.** Loading is the largest cost of a retrain. The obvious loader (record batches, transposed to row-major) had
 been measured at 0.28 GB/s. The target was 1 GB/s per core or the decoder's limit, within 1.25x the shard's memory.
 

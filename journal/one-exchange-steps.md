@@ -1,5 +1,7 @@
 # One-exchange determinantal steps
 
+Superseded by [optimizer-rebuild.md](optimizer-rebuild.md).
+
 ## Problem
 
 Textbook determinantal averaging takes two exchanges a step: gather the gradient, then gather steps. The limits, final

@@ -1,5 +1,7 @@
 # The worker pool on 24 machines
 
+The work stealing measured here is superseded by the backups in [scheduler.md](scheduler.md).
+
 ## Question
 
 Does one slow or lost machine cost no data and at most 1.5 times the undisturbed time? In 0.1.0 a slow disk cost 4 times,

@@ -1,5 +1,7 @@
 # Names, reports and references on a pool's connections
 
+The reports and the moves described here are superseded by the parts and backups in [scheduler.md](scheduler.md).
+
 ## Who holds a worker's name
 
 A pool's processes share one token and choose their own names, so two can choose the same one, for example in

@@ -1,5 +1,7 @@
 # Rebalancing by progress
 
+Superseded by the backups in [scheduler.md](scheduler.md).
+
 In 0.1.0 one slow disk stretched a 16 s retrain to 65 s, and one starved machine to 152 s, after which its rows were dropped.
 
 ## The first policy: balance by projected finish times

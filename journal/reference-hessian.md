@@ -1,5 +1,7 @@
 # The reference Hessian, and when to pool
 
+Superseded by [optimizer-rebuild.md](optimizer-rebuild.md).
+
 ## Problem
 
 On regional shards the workers' Hessians estimate different matrices, so the system pools them once and carries the sum.

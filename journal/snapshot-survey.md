@@ -1,5 +1,7 @@
 # Knowing a snapshot without opening it
 
+Superseded by [catalogs.md](catalogs.md).
+
 ## The problem
 
 Release 0.1.0 built a manifest at every submission: it opened each file, hashed up to 64 MiB of it, and stored one entry

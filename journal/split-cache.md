@@ -1,5 +1,7 @@
 # A cache of splits within a memory limit
 
+The handling of moves and the memory figures are superseded by [memory-accounting.md](memory-accounting.md).
+
 **Problem.** A worker of 0.1.0 held one shard, read whole for each retrain, and ran out of memory if that did not fit.
 A pool worker holds many splits, which move during a load, outlive a retrain in a window, and may exceed its memory.
 

@@ -1,5 +1,7 @@
 # Loading splits
 
+The decision against a Parquet decoder is superseded by [parquet-decoder.md](parquet-decoder.md).
+
 **Problem.** Loading was the largest cost of a retrain ([loading.md](loading.md)). The first gradient waited for all of
 it, uncached files cost far more than cached ones, and each small file cost 50 ms.
 

@@ -1,5 +1,7 @@
 # Splits, and the formats that the optimizer, the pool and named models share
 
+Moves, the single contribution and the append-only table are superseded by [scheduler.md](scheduler.md).
+
 ## Problem
 
 In 0.1.0 a shard was a worker. Its name keyed the sums, the stragglers' history, the credentials and the worker's own part

@@ -1,5 +1,7 @@
 # Stragglers: anchors, and when to wait
 
+Superseded by [optimizer-rebuild.md](optimizer-rebuild.md), [coverage.md](coverage.md) and [scheduler.md](scheduler.md).
+
 ## Problem
 
 Dropping an absent shard changes the objective, and waiting for it turns a 3 s round into 60 s. P1 forbids reusing its

@@ -1,5 +1,7 @@
 # Verifying convergence without a pooled round
 
+Superseded by [optimizer-rebuild.md](optimizer-rebuild.md).
+
 ## Problem
 
 `converged: true` must never be wrong, and like shards must not pool. So the leader has an exact gradient and no matrix.
