@@ -7,10 +7,13 @@ import pytest
 
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import TimingSettings
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.retrain.instructions import Broadcast
 from detnewton.retrain.records import Checkpoint, RoundRecord
+from detnewton.scheduler.division import Division
 from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.suspicion import RequestClock
+from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, SlowMachines, UnreachableWorkers
 from tests.retrain.scenarios import run_trials
@@ -62,6 +65,20 @@ def test_zipf_sized_files_leave_the_busiest_worker_near_the_mean(worker_count, f
     assert loads.max() <= 1.2 * loads.mean()
 
 
+def test_five_nearly_equal_row_groups_are_read_once_by_six_workers():
+    files = [FileEntry(0, "shard", f"{index}.parquet", 160_000_000 + 1000 * index, True) for index in range(5)]
+    division = Division(sum(file.byte_count for file in files) / 6, files[-1].byte_count)
+    assert len(list(division.build_splits(files))) == 5
+
+
+@pytest.mark.parametrize(("suspicion_factor", "is_late"), [(1, True), (5, False)])
+def test_suspicion_factor_delays_backups(suspicion_factor, is_late):
+    answered = Worker("answered", "site", None, answer_time=0.1)
+    worker = Worker("busy", "site", None, is_connected=True, has_open_primaries=True)
+    RequestClock(1.0, 0.0, suspicion_factor).classify_workers([answered, worker], 1.5)
+    assert worker.is_late == is_late
+
+
 def test_files_are_not_divided_if_that_gains_nothing():
     simulation, files = Simulation(), create_files([20e6] * 16)
     assert len(decode_table(simulation, simulation.run_retrain(files, workers=create_workers(files, 8)))) == 16
@@ -86,7 +103,7 @@ def test_files_with_two_readers_are_spread_evenly():
 def test_a_window_reads_only_each_workers_share_of_the_new_hour(file_count):
     shares = np.random.default_rng(0).uniform(0.5, 1.5, (7, file_count))
     hours = [create_files(4 * GIGABYTE * row / row.sum(), hour) for hour, row in enumerate(shares)]
-    simulation, workers = Simulation(should_verify=False), create_workers(hours[0], 24)
+    simulation, workers = Simulation(should_verify=False, row_group_byte_count=2**23), create_workers(hours[0], 24)
     for hour in range(2, len(hours)):
         result = simulation.run_retrain(hours[hour], older=hours[hour - 2 : hour][::-1], workers=workers, gate=False)
         assert hour == 2 or max(result.count_read_bytes().values()) <= 1.2 * 4 * GIGABYTE / 24
@@ -95,7 +112,7 @@ def test_a_window_reads_only_each_workers_share_of_the_new_hour(file_count):
 
 @pytest.mark.parametrize("is_same_snapshot", [False, True])
 def test_a_doubled_pool_is_used(is_same_snapshot):
-    simulation, files = Simulation(), create_files([4 * GIGABYTE] * 8)
+    simulation, files = Simulation(has_slow_new_pages=False), create_files([4 * GIGABYTE] * 8)
     workers = create_workers(files, 16)
     simulation.run_retrain(files, workers=workers[:8])
     files = files if is_same_snapshot else create_files([4 * GIGABYTE] * 8, hour=1)

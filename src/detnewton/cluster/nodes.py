@@ -52,6 +52,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
     """`thread_count` and `memory_limit` replace the values in the configuration's `[worker]`."""
     worker_name: str | None = None
     """Distinguishes the workers of a pool."""
+    niceness: int = 0
 
     def build_command(self, config_path: Path) -> list[str]:
         """The command omits `worker_name`, so that each process that runs it joins a pool under a name of its own."""
@@ -70,6 +71,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         from detnewton.nodes.worker.process import run_worker
         from detnewton.security.credentials import load_worker_credentials
 
+        os.nice(self.niceness)
         snapshots = config.snapshots
         if not (self.data_directory or snapshots.has_root):
             raise InputError("the worker has no data: pass --data-directory, or set snapshots.root")
@@ -122,6 +124,7 @@ def _build_command(role: str, **options: object) -> list[str]:
 
 def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
+    _import_lapack()
     if not for_workers:
         _import_aiohttp()
         import_module("detnewton.nodes.coordinator.process")
@@ -135,6 +138,16 @@ def preload_libraries(*, for_workers: bool) -> None:
         _import_aiohttp()
         import_module("detnewton.nodes.worker.process")
         compilation.result()
+
+
+def _import_lapack() -> None:
+    """SciPy copies NumPy's namespace, which would import these lazy submodules. No node uses them."""
+    namespace = vars(import_module("numpy"))
+    unused_names = {"char", "core", "ctypeslib", "f2py", "polynomial", "rec", "testing"} - namespace.keys()
+    namespace.update(dict.fromkeys(unused_names))
+    import_module("scipy.linalg")
+    for name in unused_names:
+        del namespace[name]
 
 
 def _import_aiohttp() -> None:

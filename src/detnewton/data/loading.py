@@ -26,7 +26,7 @@ from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import TableFile, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
-from detnewton.formats.splits import Split, SplitSize
+from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
@@ -42,6 +42,8 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 8
 """The files of a packed split whose requests overlap."""
+_FACTORIZED_CELL_BYTES = 128
+"""While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -66,6 +68,11 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     """Return the memory that reading takes between chunks: CSV and Arrow rows are parsed before they are counted."""
     byte_count = sum(file.size for file in source.files if not file.is_splittable)
     return source.response_byte_count + min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+
+
+def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
+    """Return the memory that profiling takes. Of a Parquet file, it decodes whole columns of a row group."""
+    return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
@@ -186,13 +193,7 @@ class SplitReader:
         return explain_error(error, file, self._settings, self.source.split, names)
 
     def measure_size(self) -> SplitSize:
-        sizes = [measure_split(file, self.source.split, self._settings) for file in self.source.files]
-        row_counts = [size.row_count for size in sizes if size.row_count is not None]
-        weight_sums = [size.weight_sum for size in sizes if size.weight_sum is not None]
-        return SplitSize(
-            sum(row_counts) if len(row_counts) == len(sizes) else None,
-            math.fsum(weight_sums) if len(weight_sums) == len(sizes) else None,
-        )
+        return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
 
 
 class _Schema:
@@ -244,6 +245,7 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names)
     encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,

@@ -109,11 +109,12 @@ class RetrainMachine:
             number=planner.start_retrain(),
             site_digests=[c.site_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
             needs_feature_names=self._parent is None and start.window.feature_names is None,
-            report_seconds=max(PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
+            report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),
+            suspicion_factor=timing.suspicion_factor,
             manifest_digests={c.snapshot: c.digest for c in catalogs if comparisons[c.snapshot].has_manifest},
             shard_fingerprint_snapshots=[name for name, item in comparisons.items() if item.needs_shard_fingerprints],
         )
-        self._copies = CopyCheck(comparisons, self.assignment.report_seconds, timing.straggler_timeout_seconds)
+        self._copies = CopyCheck(comparisons, timing)
         self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
@@ -251,10 +252,10 @@ class RetrainMachine:
         resumed = None if previous or outdated_snapshots else self._resume_table()
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
         self._copies.set_table(table)
-        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now)
+        scheduler = Scheduler(table, workers, self.assignment.report_seconds, now, self._timing.suspicion_factor)
         supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
         members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
-        members.profiles = None
+        members.profiles = self._assessment = None
         if self._parent is None:
             names = self._start.window.feature_names
             names = choose_feature_names(workers.values(), table) if names is None else names

@@ -4,8 +4,6 @@ from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-import numpy as np
-
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
@@ -66,11 +64,6 @@ class Readers:
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
         return found
 
-    def list_age_volumes(self, mask: np.ndarray) -> list[Volume]:
-        """Return every volume of the snapshots that have a split in `mask`."""
-        ages = np.unique(self.table.ages[self.table.find_shards(mask)]).tolist()
-        return [volume for age in ages for volume in self._get_age_volumes(age).values()]
-
     def list_readers(self, index: int) -> list[Worker]:
         """Return the usable workers with a copy of the split that has not proved invalid."""
         causes = self.failures[index].causes if index in self.failures else {}
@@ -89,7 +82,8 @@ class Readers:
     def clear_failures(self, index: int) -> None:
         """The split has been read. A copy that is invalid stays so."""
         if index in self.failures and not any(cause.is_input_error for cause in self.failures[index].causes.values()):
-            del self.failures[index]
+            for worker, cause in self.failures.pop(index).causes.items():
+                worker.read_error = cause.message
 
     def is_unreadable(self, index: int) -> bool:
         causes = self.failures[index].causes if index in self.failures else {}

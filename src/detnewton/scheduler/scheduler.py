@@ -7,6 +7,7 @@ See journal/scheduler.md.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
+from functools import partial
 
 import numpy as np
 
@@ -30,17 +31,24 @@ _Candidates = dict[object, list[tuple[tuple[bool, int], Worker]]]
 class Scheduler:
     """For one split table. `workers` is shared with the caller, who adds to it."""
 
-    def __init__(self, table: SplitTable, workers: dict[str, Worker], report_seconds: float, now: float) -> None:
+    def __init__(
+        self,
+        table: SplitTable,
+        workers: dict[str, Worker],
+        report_seconds: float,
+        now: float,
+        suspicion_factor: float = 1.0,
+    ) -> None:
         self.table = table
         self.workers = workers
         self.readers = Readers(table, workers)
-        self.clock = RequestClock(report_seconds, now)
+        self._start_clock = partial(RequestClock, report_seconds, suspicion_factor=suspicion_factor)
+        self.clock = self._start_clock(now)
         self.uncovered_splits: set[int] = set()
         """The included splits that are in no accepted part of the open request."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
-        self._report_seconds = report_seconds
-        self._queue = WorkQueue(self.readers)
+        self._queue = WorkQueue(self.readers, workers)
         self._deal_limit: float = PREFETCH_BYTES
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
@@ -96,7 +104,7 @@ class Scheduler:
         self._queue.add_splits(orphans)
         for worker in self.workers.values():
             worker.start_request(now)
-        self.clock, self._backups, self._successors = RequestClock(self._report_seconds, now), {}, {}
+        self.clock, self._backups, self._successors = self._start_clock(now), {}, {}
         self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
@@ -257,10 +265,11 @@ class Scheduler:
     ) -> None:
         """Start with the splits that the primary would reach last. `slots` has the idle workers' free threads.
 
-        A primary that is only a little late, for example by streaming, gets backups of its unfinished splits, and only
-        from workers that can keep them.
+        A primary that is only a little late, for example by streaming, gets backups only of its unfinished splits.
+        A worker that cannot keep a split backs it up only for a slow or unresponsive primary.
         """
         is_urgent = primary.is_far_behind or not primary.is_responsive
+        may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
         byte_budget = math.inf if is_urgent else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
         for index in (index for index in reversed(primary.primaries) if index in self.uncovered_splits and slots):
@@ -274,7 +283,7 @@ class Scheduler:
             if live_times and now < live_times[0] + max(self.clock.timeout, share * timeout):
                 continue
             worker = self._choose_backup_worker(index, {primary, *attempts}, slots, candidates)
-            if worker and (is_urgent or self._estimate_load(worker, index) <= worker.capacity):
+            if worker and (may_stream or self._estimate_load(worker, index) <= worker.capacity):
                 if len(attempts) == MAX_BACKUP_COUNT:
                     # The older attempt stays, so that one which only takes long is never restarted.
                     self._end_backup(next(w for w in reversed(attempts) if not w.is_responsive), index)
