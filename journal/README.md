@@ -58,6 +58,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 ## The leader
 
 - [The leader loop](leader-loop.md)
+- [The leader's own cost with many workers and files](leader-scale.md)
 - [The retrain queue and its storage](retrain-queue.md)
 - [Firing the schedule exactly once](schedule.md)
 - [Writes that arrive late](delayed-writes.md)
@@ -98,11 +99,13 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Two billion rows on 800 machines](full-scale-run.md)
 - [1,000 workers across four sites](wide-area-latency.md)
 - [Faults on separate machines](deployment-faults.md)
+- [A pool of 1,000 workers on one machine](pool-on-one-machine.md)
 - [Comparing fairly with other libraries](peer-comparison.md)
 - [The fault harness](fault-harness.md)
 - [What the fault suite found](fault-findings.md)
 - [An independent check of the promises](independent-check.md)
 - [The second independent check](independent-check-2.md)
+- [Other inputs of each kind](other-inputs-check.md)
 - [First-use review](first-use-review.md)
 - [What the code assumes about its libraries](library-assumptions.md)
 - [Structure review](structure-review.md)
