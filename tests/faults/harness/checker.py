@@ -130,10 +130,18 @@ def _check_log(path, findings):
 
 
 def _check_fencing(history, entries, findings):
-    """A leader opens a round only if it is uncommitted after the election. From then on, no predecessor commits it."""
-    newest_epochs = Counter()
-    for _, (retrain_id, round_number, epoch, _) in history.requests:
-        newest_epochs[retrain_id, round_number] = max(newest_epochs[retrain_id, round_number], epoch)
+    """A leader opens a round only if it is uncommitted after the election. From then on, no predecessor commits it.
+
+    After a partial model is published, its round 1 is requested again as a probe for the missing data.
+    """
+    newest_epochs, probed_rounds = Counter(), set()
+    summaries = [entry["summary"] for entry, *_ in entries.values() if entry["outcome"]]
+    partial_rounds = {(s["retrain_id"], s["round_number"], s["epoch"]) for s in summaries if s["coverage"] < 1}
+    for _, (retrain_id, round_number, epoch, _) in history.requests:  # In the order of arrival.
+        if (retrain_id, round_number) not in probed_rounds:
+            newest_epochs[retrain_id, round_number] = max(newest_epochs[retrain_id, round_number], epoch)
+        if (retrain_id, round_number, epoch) in partial_rounds:
+            probed_rounds.add((retrain_id, 1))
     for version, (entry, *_) in entries.items():
         if summary := entry["summary"]:
             is_current = summary["epoch"] >= newest_epochs[summary["retrain_id"], summary["round_number"]]
