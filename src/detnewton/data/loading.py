@@ -42,6 +42,8 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 8
 """The files of a packed split whose requests overlap."""
+_FACTORIZED_CELL_BYTES = 128
+"""While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -66,6 +68,11 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     """Return the memory that reading takes between chunks: CSV and Arrow rows are parsed before they are counted."""
     byte_count = sum(file.size for file in source.files if not file.is_splittable)
     return source.response_byte_count + min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+
+
+def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
+    """Return the memory that profiling takes. Of a Parquet file, it decodes whole columns of a row group."""
+    return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
@@ -238,6 +245,7 @@ def _plan_columns(
     wide_names = {inputs[name] for name in inputs if types[name] not in _EXACT_TYPES}
     # Rounding errors are copied when the chunk is complete, and decoded vectors and categories are kept until then.
     buffer_row_byte_count = (12 if table.vector_types else 4) * len(wide_names) + 8 * len(categorical_names)
+    buffer_row_byte_count += _FACTORIZED_CELL_BYTES * bool(categorical_names)
     encoded_features = encoding.list_features() if encoding else []
     return ColumnPlan(
         feature_names=feature_names,
