@@ -75,7 +75,7 @@ def test_five_nearly_equal_row_groups_are_read_once_by_six_workers():
 def test_suspicion_factor_delays_backups(suspicion_factor, is_late):
     answered = Worker("answered", "site", None, answer_time=0.1)
     worker = Worker("busy", "site", None, is_connected=True, has_open_primaries=True)
-    RequestClock(1.0, 0.0, suspicion_factor).classify_workers([answered, worker], 1.5)
+    RequestClock(1.0, suspicion_factor, 0.0).classify_workers([answered, worker], 1.5)
     assert worker.is_late == is_late
 
 
