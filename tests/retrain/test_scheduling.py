@@ -120,6 +120,15 @@ def test_a_doubled_pool_is_used(is_same_snapshot):
     assert sum_bytes(simulation, result, workers).max() <= 1.2 * 2 * GIGABYTE
 
 
+def test_split_that_was_packed_in_the_absence_of_its_different_holders_is_unpacked():
+    files = create_files([10**4] * 90)
+    paths, site = list(files), next(iter(files.values())).site
+    workers = [WorkerSpec(f"w{index}", site, paths=frozenset(paths[index::3])) for index in range(3)]
+    result = Simulation().run_retrain(files, workers=workers, faults=DeadWorkers(["w1", "w2"], end=2.0), timeout=60)
+    assert result.outcome is not None, result.progress.reason
+    assert_complete(result, files)
+
+
 def test_small_files_are_packed_and_each_is_read_once():
     simulation, files = Simulation(), create_files([10**5] * 400)
     assert_complete(result := simulation.run_retrain(files, workers=create_workers(files, 2)), files)

@@ -226,11 +226,11 @@ class RetrainMachine:
             self._check_round(supervisor, self._round, self._assessment, now)
 
     def _discard_tables(self, supervisor: Supervisor) -> bool:
-        """Return whether a table is outdated, or has packed a file that is to be excluded with others."""
+        """Return whether a table is outdated, or has packed a file that must be excluded or read on its own."""
         table, exclusion, snapshots = supervisor.table, supervisor.exclusion, supervisor.outdated_snapshots
-        for index in exclusion.invalid_splits.keys() | (
-            exclusion.lost_splits & supervisor.scheduler.readers.failures.keys()
-        ):
+        readers = supervisor.scheduler.readers
+        readerless = {index for index in readers.partly_held_splits if not readers.list_readers(index)}
+        for index in exclusion.invalid_splits.keys() | (exclusion.lost_splits & readers.failures.keys()) | readerless:
             if (split := table.records[index].split) and split.packed_files:
                 self._unpacked_paths.update(file.path for file in split.files)
                 snapshots.add(table.snapshots[table.get_age(index)])

@@ -42,6 +42,8 @@ class Readers:
     def __init__(self, table: SplitTable, workers: dict[str, Worker]) -> None:
         self.table = table
         self.failures: dict[int, ReadFailures] = {}
+        self.partly_held_splits: set[int] = set()
+        """Packed splits of which a worker has only some files, as when they were planned in its absence."""
         self._workers = workers
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""
@@ -151,7 +153,8 @@ class Readers:
                 (shared.workers.append if holding.files is None else shared.workers.remove)(worker)
         if holding.files is None:
             return None
-        indices = self.table.tables[age].match_holding(holding).indices
+        indices, _, partial_indices = self.table.tables[age].match_holding(holding)
+        self.partly_held_splits.update(self.table.offsets[age] + index for index in partial_indices)
         return self._add_volume(age, worker, Volume(self.table.offsets[age], indices, [worker], is_shared=False))
 
     def _add_volume(self, age: int, key: Worker | str, volume: Volume) -> Volume:

@@ -25,6 +25,8 @@ class HoldingMatch(NamedTuple):
     """The splits of which the holding has every file."""
     has_new_files: bool
     """It has a file that the table lacks, of a shard that the leader could not list."""
+    partial_indices: tuple[int, ...] = ()
+    """The packed splits of which it has only some files."""
 
 
 class SnapshotTable:
@@ -118,9 +120,11 @@ class SnapshotTable:
             files = {index: split.files for index in candidates if (split := self.records[index].split)}
             known_counts = {file.path: file.byte_count for items in files.values() for file in items}
             new_shards = {f.shard for f in holding.files or () if f.byte_count != known_counts.get(f.path)}
+            is_held = {i: [byte_counts.get(f.path) == f.byte_count for f in items] for i, items in files.items()}
             self._matches[holding.digest] = HoldingMatch(
-                [i for i, items in files.items() if all(byte_counts.get(f.path) == f.byte_count for f in items)],
+                [index for index, flags in is_held.items() if all(flags)],
                 any(not self.shards[self.shard_indices[s]].is_listed for s in new_shards if s in self.shard_indices),
+                tuple(index for index, flags in is_held.items() if any(flags) and not all(flags)),
             )
         return self._matches[holding.digest]
 
