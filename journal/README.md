@@ -6,6 +6,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 ## Scheduling
 
 - [A work queue and backups instead of rebalancing](scheduler.md)
+- [The new scheduler under faults, with real processes](scheduler-fault-runs.md)
 - [The livelock of rebalancing](rebalancing-livelock.md)
 - [Coverage and exclusion with splits](coverage.md)
 - [Delayed and partial retrains](delayed-and-partial-retrains.md)
