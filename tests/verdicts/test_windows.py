@@ -4,8 +4,10 @@ import json
 import os
 
 import numpy as np
+import pyarrow.parquet as pq
 import pytest
 
+from detnewton import Model
 from detnewton.data.manifest import build_manifest, write_manifest
 from detnewton.formats.settings import DataSettings
 from tests.support.commands import run_command
@@ -153,3 +155,74 @@ def test_many_damaged_hours_do_not_stop_the_next_one(start_cluster, hours):
     assert cluster.client.get_model().older_snapshots == ["hour-2", "hour-1", "hour-0"]
     lines = (cluster.state_directory / "nodes.log").read_text().splitlines()
     assert len({json.loads(line)["retrain"] for line in lines if "snapshot skipped" in line}) <= 3
+
+
+LABEL_DEFECTS = {
+    "inverted": (lambda labels: 1 - labels, "normalized entropy rose"),  # The click rate rises less than 4 times.
+    "all clicks": (np.ones_like, "clicks are inflated"),
+    "zeroed": (np.zeros_like, "clicks are missing"),
+    "shuffled": (lambda labels: np.roll(labels, 1), "normalized entropy rose"),
+}
+
+
+def corrupt_labels(hours, snapshot, defect):
+    """Return the expected cause of the verdict."""
+    transform_labels, cause = LABEL_DEFECTS[defect]
+    for path in hours.list_paths(snapshot):
+        columns = {name: np.array(values) for name, values in pq.read_table(path).to_pydict().items()}
+        write_columns(path, columns | {"label": transform_labels(columns["label"])})
+    return cause
+
+
+def train_window(hours, snapshot, window, *options):
+    """Return the model that `train` writes, which must be the optimum of the snapshots that it lists, and stderr."""
+    output_path = hours.root.parent / "model.json"
+    result = run_command("train", hours.root / snapshot, "--window", window, "--output", output_path, *options)
+    assert result.returncode == 0, result.stderr
+    model = Model.load(output_path)
+    assert model.snapshot == snapshot
+    assert compute_model_gap(model, hours.list_paths(snapshot, *model.older_snapshots)) <= 1e-8
+    return model, result.stderr
+
+
+@pytest.mark.parametrize(
+    ("defect", "window"),
+    [*((defect, 3) for defect in LABEL_DEFECTS), ("all clicks", 2), ("zeroed", 2), ("shuffled", 2)],
+)
+def test_train_skips_an_older_snapshot_with_corrupt_labels(hours, defect, window):
+    cause = corrupt_labels(hours, "hour-1", defect)
+    model, stderr = train_window(hours, "hour-2", window)
+    assert model.older_snapshots == (["hour-0"] if window == 3 else [])
+    assert f"the window skips hour-1: {cause}" in stderr and "warning" not in stderr
+
+
+@pytest.mark.parametrize(("defect", "window"), [("inverted", 3), ("shuffled", 3), ("zeroed", 2)])
+def test_train_writes_the_model_of_an_unfit_newest_snapshot_with_a_warning(hours, defect, window):
+    cause = corrupt_labels(hours, "hour-2", defect)
+    model, stderr = train_window(hours, "hour-2", window)
+    assert len(model.older_snapshots) == window - 1
+    assert f"warning: the model includes hour-2, which a cluster would reject: {cause}" in stderr
+
+
+def test_train_warns_if_two_snapshots_cancel_and_neither_is_the_majority(hours):
+    corrupt_labels(hours, "hour-1", "inverted")
+    assert "which a cluster would reject" in train_window(hours, "hour-2", 2)[1]
+
+
+def test_the_verdicts_of_train_do_not_depend_on_earlier_runs(hours, tmp_path):
+    options = "--state-directory", tmp_path / "state"
+    corrupt_labels(hours, "hour-1", "inverted")
+    # This run accepts the inverted hour, publishes its model, and finds the healthy one unfit.
+    assert train_window(hours, "hour-1", 2, *options)[0].older_snapshots == []
+    for _ in range(2):
+        model, stderr = train_window(hours, "hour-2", 3, *options)
+        assert model.older_snapshots == ["hour-0"]
+        assert "the window skips hour-1" in stderr and "warning" not in stderr
+
+
+def test_a_local_sweep_skips_an_unfit_snapshot_and_reports_it_once(hours, tmp_path):
+    corrupt_labels(hours, "hour-1", "shuffled")
+    output_path = tmp_path / "model.json"
+    result = run_command("sweep", hours.root / "hour-2", "--window=3", "--l2=1e-1,1e-4", "--output", output_path)
+    assert result.stderr.count("the window skips hour-1") == 1
+    assert Model.load(output_path).older_snapshots == ["hour-0"]

@@ -21,11 +21,14 @@ class ProgressPrinter:
         self._printed_snapshots: set[str] = set()
         self._printed_at = time.monotonic()
 
-    def print_changes(self, status: RetrainStatus) -> None:
+    def print_skipped_snapshots(self, status: RetrainStatus) -> None:
         for snapshot, cause in status.skipped_snapshots.items():
             if snapshot not in self._printed_snapshots:
                 print_progress(f"the window skips {snapshot}: {cause}")
                 self._printed_snapshots.add(snapshot)
+
+    def print_changes(self, status: RetrainStatus) -> None:
+        self.print_skipped_snapshots(status)
         for overview in status.rounds:
             if overview.version > self._printed_version:
                 if not self._printed_version:

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -16,7 +16,7 @@ from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
 from detnewton.concurrency.resources import count_cores
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.reports import Evaluation
+from detnewton.formats.reports import Evaluation, RetrainState
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
@@ -35,6 +35,8 @@ class TrainingResult:
     """Why the retrain ended."""
     held_out: Evaluation | None
     """None unless the model has converged and rows were held out."""
+    violations: Sequence[str] = ()
+    """The checks of the release gate that the model or its newest snapshot has failed."""
 
 
 def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
@@ -47,7 +49,8 @@ def fetch_result(client: Client, status: RetrainStatus) -> TrainingResult:
     if status.gate is not None and status.gate.is_held_out:
         overall = status.gate.overall
         held_out = Evaluation.from_metrics(overall.candidate, overall.row_count, overall.click_rate)
-    return TrainingResult(client.get_model(status.version), status.reason, held_out)
+    violations = status.gate.violations if status.gate and status.state is RetrainState.REJECTED else []
+    return TrainingResult(client.get_model(status.version), status.reason, held_out, violations)
 
 
 @dataclass(frozen=True)
@@ -90,8 +93,9 @@ def open_trainer(
     A pool of `worker_count` workers shares the files; `memory_limit` applies to each. Bad data raises `InputError`.
     """
     check_separation(Path(location), state_directory)
-    settings = structs.replace(settings, minimum_coverage=1.0, gate=False)
-    overrides: dict[str, dict[str, object]] = {"snapshots": {"trust_listing": True}}
+    # The gate skips unfit older snapshots. The model of a rejected retrain is returned too.
+    settings = structs.replace(settings, minimum_coverage=1.0, gate=settings.window > 1)
+    overrides: dict[str, dict[str, object]] = {"snapshots": {"trust_listing": True, "independent_windows": True}}
     if memory_limit is not None:
         overrides["worker"] = {"memory_limit": memory_limit}
     topology = Topology(replica_count=replica_count, pool_size=worker_count, training=settings, overrides=overrides)

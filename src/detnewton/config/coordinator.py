@@ -58,6 +58,9 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
     If false, it suffices that they include every shard of the preceding snapshots."""
     trust_listing: bool = False
     """The files present are the whole snapshot, whatever markers and manifests say. `train` sets this."""
+    independent_windows: bool = False
+    """Judge each window by its own snapshots, without earlier verdicts or the model in service. `train` sets this, so
+    that its model does not depend on earlier runs. A cluster would miss lasting faults. See journal/train-windows.md"""
 
     def __post_init__(self) -> None:
         if self.site_roots and (self.root is not None or self.site_partition is not None):

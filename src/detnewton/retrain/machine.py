@@ -302,7 +302,7 @@ class RetrainMachine:
             settings,
             sorted(feature_names),
             initial_model=initial_model,
-            published_model=published_model,
+            published_model=None if start.review_context.is_independent else published_model,
             previous=previous.checkpoint.optimizer if previous else None,
         )
         checkpoint = Checkpoint(

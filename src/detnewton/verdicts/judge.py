@@ -157,9 +157,13 @@ class _Judge:
             if age in self._totals and self._review.snapshots[age] not in self._verdicts
         }
         traffic = self._baseline.traffic
-        peers = [] if traffic else [build_median_traffic([item.summarize_traffic() for item in observations.values()])]
+        summaries = [item.summarize_traffic() for item in observations.values()]
+        peers = older_peers = [] if traffic else [build_median_traffic(summaries)]
+        # `train` never omits the newest snapshot, so that one breaks the median's ties if it has both labels.
+        if self._review.is_independent and len(summaries) % 2 == 0 and self._totals[0].overall.effective_click_count:
+            older_peers = [build_median_traffic([*summaries, observations[0].summarize_traffic()])]
         for age in sorted(observations.keys() - {0}, reverse=True):
-            if checks := self._list_failed_checks(observations, age, peers, traffic):
+            if checks := self._list_failed_checks(observations, age, older_peers, traffic):
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns=False)
             else:
                 traffic = append_traffic(traffic, observations[age].summarize_traffic())

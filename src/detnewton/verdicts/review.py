@@ -23,6 +23,8 @@ class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     configured_sites: list[str] = []
     failed_check: FailedCheck | None = None
     """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
+    is_independent: bool = False
+    """`snapshots.independent_windows`"""
 
 
 class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -49,7 +51,8 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     snapshots: list[str]
     keys: list[str]
     failed_check: FailedCheck | None = None
-    """See `ReviewContext`."""
+    is_independent: bool = False
+    """For `failed_check` and `is_independent`, see `ReviewContext`."""
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -101,7 +104,7 @@ def start_review(
 ) -> Review:
     """`feature_names` are in the optimizer's order. `previous_checkpoint` is that of the model in service."""
     baseline = decode_baseline(previous_checkpoint)
-    if baseline.label not in (None, settings.label):
+    if context.is_independent or baseline.label not in (None, settings.label):
         baseline = Baseline()
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
@@ -121,4 +124,5 @@ def start_review(
         snapshots=[catalog.snapshot for catalog in catalogs],
         keys=[compute_snapshot_key(catalog, settings) for catalog in catalogs],
         failed_check=context.failed_check,
+        is_independent=context.is_independent,
     )

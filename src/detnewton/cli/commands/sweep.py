@@ -103,7 +103,7 @@ def _open_cluster(arguments: argparse.Namespace, client: Client | None) -> Itera
         arguments.location, settings, worker_count=arguments.workers, memory_limit=arguments.memory_limit
     ) as trainer:
         # This cluster has no reader, and publishing on it passes each candidate's reference Hessian to the next.
-        yield trainer.run_retrain
+        yield partial(trainer.run_retrain, ProgressPrinter().print_skipped_snapshots)
 
 
 def _run_on_cluster(client: Client, snapshot: str, /, **fields: object) -> TrainingResult:

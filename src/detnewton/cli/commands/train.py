@@ -59,7 +59,9 @@ def run_training(arguments: argparse.Namespace) -> None:
     model.save(arguments.output)
     fields, text = msgspec.structs.asdict(model), f"wrote {arguments.output}, {describe_model(model)}"
     if (snapshot_count := 1 + len(model.older_snapshots)) < model.window:
-        print_progress(f"only {snapshot_count} snapshots were found for --window {model.window}")
+        print_progress(f"only {snapshot_count} snapshots were used for --window {model.window}")
+    for violation in result.violations:
+        print_progress(f"warning: the model includes {model.snapshot}, which a cluster would reject: {violation}")
     if arguments.holdout_fraction and model.converged:
         fields["held_out"] = held_out = result.held_out
         text += "\n" + (describe_evaluation(held_out, "held-out rows") if held_out else "no row is held out")

@@ -36,7 +36,7 @@ async def list_retrain_files(
 ) -> tuple[RetrainInput, WindowListing]:
     """Return `retrain` with the digests of its current files, or raise `DataUnavailableError` or `InputError`."""
     spec, marker = retrain.spec, retrain.marker
-    find_verdict = create_verdict_finder(term.queue.control, retrain)
+    find_verdict = create_verdict_finder(term.queue.control, retrain, config.independent_windows)
     cached = term.catalogs.get_snapshots(spec, marker)
     listing = await run_in_daemon_thread(list_window, config, spec, marker, find_verdict, cached, trusts_cache)
     term.catalogs.add_listing(listing, marker)

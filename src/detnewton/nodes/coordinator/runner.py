@@ -135,7 +135,11 @@ class RetrainRunner:
                 epoch=term.epoch,
                 age_seconds=max(0.0, time.time() - record.submitted_at),
                 attempt=record.attempt,
-                review_context=ReviewContext(configured_sites=sites, failed_check=retrain.failed_check),
+                review_context=ReviewContext(
+                    configured_sites=sites,
+                    failed_check=retrain.failed_check,
+                    is_independent=self._config.snapshots.independent_windows,
+                ),
                 initial_model=retrain.initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},
                 **msgspec.structs.asdict(resume),

@@ -8,9 +8,11 @@ from detnewton.nodes.coordinator.records import ControlState, RetrainInput, Retr
 from detnewton.verdicts.ledger import Verdict, store_verdicts
 
 
-def create_verdict_finder(control: ControlState, retrain: RetrainInput) -> Callable[[Catalog], Verdict | None]:
-    """The result may be called in any thread."""
-    ledgers = dict(control.get_model(retrain.spec.model).verdicts), retrain.verdicts
+def create_verdict_finder(
+    control: ControlState, retrain: RetrainInput, is_independent: bool = False
+) -> Callable[[Catalog], Verdict | None]:
+    """The result may be called in any thread. If `is_independent`, only this submission's verdicts apply."""
+    ledgers = {} if is_independent else dict(control.get_model(retrain.spec.model).verdicts), retrain.verdicts
 
     def find_verdict(catalog: Catalog) -> Verdict | None:
         verdicts = (ledger.get(catalog.snapshot) for ledger in ledgers)
