@@ -46,6 +46,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 ## Models and scoring
 
 - [A verdict belongs to a snapshot](verdicts.md)
+- [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
 - [One meaning for a cell](cell-meaning.md)
