@@ -141,9 +141,8 @@ class RetrainMachine:
                 self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
                 if not (members.has_started or self._start.table_blobs):
-                    self._planner.prepare_tables(
-                        self._start.window, self.assignment.data_settings, len(members.workers)
-                    )
+                    settings = self.assignment.data_settings
+                    self._planner.prepare_tables(self._start.window, settings, len(members.workers))
                 members.is_urgent, members.has_started = False, True
                 try:
                     self._advance_retrain(now)
@@ -359,10 +358,11 @@ class RetrainMachine:
         assert self._round is not None and final_commit.outcome is not None
         supervisor.assess_request(now)
         is_timed_out = now >= self.members.reporter.round_start_time + _RENEWAL_SECONDS
+        busy_workers = [worker for worker in self.members.workers.values() if worker.has_work and worker.is_connected]
         if supervisor.quorum_time < math.inf:
-            if is_timed_out or not supervisor.scheduler.has_punctual_work():
+            if is_timed_out or not any(worker.is_responsive and not worker.is_slow for worker in busy_workers):
                 self._close_round(supervisor, self._round, now)
-        elif is_timed_out or not any(w.has_work and w.is_connected for w in self.members.workers.values()):
+        elif is_timed_out or not busy_workers:
             self._finish_retrain(final_commit.outcome)
 
     def _close_round(self, supervisor: Supervisor, current: Round, now: float) -> None:

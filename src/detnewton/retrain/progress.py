@@ -80,9 +80,8 @@ class ProgressReporter:
             is_awaited = table.find_shards(assessment.statuses != SplitStatus.COVERED)
             awaited_shards = table.list_shard_names(is_awaited, MAX_LISTED_SHARD_COUNT)
             action = ("show their categories and missing cells", "load", "report")[min(number, 2)]
-            subject = (
-                f"{table.name_counts[is_awaited].sum()} shards to {action if collector else 'be listed by a worker'}"
-            )
+            action = action if collector else "be listed by a worker"
+            subject = f"{table.name_counts[is_awaited].sum()} shards to {action}"
             reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)

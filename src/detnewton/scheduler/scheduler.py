@@ -43,7 +43,7 @@ class Scheduler:
         self._deal_limit: float = PREFETCH_BYTES
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
-        self._primaries: dict[int, Worker] = {}
+        self.primaries: dict[int, Worker] = {}
         self._backups: dict[int, dict[Worker, float]] = {}
         """Those in flight, with their start times."""
         self._successors: dict[int, Worker] = {}
@@ -51,12 +51,6 @@ class Scheduler:
         self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
             worker.primaries, worker.backups, worker.load = {}, {}, 0.0
-
-    def get_primary(self, index: int) -> Worker | None:
-        return self._primaries.get(index)
-
-    def has_punctual_work(self) -> bool:
-        return any(w.has_work and w.is_responsive and not w.is_slow for w in self.workers.values())
 
     def list_doubtful_splits(self) -> set[int]:
         """Return the uncovered splits that have no primary, or a suspected one."""
@@ -83,7 +77,7 @@ class Scheduler:
     def start_request(self, now: float) -> None:
         """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
         for index, successor in self._successors.items():
-            primary = self._primaries.get(index)
+            primary = self.primaries.get(index)
             if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
                 self._queue.remove_split(index)
                 self._remove_primary(index)
@@ -133,7 +127,7 @@ class Scheduler:
             worker.answer_time = min(worker.answer_time, now)
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
-        if is_backup and (primary := self._primaries.get(splits[0])):
+        if is_backup and (primary := self.primaries.get(splits[0])):
             self._changed_workers[primary] = None
         self.uncovered_splits.difference_update(splits)
         for index in splits if self._backups or self.readers.failures else ():
@@ -240,12 +234,12 @@ class Scheduler:
             worker.start_work(now)
             worker.has_open_primaries, worker.completed_byte_count = True, worker.load
         worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
-        self._primaries |= dict.fromkeys(indices, worker)
+        self.primaries |= dict.fromkeys(indices, worker)
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:
-        if worker := self._primaries.pop(index, None):
+        if worker := self.primaries.pop(index, None):
             del worker.primaries[index]
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
