@@ -86,7 +86,7 @@ class ProgressReporter:
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             failures = supervisor.scheduler.readers.failures.values()
-            worker_errors = {worker: cause.message for item in failures for worker, cause in item.causes.items()}
+            worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
             if is_delayed:
                 if assessment.share < (minimum := table.settings.minimum_coverage):
                     reasons = [f"coverage is {assessment.share:.1%}, below {minimum:.0%}: {reasons[0]}"]
