@@ -25,16 +25,18 @@ if TYPE_CHECKING:
 MODEL_FORMAT_VERSION = 1
 ENCODED_FORMAT_VERSION = 2
 """Of a model with an encoding, so that a reader which would ignore that key refuses the model."""
+EXTENDED_FORMAT_VERSION = 3
+"""Of an encoded model whose scores depend on `fill_values` or `matches_values`, which a version 2 reader ignores."""
 
 
 class _FormatHeader(msgspec.Struct):
     format_version: int = MODEL_FORMAT_VERSION
 
     def __post_init__(self) -> None:
-        if self.format_version not in (MODEL_FORMAT_VERSION, ENCODED_FORMAT_VERSION):
+        if not MODEL_FORMAT_VERSION <= self.format_version <= EXTENDED_FORMAT_VERSION:
             raise ValueError(
                 f"it has format_version {self.format_version}; "
-                f"this release reads {MODEL_FORMAT_VERSION} and {ENCODED_FORMAT_VERSION}"
+                f"this release reads {MODEL_FORMAT_VERSION} to {EXTENDED_FORMAT_VERSION}"
             )
 
 
@@ -77,11 +79,16 @@ class Model(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     negative_sampling_rate: float = 1.0
     """Of the training files. The intercept is already corrected for it, so only evaluation uses it."""
     format_version: int = MODEL_FORMAT_VERSION
+    """2 is raised to 3 if the other fields require it."""
 
     def __post_init__(self) -> None:
         _FormatHeader(self.format_version)
-        if (self.encoding is not None) != (self.format_version == ENCODED_FORMAT_VERSION):
-            raise ValueError(f"encoding must be set if and only if format_version is {ENCODED_FORMAT_VERSION}")
+        if (self.encoding is not None) != (self.format_version >= ENCODED_FORMAT_VERSION):
+            raise ValueError(f"encoding must be set if and only if format_version is at least {ENCODED_FORMAT_VERSION}")
+        if self.encoding is not None and (
+            any(self.fill_values.values()) or (self.encoding.matches_values and self.encoding.list_categorical_names())
+        ):
+            msgspec.structs.force_setattr(self, "format_version", EXTENDED_FORMAT_VERSION)
         if self.encoding is not None and self.encoding.list_feature_names() != self.feature_names:
             raise ValueError("feature_names are not the features of encoding")
         if self.encoding is not None and self.offset_column in self.feature_names:

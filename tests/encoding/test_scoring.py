@@ -119,14 +119,32 @@ def test_cells_that_the_encoding_does_not_allow_are_refused(tmp_path, allows_mis
 
 
 def test_unknown_format_version_is_refused_in_a_response_too():
-    with pytest.raises(msgspec.ValidationError, match="format_version 3"):
-        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 3}, Model)
+    with pytest.raises(msgspec.ValidationError, match="format_version 4"):
+        msgspec.convert(msgspec.to_builtins(build_model()) | {"format_version": 4}, Model)
 
 
 def test_only_an_encoded_model_has_a_format_version_that_older_readers_refuse():
     assert json.loads(build_model().encode_json())["format_version"] == 1
     content = json.loads(MODEL.encode_json())
-    assert content["format_version"] == 2
+    assert content["format_version"] == 3
     for changes in {"format_version": 1}, {"encoding": None}, {"feature_names": content["feature_names"][::-1]}:
         with pytest.raises(InputError, match="encoding"):
             Model.decode_json(json.dumps(content | changes))
+
+
+@pytest.mark.parametrize(
+    ("column", "matches_values", "fill_values", "expected_version"),
+    [
+        (InputColumn("x"), True, {"x": 1.5}, 3),
+        (InputColumn("x"), False, {"x": 1.5}, 3),  # A retrain that resumed from a checkpoint of release 0.2.0.
+        (InputColumn("x"), True, {"x": 0.0}, 2),
+        (InputColumn("x", has_indicator=True), True, {}, 2),
+        (InputColumn("x", ("7",)), True, {}, 3),
+        (InputColumn("x", ("7",)), False, {}, 2),
+    ],
+)
+def test_format_version_is_the_lowest_with_the_same_scores(column, matches_values, fill_values, expected_version):
+    encoding = Encoding(columns=(column,), allows_missing=True, matches_values=matches_values)
+    model = msgspec.structs.replace(build_encoded_model(encoding), fill_values=fill_values)
+    assert json.loads(model.encode_json())["format_version"] == expected_version
+    assert Model.decode_json(model.encode_json()) == model
