@@ -347,5 +347,5 @@ def test_automatic_follow_up_ends_when_the_partial_model_is_replaced(queue, repl
 
 
 def test_unknown_format_version_is_refused():
-    with pytest.raises(DetnewtonError, match="ControlState has format version 3"):
-        decode_stored(b"\x03" + encode_stored(ControlState())[1:], ControlState)
+    with pytest.raises(DetnewtonError, match="ControlState has format version 4"):
+        decode_stored(b"\x04" + encode_stored(ControlState())[1:], ControlState)

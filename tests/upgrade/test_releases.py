@@ -17,6 +17,8 @@ from scipy.special import expit
 
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
+from detnewton.formats.codec import read_format_version
+from detnewton.storage.archive.offline import iterate_chain, open_indexes, read_blob
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
 from tests.support.http import send_request
@@ -175,6 +177,13 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
     cluster.stop()
     report = audit_directory(state_directory)
     assert (report["version_count"], report["expired_count"]) == (reverted.version, 0)
+    indexes = open_indexes(state_directory)
+    for encoded in iterate_chain(indexes):
+        entry, stored_version = encoded.entry, json.loads(encoded.data)["format_version"]
+        is_new = entry.version > max(responses[path]["version"] for path in responses if "/v1/rounds/" in path)
+        digests = [entry.record_digest, entry.checkpoint.digest] if entry.record_digest else []
+        versions = {stored_version, *(read_format_version(read_blob(indexes, entry.version, d)) for d in digests)}
+        assert versions == {3 if is_new else {"release_0_1": 1, "release_0_2": 2}[release]}, entry.version
 
 
 @for_each_release
@@ -259,6 +268,7 @@ def test_model_file_gives_the_documented_probabilities(extract_fixture):
 def test_model_file_gives_the_probabilities_of_its_release(extract_fixture, tmp_path, name):
     data_path, model_path = extract_fixture("data") / "hour-6/small.parquet", extract_fixture("models") / f"{name}.json"
     expected = np.load(model_path.with_suffix(".npy"))
+    assert Model.load(model_path).format_version == json.loads(model_path.read_text())["format_version"]
     np.testing.assert_allclose(Model.load(model_path).predict_proba(pq.read_table(data_path)), expected, rtol=1e-12)
     run_checked("predict", model_path, data_path, "--output", tmp_path / "scores.parquet")
     np.testing.assert_allclose(pq.read_table(tmp_path / "scores.parquet")["probability"], expected, rtol=1e-12)

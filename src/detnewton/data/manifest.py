@@ -18,7 +18,8 @@ from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.numerics.parallel import map_in_threads
 
 MANIFEST_FILE_NAME = "_manifest.json"
-_FORMAT_VERSION = 1
+_FORMAT_VERSION = 2
+"""Version 2 adds `StoredManifestEntry.files`."""
 _REMOTE_THREAD_COUNT = 32
 _LOCAL_THREAD_COUNT = 8
 _SMALL_FILE_BYTES = 2 * 2**20
@@ -39,8 +40,8 @@ class _VersionHeader(msgspec.Struct):
     format_version: int
 
     def check_version(self) -> None:
-        if self.format_version != _FORMAT_VERSION:
-            raise InputError(f"format_version is {self.format_version}, and this release reads only {_FORMAT_VERSION}")
+        if self.format_version not in (1, _FORMAT_VERSION):
+            raise InputError(f"format_version is {self.format_version}; this release reads 1 and {_FORMAT_VERSION}")
 
 
 class _StoredManifest(_VersionHeader, forbid_unknown_fields=True):

@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from detnewton.formats.codec import compute_digest, encode_value
+from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
 from detnewton.formats.splits import SplitSummary
@@ -87,6 +87,7 @@ class ClosedRound:
         table_blobs = [table.encode_blob() for table in self.table.tables]
         checkpoint = replace(
             self.round.draft,
+            format_version=FORMAT_VERSION,  # The draft has that of the parent checkpoint.
             optimizer=update.state,
             table_digests=[digest for digest, _ in table_blobs],
             split_errors=self.split_errors,

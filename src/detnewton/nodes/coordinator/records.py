@@ -16,8 +16,8 @@ from detnewton.verdicts.ledger import Verdict
 
 T = TypeVar("T")
 
-FORMAT_VERSION = 2
-"""Version 2 only adds fields with defaults. A reader of version 1 would ignore them and publish a candidate."""
+FORMAT_VERSION = 3
+"""Each version adds fields with defaults. Ignoring them would publish a candidate (2) or discard the verdicts (3)."""
 KEY_PREFIX = "coordinator/"
 CONTROL_KEY = f"{KEY_PREFIX}control"
 RECORD_PREFIX = f"{KEY_PREFIX}retrains/"
@@ -179,8 +179,8 @@ def encode_stored(value: RetrainInput | RetrainRecord | ControlState | list[Work
 
 
 def decode_stored(data: bytes, expected_type: type[T]) -> T:
-    if data[0] not in (1, FORMAT_VERSION):
+    if data[0] not in (1, 2, FORMAT_VERSION):
         raise DetnewtonError(
-            f"the stored {expected_type.__name__} has format version {data[0]}; expected 1 or {FORMAT_VERSION}"
+            f"the stored {expected_type.__name__} has format version {data[0]}; expected 1 to {FORMAT_VERSION}"
         )
     return decode_value(zlib.decompress(data[1:]), expected_type)

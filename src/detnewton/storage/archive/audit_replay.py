@@ -30,6 +30,7 @@ _Verified = VerifiedRound | v1_replay.VerifiedRound
 _VERIFIERS_BY_FORMAT_VERSION: dict[int, Callable[[str, _ReadBlob], _Verified]] = {
     1: v1_replay.verify_record,
     2: verify_record,
+    3: verify_record,
 }
 
 

@@ -15,7 +15,8 @@ from detnewton.storage.archive.errors import CorruptFileError, UnsupportedFormat
 from detnewton.storage.archive.files import Digest, Document
 from detnewton.storage.archive.migration import migrate_version_1_entry
 
-ENTRY_FORMAT_VERSION = 2
+ENTRY_FORMAT_VERSION = 3
+"""Version 3 has the keys of version 2, but a reader of that version cannot decode every `outcome` or `model`."""
 
 
 class Channel(enum.StrEnum):
@@ -125,10 +126,10 @@ class Entry(Document, frozen=True, kw_only=True):
 def _decode_entry(data: bytes, source: object) -> Entry:
     try:
         format_version = msgspec.json.decode(data, type=Document).format_version
-        if format_version not in (1, ENTRY_FORMAT_VERSION):
+        if format_version not in (1, 2, ENTRY_FORMAT_VERSION):
             raise UnsupportedFormatError(
                 f"{source} has format version {format_version}; "
-                f"this release reads format versions 1 and {ENTRY_FORMAT_VERSION}"
+                f"this release reads format versions 1 to {ENTRY_FORMAT_VERSION}"
             )
         return msgspec.json.decode(migrate_version_1_entry(data) if format_version == 1 else data, type=Entry)
     except msgspec.DecodeError as error:
