@@ -74,6 +74,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [The rule for starting without a quorum](start-rule.md)
 - [The audit: telling a missing file from a lagging replica](audit.md)
 - [Keeping release 0.1.0's records auditable](frozen-version-1.md)
+- [Format version 3: what release 0.2.0 must refuse](format-version-3.md)
 - [Replicas with different releases](mixed-releases.md)
 
 ## Transport
