@@ -80,14 +80,13 @@ class ProgressReporter:
             is_awaited = table.find_shards(assessment.statuses != SplitStatus.COVERED)
             awaited_shards = table.list_shard_names(is_awaited, MAX_LISTED_SHARD_COUNT)
             action = ("show their categories and missing cells", "load", "report")[min(number, 2)]
-            subject = (
-                f"{table.name_counts[is_awaited].sum()} shards to {action if collector else 'be listed by a worker'}"
-            )
+            action = action if collector else "be listed by a worker"
+            subject = f"{table.name_counts[is_awaited].sum()} shards to {action}"
             reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             failures = supervisor.scheduler.readers.failures.values()
-            worker_errors = {worker: cause.message for item in failures for worker, cause in item.causes.items()}
+            worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
             if is_delayed:
                 if assessment.share < (minimum := table.settings.minimum_coverage):
                     reasons = [f"coverage is {assessment.share:.1%}, below {minimum:.0%}: {reasons[0]}"]
