@@ -120,3 +120,11 @@ def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(wor
     assert not is_pending(retrain, STRAGGLER_TIMEOUT_SECONDS)
     assert retrain.check.discard_unverified_parts(retrain.readers, STRAGGLER_TIMEOUT_SECONDS)
     assert not retrain.workers["b"].is_usable
+
+
+def test_sole_copy_in_a_pool_is_compared_with_the_leaders():
+    retrain = start_retrain("a")
+    send_report(retrain, "a", STALE)
+    assert not retrain.check.update_verdicts() and is_pending(retrain, 0.0) and not retrain.check.update_verdicts()
+    retrain.comparison.set_leader_fingerprint(FILE.path, VALID)
+    assert retrain.check.update_verdicts() and FILE in retrain.workers["a"].rejected_copies[0]

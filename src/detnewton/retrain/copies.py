@@ -102,7 +102,7 @@ class CopyCheck:
     def is_pending(self, readers: Readers, now: float) -> bool:
         """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts.
 
-        The leader's copies take the place of those of a worker whose report is no longer expected.
+        The leader's copy takes the place of a second one that a pool lacks, or whose report is no longer expected.
         """
         is_pending = False
         for worker, snapshots in self._awaited_snapshots.items():
@@ -116,6 +116,10 @@ class CopyCheck:
                 continue
             for (snapshot, comparison), holding in zip(self.comparisons.items(), self._holdings[worker], strict=True):
                 comparison.require_leader_fingerprints(holding.files or () if snapshot in snapshots else ())
+        pool = {worker.name for worker in self._holdings if worker.shard is None}
+        for comparison in () if is_pending else self.comparisons.values():
+            comparison.require_leader_fingerprints(f for f, name in comparison.unpaired_files.items() if name in pool)
+            comparison.unpaired_files.clear()
         return is_pending or any(comparison.is_pending for comparison in self.comparisons.values())
 
     def discard_unverified_parts(self, readers: Readers, now: float) -> bool:

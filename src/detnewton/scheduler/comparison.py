@@ -29,6 +29,8 @@ class SnapshotComparison:
         """By shard, unless its copies agree."""
         self.requested_files: dict[str, FileEntry] = {}
         """By path: those that await `set_leader_fingerprint`."""
+        self.unpaired_files: dict[FileEntry, str] = {}
+        """By listed file, until the caller clears it: the worker whose copy has nothing to be compared with, if any."""
         self.has_manifest = any(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
         self.needs_shard_fingerprints = any(s.fingerprint and not s.file_fingerprints for s in catalog.shards)
         self._shards = {shard.shard: shard for shard in catalog.shards}
@@ -107,6 +109,8 @@ class SnapshotComparison:
             has_conflict, file = len(set(fingerprints.values())) > 1, listed_files.get(path)
             if file and file.byte_count != byte_count:
                 continue
+            if file:
+                self.unpaired_files[file] = "" if len(fingerprints) > 1 or self.has_manifest else min(fingerprints)
             if expected := self._leader_fingerprints.get(path):
                 for worker in (worker for worker, value in fingerprints.items() if value != expected):
                     reject_copy(worker, path, "the leader's")
