@@ -12,8 +12,6 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
-_FEW_OUTSTANDING_SHARE = 0.1
-_FEW_OUTSTANDING_SECONDS = 0.1
 _MOST_OUTSTANDING_SECONDS = 2.5
 
 
@@ -40,11 +38,8 @@ class InventoryWait:
 
     def is_over(self, workers: Collection[Worker], now: float) -> bool:
         share = sum(worker.is_connected for worker in self._awaited_workers) / max(len(workers), 1)
-        quiet_seconds = grace = self._timing.straggler_grace_seconds
-        if share <= _FEW_OUTSTANDING_SHARE:
-            quiet_seconds = min(grace, _FEW_OUTSTANDING_SECONDS) * (share > 0)
-        elif share > 0.5:
-            quiet_seconds = _MOST_OUTSTANDING_SECONDS
+        grace = self._timing.straggler_grace_seconds
+        quiet_seconds = _MOST_OUTSTANDING_SECONDS if share > 0.5 else grace * (share > 0)
         end_time = max(self._inventory_time + quiet_seconds, self._connection_time + grace)
         if now < min(end_time, self._first_time + max(grace, self._timing.disconnect_grace_seconds)):
             return False
