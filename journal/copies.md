@@ -12,11 +12,12 @@ the new files and trained on the old cached rows. In that case the two sets of r
 - A worker with its own disk fingerprints all its copies beside the loads, and sends a `FingerprintReport`. A snapshot that the
   leader already has is named by digest. 50 files take 3.6 kB. Nothing is stored: a new leader is sent everything again.
 - `SnapshotComparison` compares a shard again only when a report on it changes. The references are the manifest and then the
-  leader's copy, which is read only after a conflict, or if another worker reads the leader's storage. Reading it always would
-  also catch a sole stale copy, but would put 20,000 files on one machine: 28 s, projected from 1.4 ms each.
+  leader's copy, which is read only after a conflict, or if another worker reads the leader's storage. It is also read for a
+  pool's copy that has no second one: with the other holder and the leader killed, a stale copy gave a gap of 7.3e-6. Reading it
+  always would put 20,000 files on one machine: 28 s, projected from 1.4 ms each.
 - Any change of a verdict builds that snapshot's table again. Doing so only for counted copies is not enough, because files are
   packed by their holders. Verdicts outlive the retrain, so a stale copy restarts the optimizer once, not every hour.
-- Whether a round is the last is known only after it has closed, so every close waits. An uncounted holder is awaited for
+- Whether a round is the last is known only after it has closed, so every close waits once every split has been counted. An uncounted holder is awaited for
   the minor timeout (10 s), once in a retrain, and then the leader's copies take the place of its own. The first version waited
   1 s and then trusted the counted copy: on an overloaded machine a test published a stale one, with a gap of 9.4e-3.
   A counted copy with something to compare it with is awaited while its worker is in
