@@ -105,8 +105,8 @@ def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
 class ReadAhead:
     """Serves reads of `ranges`, which are expected about once each and roughly in order, from any thread.
 
-    Requests start at the first read outside `head` and `tail`, the file's known first and last bytes. They run at most
-    `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
+    Requests start no later than the first read outside `head` and `tail`, the file's known first and last bytes. They
+    run at most `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
     """
 
     def __init__(self, file: RemoteFile, ranges: Sequence[ByteRange], head: bytes = b"", tail: bytes = b"") -> None:
@@ -130,7 +130,7 @@ class ReadAhead:
         needed_byte_count = sum(stop - start for start, stop in self._requests[first : last + 1])
         return max(needed_byte_count, min(sum(stop - start for start, stop in self._requests), READ_AHEAD_BYTES))
 
-    def open_input(self, start: int = 0) -> pa.NativeFile:
+    def open_input(self, start: int = 0, *, starts_requests: bool = False) -> pa.NativeFile:
         """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
         with self._lock:
             first_index = bisect.bisect_right(self._request_stops, start)
@@ -138,6 +138,8 @@ class ReadAhead:
             for index, (_, unread_stops) in self._responses.items():
                 if index < first_index:
                     unread_stops.clear()
+            if starts_requests:
+                self._prefetch_requests()
         return pa.PythonFile(_Input(self), "r")
 
     def read_prefix(self, start: int, stop: int) -> tuple[memoryview, object]:

@@ -51,8 +51,10 @@ def plan_inputs(
     columns = [index for name in names for index in layout.leaf_indexes.get(name, [])]
     span_ranges = [_list_chunk_ranges(layout, row_groups, columns) if columns else [(0, 0)] for row_groups in spans]
     read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
+    # The files of a chunk are read concurrently only for their labels, which may be in `tail`.
+    open_input = partial(read_ahead.open_input, starts_requests=True)
     return [
-        (partial(read_ahead.open_input, ranges[0][0]), read_ahead.count_buffer_bytes(ranges[0][0], ranges[-1][1]))
+        (partial(open_input, ranges[0][0]), read_ahead.count_buffer_bytes(ranges[0][0], ranges[-1][1]))
         for ranges in span_ranges
     ]
 
