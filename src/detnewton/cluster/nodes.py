@@ -23,6 +23,7 @@ class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
     def run(self, config: DeploymentConfig) -> None:
         from detnewton.nodes.coordinator.process import run_coordinator
 
+        _import_store_client(config)
         run_coordinator(config, self.name, force_recovery=self.force_recovery)
 
 
@@ -82,6 +83,7 @@ class WorkerNode(msgspec.Struct, frozen=True, tag=True):
         if site_roots and self.data_directory:
             site_roots = {identity.site: self.data_directory}
         _configure_node_logging(get_node_name(self), config)
+        _import_store_client(config)
         data_settings = config.training.get_data_settings()
         run_worker(
             msgspec.structs.replace(
@@ -138,6 +140,12 @@ def preload_libraries(*, for_workers: bool) -> None:
         _import_aiohttp()
         import_module("detnewton.nodes.worker.process")
         compilation.result()
+
+
+def _import_store_client(config: DeploymentConfig) -> None:
+    """The import would otherwise delay the node's first retrain by over 0.1 s."""
+    if any(root.startswith("s3://") for root in (config.snapshots.root or "", *config.snapshots.site_roots.values())):
+        import_module("detnewton.data.s3_store")
 
 
 def _import_lapack() -> None:
