@@ -1,6 +1,7 @@
 """A snapshot's feature names, which the leader and the workers find in the same way."""
 
 import heapq
+import itertools
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
@@ -9,6 +10,7 @@ from detnewton.data.loading import read_feature_names
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
+from detnewton.numerics.parallel import map_in_threads
 
 File = TypeVar("File")
 
@@ -27,14 +29,24 @@ def find_feature_names(files: Sequence[DataFile], settings: DataSettings) -> lis
     The first file gives their order if it has them. The columns of an empty file need not match the others'.
     If no file is readable, raise the first one's error. Without files, return an empty list.
     """
+
+    def read_schema(file: DataFile) -> tuple[list[str], bool] | DetnewtonError:
+        try:
+            return read_feature_names(file, settings)
+        except DetnewtonError as error:
+            return error
+
+    files = select_schema_files(files, lambda file: file.size)
+    thread_count = 1 if all(file.is_local for file in files) else _COMPARED_SCHEMA_COUNT
+    first_results = list(map_in_threads(read_schema, files[:_COMPARED_SCHEMA_COUNT], thread_count))
+    results = itertools.chain(first_results, map(read_schema, files[_COMPARED_SCHEMA_COUNT:]))
     errors, schemas = [], []
     first_names: list[str] = []
-    for file in select_schema_files(files, lambda file: file.size):
-        try:
-            names, has_rows = read_feature_names(file, settings)
-        except DetnewtonError as error:
-            errors.append((error, file))
+    for file, result in zip(files, results, strict=True):
+        if isinstance(result, DetnewtonError):
+            errors.append((result, file))
         else:
+            names, has_rows = result
             first_names = first_names or names
             schemas += [(names, file.size)] * has_rows
         if len(schemas) == _COMPARED_SCHEMA_COUNT:
