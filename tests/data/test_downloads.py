@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -55,3 +56,19 @@ def test_concurrent_repeated_and_unplanned_reads_return_the_content(seed):
     generator.shuffle(reads)
     with ThreadPoolExecutor(4) as executor:
         assert list(executor.map(read_range, reads)) == [file.content[start:stop] for start, stop in reads]
+
+
+def test_range_is_received_only_when_each_of_its_responses_is_complete():
+    class StalledFile(RecordingFile):
+        def read_blocks(self, start, stop):
+            yield memoryview(self.content)[start : stop - 1]
+            assert start == 0 or is_resumed.wait(30)
+            yield memoryview(self.content)[stop - 1 : stop]
+
+    is_resumed, read_ahead = threading.Event(), ReadAhead(StalledFile(bytes(9000)), [(0, 9000)])
+    assert not read_ahead.is_received(0, 1000)
+    read_ahead.read_prefix(0, 1000)
+    assert read_ahead.is_received(0, 1000) and not read_ahead.is_received(0, 2000)
+    is_resumed.set()
+    read_ahead.read_prefix(1000, 2000)
+    assert read_ahead.is_received(1000, 2000) and not read_ahead.is_received(1000, 9000)

@@ -34,6 +34,7 @@ from detnewton.formats.splits import FileEntry, Split
 from detnewton.numerics.tile_memory import TileMemory
 from tests.support.loading import summarize_shard
 from tests.support.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
+from tests.support.waiting import wait_until
 
 SNAPSHOT = "2027-01-07T03:00"
 CSV = b"x0,label\n1,0\n"
@@ -334,3 +335,13 @@ def test_other_file_system_of_arrow_gives_the_same_rows(tmp_path, monkeypatch):
     assert list(map(load_split, find_files("hour"))) == expected
     assert list(map(load_split, find_files("hour/a.parquet"))) == expected[:1]
     assert list_snapshots("hour") == ["k=1"]
+
+
+def test_label_in_the_footer_response_still_starts_the_request_for_the_features(bucket):
+    _, file = bucket.write_copies("a.parquet", encode_table("a.parquet", 20_000))
+    [span] = open_table(file, DETECTED_DIALECT).read_spans(["label", *FEATURES])
+    assert len(bucket.proxy.pop_requests()) == 1 and not span.is_received()
+    list(span.read_columns(["label"]))
+    wait_until(span.is_received)
+    list(span.read_columns(FEATURES))
+    assert len(bucket.proxy.requests) == 1

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Sequence
 from typing import Protocol
 from weakref import WeakValueDictionary
 
+import numpy as np
 import pyarrow as pa
 
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
@@ -38,10 +39,14 @@ class _Download:
 
     def __init__(self, file: RemoteFile, start: int, stop: int) -> None:
         self._start = self._position = start
-        self._buffer = allocate_buffer(stop - start).data
+        self._buffer = allocate_buffer(stop - start)
         self._condition = threading.Condition()
         self.failure: str | None = None
         threading.Thread(target=self._receive_blocks, args=(file, start, stop), daemon=True).start()
+
+    @property
+    def is_complete(self) -> bool:
+        return self._position == self._start + len(self._buffer)
 
     def read_range(self, start: int, stop: int) -> memoryview:
         if self._position < stop:
@@ -49,12 +54,13 @@ class _Download:
                 self._condition.wait_for(lambda: self._position >= stop or self.failure is not None)
             if self._position < stop:
                 raise DataUnavailableError(self.failure)
-        return self._buffer[start - self._start : stop - self._start]
+        return self._buffer.data[start - self._start : stop - self._start]
 
     def _receive_blocks(self, file: RemoteFile, start: int, stop: int) -> None:
         try:
             for block in file.read_blocks(start, stop):
-                self._buffer[self._position - start :][: len(block)] = block.cast("B")
+                # Unlike a memoryview, NumPy releases the GIL during the copy and its page faults.
+                self._buffer[self._position - start :][: len(block)] = np.frombuffer(block, np.uint8)
                 with self._condition:
                     self._position += len(block)
                     self._condition.notify_all()
@@ -126,9 +132,14 @@ class ReadAhead:
 
     def count_buffer_bytes(self, start: int, stop: int) -> int:
         """Return a bound on the bytes of the responses that are held while `range(start, stop)` is read."""
-        first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
-        needed_byte_count = sum(stop - start for start, stop in self._requests[first : last + 1])
+        requests = (self._requests[index] for index in self._find_requests(start, stop))
+        needed_byte_count = sum(stop - start for start, stop in requests)
         return max(needed_byte_count, min(sum(stop - start for start, stop in self._requests), READ_AHEAD_BYTES))
+
+    def is_received(self, start: int, stop: int) -> bool:
+        """Return whether the ranges within `range(start, stop)` can be read without waiting for the store."""
+        responses = map(self._responses.get, self._find_requests(start, stop))
+        return all(response and response[0].is_complete for response in responses)
 
     def open_input(self, start: int = 0, *, starts_requests: bool = False) -> pa.NativeFile:
         """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
@@ -162,6 +173,10 @@ class ReadAhead:
         content = download.read_range(start, stop)
         unread_stops.discard(stop)
         return content, download
+
+    def _find_requests(self, start: int, stop: int) -> range:
+        first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
+        return range(first, min(last + 1, len(self._requests)))
 
     def _prefetch_requests(self) -> None:
         while self._next_index < len(self._requests):

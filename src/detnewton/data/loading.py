@@ -4,6 +4,7 @@ import itertools
 import math
 import posixpath
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
@@ -102,8 +103,14 @@ class SplitReader:
         *,
         is_direct: bool = False,
         count_bytes: Callable[[int], None] = lambda _byte_count: None,
+        decode_semaphore: AbstractContextManager[object] | None = None,
     ) -> None:
-        """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read."""
+        """`is_direct` lets large files bypass the page cache. `count_bytes` receives the size of each read.
+
+        `decode_semaphore` limits how many received chunks are decoded at once, so that they reuse one another's
+        buffers. A chunk that still waits for the store does not hold it.
+        """
+        self._decode_semaphore = decode_semaphore or nullcontext()
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
@@ -173,9 +180,11 @@ class SplitReader:
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        roles = map_in_threads(Segment.read_roles, chunk.segments, self._request_thread_count)
+        roles = list(map_in_threads(Segment.read_roles, chunk.segments, self._request_thread_count))
         segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
-        return ChunkLoader(replace(chunk, segments=segments), roles, memory).load_rows(thread_count, report_progress)
+        with self._decode_semaphore if all(segment.span.is_received() for segment in chunk.segments) else nullcontext():
+            loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
+            return loader.load_rows(thread_count, report_progress)
 
     def check_unchanged(self) -> None:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""

@@ -83,6 +83,7 @@ class SplitPipeline:
         self._reserve_byte_count = min(round(_RESERVE_SHARE * memory_limit), _MAX_RESERVE_BYTES)
         self._row_capacity = memory_limit - self._reserve_byte_count
         self._on_change = on_change
+        self._decode_semaphore = threading.Semaphore(thread_count)
         self._cache = SplitCache(memory_limit)
         self._condition = self._cache.condition
         self._splits: dict[int, PipelineSplit] = {}
@@ -297,7 +298,13 @@ class SplitPipeline:
         cached, failure = load.cached, None
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
-        reader = SplitReader(source, *cached.key.columns, is_direct=is_direct, count_bytes=self._count_read_bytes)
+        reader = SplitReader(
+            source,
+            *cached.key.columns,
+            is_direct=is_direct,
+            count_bytes=self._count_read_bytes,
+            decode_semaphore=self._decode_semaphore,
+        )
         try:
             self._load_split(load, reader)
         except _LoadCancelledError:

@@ -4,6 +4,7 @@ import itertools
 from collections import deque
 from collections.abc import Callable, Collection
 from functools import lru_cache, partial
+from typing import NamedTuple
 
 import pyarrow as pa
 
@@ -19,6 +20,14 @@ _FIRST_TAIL_SHARE = 0.001
 _TAIL_MARGIN_BYTES = 2**13
 _footer_sizes: deque[int] = deque(maxlen=16)
 """Of the files that were opened last. They predict the next one, since a snapshot's files are alike."""
+
+
+class SpanInput(NamedTuple):
+    """See `RowSpan` for the last two fields."""
+
+    open_input: Callable[[], pa.NativeFile]
+    buffer_byte_count: int = 0
+    is_received: Callable[[], bool] = bool
 
 
 def read_tail(file: DataFile) -> bytes:
@@ -39,23 +48,25 @@ def _read_footer(file: DataFile) -> bytes:
     return download_range(file, file.size - footer_size, start) + tail
 
 
-def plan_inputs(
-    layout: ParquetLayout, spans: Collection[list[int]], names: list[str]
-) -> list[tuple[Callable[[], pa.NativeFile], int]]:
-    """Return, for the row groups of each span, a function that opens an input of `names`, and its buffer bytes."""
+def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list[str]) -> list[SpanInput]:
+    """Return, for the row groups of each span, the input of the columns `names`."""
     file, tail = layout.file, layout.tail
     if file.is_local:
-        return [(file.open_input, 0)] * len(spans)
+        return [SpanInput(file.open_input)] * len(spans)
     if len(tail) == file.size:
-        return [(partial(pa.BufferReader, tail), file.size)] * len(spans)
+        return [SpanInput(partial(pa.BufferReader, tail), file.size)] * len(spans)
     columns = [index for name in names for index in layout.leaf_indexes.get(name, [])]
     span_ranges = [_list_chunk_ranges(layout, row_groups, columns) if columns else [(0, 0)] for row_groups in spans]
     read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
     # The files of a chunk are read concurrently only for their labels, which may be in `tail`.
     open_input = partial(read_ahead.open_input, starts_requests=True)
     return [
-        (partial(open_input, ranges[0][0]), read_ahead.count_buffer_bytes(ranges[0][0], ranges[-1][1]))
-        for ranges in span_ranges
+        SpanInput(
+            partial(open_input, start),
+            read_ahead.count_buffer_bytes(start, stop),
+            partial(read_ahead.is_received, start, stop),
+        )
+        for start, stop in ((ranges[0][0], ranges[-1][1]) for ranges in span_ranges)
     ]
 
 

@@ -41,6 +41,8 @@ class RowSpan:
     """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
+    is_received: Callable[[], bool] = bool
+    """Returns whether the span is remote and its responses are complete."""
 
 
 @dataclass(frozen=True)
