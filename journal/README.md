@@ -6,6 +6,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 ## Scheduling
 
 - [A work queue and backups instead of rebalancing](scheduler.md)
+- [The new scheduler under faults, with real processes](scheduler-fault-runs.md)
 - [The livelock of rebalancing](rebalancing-livelock.md)
 - [Coverage and exclusion with splits](coverage.md)
 - [Delayed and partial retrains](delayed-and-partial-retrains.md)
@@ -46,6 +47,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 ## Models and scoring
 
 - [A verdict belongs to a snapshot](verdicts.md)
+- [Unfit hours in `train`, and units from labels](train-windows.md)
 - [The release gate](release-gate.md)
 - [Missing values and categorical columns](encoding.md)
 - [One meaning for a cell](cell-meaning.md)
@@ -74,6 +76,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [The rule for starting without a quorum](start-rule.md)
 - [The audit: telling a missing file from a lagging replica](audit.md)
 - [Keeping release 0.1.0's records auditable](frozen-version-1.md)
+- [Format version 3: what release 0.2.0 must refuse](format-version-3.md)
 - [Replicas with different releases](mixed-releases.md)
 
 ## Transport
