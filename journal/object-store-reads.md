@@ -67,5 +67,59 @@ A * marks runs from before the rounding was changed.
 
 The nodes had 4 cores, and the proxy and MinIO 2 each, while other jobs saturated the machine. The local copy was not cached.
 Round 1 on S3 took 2.0x, 2.4x and 4.2x the larger of the local time and the link's for 8 x 160 MB, and 2.7x and 4.4x for
-200 x 4 MB. Shared cores were therefore not the whole cause, which is still unknown. A 4 MB file took a median of 2 requests and at
+200 x 4 MB. Shared cores were therefore not the whole cause. A 4 MB file took a median of 2 requests and at
 most 4. Ten adjacent columns took 1.12x their bytes in one run on one core, where each footer was fetched up to three times.
+
+## Where the time went
+
+A timeline of every request and load, for 8 x 160 MB: 3.86 s on S3, and 1.77 s locally.
+
+- 0.58 s passed before the first load, against 0.06 s. The leader and then the workers imported the S3 client (0.29 s), and the
+  leader sent six sequential requests: the marker, the manifest, the listing and three footers.
+- The workers were then limited by CPU time, 9.5 s against 6.0 s. All 22 first requests were in flight together, so neither the
+  dealing nor the number of loads was the cause.
+- In one `perf` profile, 57% of the samples were the kernel clearing new pages. Responses complete together, so 12 chunks were
+  decoded at once, each with its own buffers: a peak of 1.4 GB for 640 MB of files, against 0.86 GB locally. New pages are also
+  the main noise on this virtual machine: the same local load took 0.31 to 1.65 s.
+- A small last column lies inside the footer's response, so reading the label sent no request. The files of a packed split, which
+  overlap only in that read, were fetched sequentially. This surfaced when a limit of two decoding chunks doubled their time.
+
+One pipeline on 2 cores, medians of five runs in shuffled order, at a load average of 58 to 69:
+
+| Variant | 4 x 160 MB, s | Peak, MiB | 100 x 4 MB, s |
+|---|---|---|---|
+| Before | 2.64 | 1,407 | 2.40 |
+| Requests start when an input is opened | 2.24 | 1,355 | 1.68 |
+| That, and the copy releases the GIL | 1.83 | 1,433 | 1.80 |
+| That, and three chunks decode at once | 2.13 | 1,106 | |
+| All three | 1.37 | 1,099 | |
+
+Runs of one variant differed by up to 2.7x. The final code limits only chunks whose responses are complete, so that a stalled read
+blocks no other split. A file whose label comes first therefore gains little from the limit. In six more runs each, it took
+1.67 s against 2.63 s, and for the small files 2.37 s against 2.74 s. Nodes now also import the client when they start, and the three
+footers are read concurrently; these two were not timed separately.
+
+No gain was visible from: blocks of 1 MiB, no heap trimming, 6 or 8 loads instead of 16, or 2 GB of spare buffers (one to three runs
+each); reading adjacent column chunks in one call; and passing the responses' pages on to the tiles, which saved only 50 MiB more.
+
+## Results with these changes
+
+Two workers on 4 cores. The ratio is the time to round 1 on S3 over the larger of the local time and the link's. The S3 run follows the
+local one, whose freed pages may favour it. The first four rows alternated, at a load average of 52 to 74 on 32 cores; it fell
+from 40 to 9 during the others.
+
+| Files | S3, s | Ratio | Requests: median, most, allowed | Bytes |
+|---|---|---|---|---|
+| 8 x 160 MB, before | 3.74, 4.99, 3.27 | 2.19, 2.21, 1.77 | 5 to 6, 6, 6 | 1.09, 1.00, 1.00 |
+| 8 x 160 MB | 3.20, 2.15, 2.42 | 1.21, 1.20, 1.39 | 5 to 6, 7, 6 | 1.00, 1.00, 1.09 |
+| 200 x 4 MB, before | 4.70, 4.88, 4.21 | 2.41, 1.99, 3.64 | 2, 4, 2 | 1.02, 1.02, 1.00 |
+| 200 x 4 MB | 3.05, 2.80, 3.13 | 1.59, 2.16, 1.69 | 2, 4, 2 | 1.00, 1.02, 1.00 |
+| 1 x 801 MB | 1.67, 1.70, 1.14 | 2.66, 1.78, 1.85 | 23, 23, 27 | 1.00 |
+| 10 adjacent columns of 350 | 0.69, 0.56, 0.59 | 2.50, 1.92, 2.28 | 7 to 8, 10, 6 | 1.12, 1.20, 1.20 |
+| 2,000 x 40 KB | 5.74, 7.86, 7.30 | 2.03, 2.65, 2.16 | 1, 2, 2 | 1.02, 1.04, 1.02 |
+| 4 x 320 MB, one row group each | 1.82, 1.96, 2.65 | 1.11, 1.31, 2.37 | 11, 12, 12 | 1.00 |
+| 8 x 160 MB, row groups of 4 MB | 2.87, 2.92, 3.52 | 1.59, 2.10, 2.35 | 6, 7, 7 | 1.00 |
+| 10 scattered columns of 350 | 0.89, 0.88, 0.89 | 2.13, 2.21, 2.22 | 34, 55, 6 | 1.12, 1.12, 1.20 |
+
+Only 3 of 24 runs meet 1.3x. Receiving and decoding share the cores, so their times add, and four sequential requests precede
+loading. The steps of 0.08 in the bytes equal two of 24 splits, which suggests backups; they were not traced.

@@ -61,6 +61,22 @@ With 2 GB at 5x the memory limit, the peak was 135 to 153 MB above the limit. On
 from the page cache, and 0.5x, 1.4x and 2.4x one from a shared disk. Four workers, in one run, took 1.8x and 1.6x, which is
 1.2x and 0.9x pyarrow's time.
 
+## Capacity on reserved cores
+
+The same benchmark on 9 cores of its own, while other jobs kept the machine's load average at 69 to 86. All 54 hours were complete.
+Seconds for the third hour of each phase, three runs:
+
+| Window | 6 workers | 4 workers | 8 workers |
+|---|---|---|---|
+| 1 | 0.32, 0.40, 0.41 | 0.36, 0.47, 0.39 | 0.28, 0.34, 0.29 |
+| 3 | 0.27, 0.30, 0.23 | 0.30, 0.27, 0.29 | 0.19, 0.23, 0.22 |
+
+Doubling the pool gave 1.2x to 1.6x, and in two of six runs 4 workers were faster than 6. The time falls with the capacity, but
+these hours are still too short to show proportionality.
+
+With 2 GB at 5x the limit of four workers, a round took 1.16x, 1.19x and 1.06x a plain read from the disk (0.91, 0.91 and 1.07 s),
+and 1.38x, 1.59x and 1.85x one from the page cache. The peak was 133 to 160 MB above the limit.
+
 ## Not shown
 
 The longest run on the final lease had 15 warm hours, not 100: a median of 21 s, and a slowest hour of 32 s, which had no fault.
