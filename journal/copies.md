@@ -17,7 +17,7 @@ the new files and trained on the old cached rows. In that case the two sets of r
   always would put 20,000 files on one machine: 28 s, projected from 1.4 ms each.
 - Any change of a verdict builds that snapshot's table again. Doing so only for counted copies is not enough, because files are
   packed by their holders. Verdicts outlive the retrain, so a stale copy restarts the optimizer once, not every hour.
-- Whether a round is the last is known only after it has closed, so every close waits once every split has been counted. An uncounted holder is awaited for
+- Whether a round is the last is known only after it has closed, so every close waits. An uncounted holder is awaited for
   the minor timeout (10 s), once in a retrain, and then the leader's copies take the place of its own. The first version waited
   1 s and then trusted the counted copy: on an overloaded machine a test published a stale one, with a gap of 9.4e-3.
   A counted copy with something to compare it with is awaited while its worker is in

@@ -99,7 +99,7 @@ class CopyCheck:
         self._requested_paths.update((snapshot, file.path) for snapshot, file in files)
         return files
 
-    def is_pending(self, readers: Readers, now: float, may_be_last: bool = True) -> bool:
+    def is_pending(self, readers: Readers, now: float) -> bool:
         """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts.
 
         The leader's copy takes the place of a second one that a pool lacks, or whose report is no longer expected.
@@ -112,12 +112,12 @@ class CopyCheck:
             timeout = self._straggler_timeout if is_required else self._report_timeout
             end_time = self.wait_start_times.setdefault(worker, now) + timeout
             if worker.is_usable and now < min(end_time, worker.contact_time + self._report_timeout):
-                is_pending |= is_required or may_be_last
+                is_pending = True
                 continue
             for (snapshot, comparison), holding in zip(self.comparisons.items(), self._holdings[worker], strict=True):
                 comparison.require_leader_fingerprints(holding.files or () if snapshot in snapshots else ())
         pool = {worker.name for worker in self._holdings if worker.shard is None}
-        for comparison in self.comparisons.values() if may_be_last and not is_pending else ():
+        for comparison in () if is_pending else self.comparisons.values():
             comparison.require_leader_fingerprints(f for f, name in comparison.unpaired_files.items() if name in pool)
             comparison.unpaired_files.clear()
         return is_pending or any(comparison.is_pending for comparison in self.comparisons.values())

@@ -56,10 +56,8 @@ class ExclusionPolicy:
         return ~self._expand_mask(self._table.build_mask(self.lost_splits | self.invalid_splits.keys()))
 
     def update_invalid_splits(self) -> None:
-        shard_errors = {
-            i: error.message for i, error in self._table.find_shard_errors().items() if error.is_input_error
-        }
-        self.invalid_splits = shard_errors | self._readers.find_invalid_splits() | self.split_errors
+        errors = {i: error.message for i, error in self._table.find_shard_errors().items() if error.is_input_error}
+        self.invalid_splits = errors | self._readers.find_invalid_splits() | self.split_errors
 
     def check_invalid_splits(self, coverage: Coverage, is_unmeasured: np.ndarray) -> None:
         """Raise `InvalidDataError`, unless a measurement may still show that the invalid splits are few enough."""

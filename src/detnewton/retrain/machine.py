@@ -341,8 +341,7 @@ class RetrainMachine:
         is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
         if np.array_equal(is_included, current.is_included):
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, now)
-            may_be_last = supervisor.scheduler.uncovered_splits <= supervisor.counted_splits
-            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now, may_be_last):
+            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now):
                 return
             if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
                 self._open_round(supervisor, now)

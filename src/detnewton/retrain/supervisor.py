@@ -87,7 +87,7 @@ class Supervisor:
                 self.counted_splits.update(part.splits)
                 worker.read_byte_count, self._activity_time = max(worker.read_byte_count, part.read_byte_count), now
             elif reason is RejectionReason.STALE_ALLOCATION:
-                self.scheduler.repeat_allocation(worker)
+                self.scheduler.changed_workers[worker] = None  # It gets its allocation again.
             elif reason in (RejectionReason.NON_FINITE, RejectionReason.MALFORMED):
                 worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {reason}"
         return reasons

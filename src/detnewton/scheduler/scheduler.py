@@ -48,7 +48,7 @@ class Scheduler:
         """Those in flight, with their start times."""
         self._successors: dict[int, Worker] = {}
         """By split: the first worker that delivered a backup of it and kept its rows."""
-        self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
+        self.changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
             worker.primaries, worker.backups, worker.load = {}, {}, 0.0
 
@@ -70,7 +70,7 @@ class Scheduler:
     def update_worker(self, worker: Worker, now: float) -> None:
         """Take in a new inventory."""
         self._queue.update_worker(worker)
-        self._changed_workers[worker] = None
+        self.changed_workers[worker] = None
         for index in self._restore_cached_splits([worker], self._queue.queued_splits, now):
             self._queue.remove_split(index)
 
@@ -128,7 +128,7 @@ class Scheduler:
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
         if is_backup and (primary := self.primaries.get(splits[0])):
-            self._changed_workers[primary] = None
+            self.changed_workers[primary] = None
         self.uncovered_splits.difference_update(splits)
         for index in splits if self._backups or self.readers.failures else ():
             self._cover_split(index)
@@ -157,7 +157,7 @@ class Scheduler:
 
     def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
         """Return the next allocation of each worker whose tasks have changed."""
-        workers, self._changed_workers, allocations = self._changed_workers, {}, []
+        workers, self.changed_workers, allocations = self.changed_workers, {}, []
         for worker in workers:
             worker.allocation_number += 1
             tasks = self._build_tasks(worker)
@@ -171,9 +171,6 @@ class Scheduler:
                 )
             )
         return allocations
-
-    def repeat_allocation(self, worker: Worker) -> None:
-        self._changed_workers[worker] = None
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.backups
@@ -236,13 +233,13 @@ class Scheduler:
         worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
         self.primaries |= dict.fromkeys(indices, worker)
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
-        self._changed_workers[worker] = None
+        self.changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:
         if worker := self.primaries.pop(index, None):
             del worker.primaries[index]
             worker.load -= self._queue.byte_counts[index]
-            self._changed_workers[worker] = None
+            self.changed_workers[worker] = None
 
     def _back_up_worker(
         self, primary: Worker, cause: MoveCause, slots: Counter[Worker], candidates: _Candidates, now: float
@@ -311,11 +308,11 @@ class Scheduler:
         worker.start_work(now)
         worker.backups[index], self._backups.setdefault(index, {})[worker] = worker.allocation_number + 1, now
         worker.attempted_backups.add(index)
-        self._changed_workers[worker] = None
+        self.changed_workers[worker] = None
 
     def _end_backup(self, worker: Worker, index: int) -> None:
         del worker.backups[index], self._backups[index][worker]
-        self._changed_workers[worker] = None
+        self.changed_workers[worker] = None
 
     def _cover_split(self, index: int) -> None:
         self.uncovered_splits.discard(index)

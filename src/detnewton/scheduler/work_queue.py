@@ -26,17 +26,18 @@ class WorkQueue:
         self._retry_times: dict[int, float] = {}
 
     def add_splits(self, indices: Iterable[int]) -> None:
-        """They are dealt in path order, so that each worker gets a cross-section, but large ones first.
+        """They are dealt in path order, so that each worker gets a cross-section.
 
-        A split is large if it is twice the median, or a quarter of a worker's share.
+        First come those without a second copy, and those of twice the median size or a quarter of a worker's share.
         """
         if not (indices := sorted(indices, reverse=True)):
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.queued_splits.update(indices)
         large_byte_count = min(2 * np.median(byte_counts), byte_counts.sum() / max(4 * len(self._workers), 1))
-        for position in np.argsort(np.maximum(byte_counts, large_byte_count), kind="stable").tolist():
-            for volume in self._readers.get_volumes(indices[position]):
+        volumes = list(map(self._readers.get_volumes, indices))
+        for position in np.lexsort([np.maximum(byte_counts, large_byte_count), [len(v) < 2 for v in volumes]]).tolist():
+            for volume in volumes[position]:
                 volume.queue[indices[position]] = None
 
     def remove_split(self, index: int) -> None:
