@@ -6,7 +6,7 @@ from detnewton.data.listing import DataLocation, compute_site_digests, list_snap
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
 from detnewton.formats.splits import ShardExpectation
-from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Measure, Reply
+from detnewton.retrain.instructions import Allocate, Broadcast, CloseRound, Fingerprint, Measure, Reply
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Rejection
 from detnewton.scheduler.planning import Planner
@@ -57,6 +57,8 @@ class InMemoryLeader(RecordingReplica):
             elif isinstance(instruction, Reply):
                 for reply in instruction.replies:
                     (self.hub.send_rejection if isinstance(reply, Rejection) else self.hub.send_acknowledgement)(reply)
+            elif isinstance(instruction, Fingerprint):  # This leader cannot read the files.
+                machine.set_file_fingerprints(dict.fromkeys(instruction.files, ""))
             elif not isinstance(instruction, Measure):
                 assert isinstance(instruction, CloseRound), instruction
                 commits.append(machine.build_commit(len(commits) + 1).encode_record())

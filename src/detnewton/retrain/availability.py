@@ -60,4 +60,4 @@ def _classify_worker(worker: Worker, remaining_seconds: float) -> SplitStatus:
         return SplitStatus.EXPECTED
     has_evidence = worker.elapsed_seconds >= _MIN_EVIDENCE_SECONDS and worker.completed_byte_count > 0
     seconds = worker.elapsed_seconds * worker.outstanding_byte_count / max(worker.completed_byte_count, 1e-9)
-    return SplitStatus.OVERDUE if has_evidence and seconds > remaining_seconds else SplitStatus.SLOW
+    return SplitStatus.OVERDUE if (seconds if has_evidence else 0) > remaining_seconds else SplitStatus.SLOW
