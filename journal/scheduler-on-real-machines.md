@@ -61,7 +61,8 @@ rest was not profiled. In round 1, 560 to 790 parts arrived twice, so the leader
 
 At `de277a0`, 4,893 of 5,000 seeds with 2 to 48 workers ran to their end; the others were cut off by a time limit or followed a
 violation. Four ended 2.05 to 2.29 undisturbed times after their last fault, against a limit of 2 (seeds 1663, 1722, 1775, 2970).
-Two published without a file that the checker considers to have had a live reader (1633, 4100). Another 264 had restarted workers,
+Two published without a file that the checker considers to have had a live reader (1633, 4100). In 4100, reads
+failed on 15 of 48 workers; probably three failures were taken as proof that the file is unreadable. That is unfixed. Another 264 had restarted workers,
 and met the limit only against a cold retrain. 20 seeds with 200 workers, 5 with 1,000 and 5 with 4,000 had no finding.
 
 ## Tests that rebalancing passed and backups do not

@@ -63,7 +63,8 @@ def main():
     if not plan.machines[host].worker_count:
         return
     client = create_client(arguments.directory, timeout_seconds=90, request_timeout_seconds=15, model=name)
-    overviews = client.list_versions(limit=plan.series[name].hours, published_only=True)
+    # An hour has a second model if its first one was partial.
+    overviews = client.list_versions(limit=2 * plan.series[name].hours, published_only=True)
     models = [client.get_model(overview.version) for overview in overviews]
     for model, sums in zip(models, sum_series(plan, host, name, models), strict=True):
         append_event(plan.get_log_directory(host) / "sums.log", "sums", version=model.version, sums=sums.tolist())
