@@ -58,6 +58,7 @@ def _classify_worker(worker: Worker, remaining_seconds: float) -> SplitStatus:
         return SplitStatus.SILENT
     if not (worker.is_slow or worker.is_stalled):
         return SplitStatus.EXPECTED
-    has_evidence = worker.elapsed_seconds >= _MIN_EVIDENCE_SECONDS and worker.completed_byte_count > 0
-    seconds = worker.elapsed_seconds * worker.outstanding_byte_count / max(worker.completed_byte_count, 1e-9)
-    return SplitStatus.OVERDUE if (seconds if has_evidence else 0) > remaining_seconds else SplitStatus.SLOW
+    seconds = 0.0  # After the deadline, a slow worker is overdue even without evidence of its speed.
+    if worker.elapsed_seconds >= _MIN_EVIDENCE_SECONDS and worker.completed_byte_count > 0:
+        seconds = worker.elapsed_seconds * worker.outstanding_byte_count / worker.completed_byte_count
+    return SplitStatus.OVERDUE if seconds > remaining_seconds else SplitStatus.SLOW

@@ -47,7 +47,7 @@ class ExclusionPolicy:
         self._readers = scheduler.readers
         self._table = scheduler.table
         self._timing = timing
-        self.disconnect_grace = timing.disconnect_grace_seconds
+        self._disconnect_grace = timing.disconnect_grace_seconds
         self._overdue_splits: set[int] = set()
         self._readmitted_splits: set[int] = set()
         self._unavailable_since, self._silent_since = np.full((2, len(self._table)), math.inf)
@@ -88,7 +88,7 @@ class ExclusionPolicy:
         for index, failures in self._readers.failures.items():
             if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.
                 evidence_times[index] = failures.last_time
-        is_due = evidence_times >= self._unavailable_since + self.disconnect_grace
+        is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
         if not has_shortage:
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
@@ -124,9 +124,13 @@ class ExclusionPolicy:
         }
         self.lost_splits -= returned
         self._readmitted_splits |= returned
-        if returned and 2 * self.disconnect_grace <= self._timing.straggler_timeout_seconds:
+        if returned and 2 * self._disconnect_grace <= self._timing.straggler_timeout_seconds:
             # The grace period was too short, and each change of the included splits may restart the optimizer.
-            self.disconnect_grace *= 2
+            self._disconnect_grace *= 2
+
+    def compute_max_wait(self) -> float:
+        """Return how long a round with the minimum coverage stays open for workers that keep reconnecting."""
+        return 2 * self._disconnect_grace
 
     def explain_splits(self, mask: np.ndarray, only_errors: bool = False) -> dict[str, str]:
         """Return a cause for each name that `SplitTable.group_by_name` gives to `mask`, up to a limit."""
@@ -159,7 +163,7 @@ class ExclusionPolicy:
             readers = [worker for volume in self._readers.get_volumes(index) for worker in volume.workers]
             for site in {worker.site for worker in readers or unlisted}:
                 groups[table.get_age(index), site].append(index)
-        sites, ages = np.array([record.site for record in table.records], object), table.ages[table.shard_indices]
+        sites, ages = np.array([record.site for record in table.records], object), table.split_ages
         for (age, site), indices in groups.items():
             others = np.nansum(table.sizes[:, (sites == site) & (ages == age) & ~is_lost], axis=1)
             is_minor[indices] &= all(coverage.bound_size(table.build_mask(indices)) * (1 / _MINOR_SHARE - 1) <= others)

@@ -58,6 +58,6 @@ def _estimate_weights(scheduler: Scheduler, splits: list[int]) -> dict[str, floa
     estimates = np.where(is_loaded, table.training_weights, weight_per_byte * table.byte_counts)
     weights: dict[str, float] = defaultdict(float)
     for index in splits:
-        if site := primary.site if (primary := scheduler.primaries.get(index)) else table.records[index].site:
+        if site := primary.site if (primary := scheduler.get_primary(index)) else table.records[index].site:
             weights[site] += float(estimates[index])
     return dict(sorted(weights.items()))

@@ -87,7 +87,7 @@ class Supervisor:
                 self.counted_splits.update(part.splits)
                 worker.read_byte_count, self._activity_time = max(worker.read_byte_count, part.read_byte_count), now
             elif reason is RejectionReason.STALE_ALLOCATION:
-                self.scheduler.changed_workers[worker] = None  # It gets its allocation again.
+                self.scheduler.repeat_allocation(worker)
             elif reason in (RejectionReason.NON_FINITE, RejectionReason.MALFORMED):
                 worker.error = f"worker {worker.name!r} sent a contribution that was rejected as {reason}"
         return reasons
@@ -139,7 +139,7 @@ class Supervisor:
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
-        is_timed_out = now >= self.quorum_time + 2 * self.exclusion.disconnect_grace
+        is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
         return is_timed_out or not assessment.has_status(SplitStatus.UNAVAILABLE)
 
     def take_unmeasured_splits(self) -> dict[int, tuple[str, Split]]:

@@ -43,14 +43,17 @@ class Scheduler:
         self._deal_limit: float = PREFETCH_BYTES
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
-        self.primaries: dict[int, Worker] = {}
+        self._primaries: dict[int, Worker] = {}
         self._backups: dict[int, dict[Worker, float]] = {}
         """Those in flight, with their start times."""
         self._successors: dict[int, Worker] = {}
         """By split: the first worker that delivered a backup of it and kept its rows."""
-        self.changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
+        self._changed_workers = dict.fromkeys(worker for worker in workers.values() if worker.allocation_number)
         for worker in workers.values():
             worker.primaries, worker.backups, worker.load = {}, {}, 0.0
+
+    def get_primary(self, index: int) -> Worker | None:
+        return self._primaries.get(index)
 
     def list_doubtful_splits(self) -> set[int]:
         """Return the uncovered splits that have no primary, or a suspected one."""
@@ -70,14 +73,14 @@ class Scheduler:
     def update_worker(self, worker: Worker, now: float) -> None:
         """Take in a new inventory."""
         self._queue.update_worker(worker)
-        self.changed_workers[worker] = None
+        self._changed_workers[worker] = None
         for index in self._restore_cached_splits([worker], self._queue.queued_splits, now):
             self._queue.remove_split(index)
 
     def start_request(self, now: float) -> None:
         """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
         for index, successor in self._successors.items():
-            primary = self.primaries.get(index)
+            primary = self._primaries.get(index)
             if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
                 self._queue.remove_split(index)
                 self._remove_primary(index)
@@ -127,8 +130,8 @@ class Scheduler:
             worker.answer_time = min(worker.answer_time, now)
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
-        if is_backup and (primary := self.primaries.get(splits[0])):
-            self.changed_workers[primary] = None
+        if is_backup and (primary := self._primaries.get(splits[0])):
+            self._changed_workers[primary] = None
         self.uncovered_splits.difference_update(splits)
         for index in splits if self._backups or self.readers.failures else ():
             self._cover_split(index)
@@ -157,7 +160,7 @@ class Scheduler:
 
     def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
         """Return the next allocation of each worker whose tasks have changed."""
-        workers, self.changed_workers, allocations = self.changed_workers, {}, []
+        workers, self._changed_workers, allocations = self._changed_workers, {}, []
         for worker in workers:
             worker.allocation_number += 1
             tasks = self._build_tasks(worker)
@@ -171,6 +174,9 @@ class Scheduler:
                 )
             )
         return allocations
+
+    def repeat_allocation(self, worker: Worker) -> None:
+        self._changed_workers[worker] = None
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.backups
@@ -231,15 +237,15 @@ class Scheduler:
             worker.start_work(now)
             worker.has_open_primaries, worker.completed_byte_count = True, worker.load
         worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
-        self.primaries |= dict.fromkeys(indices, worker)
+        self._primaries |= dict.fromkeys(indices, worker)
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
-        self.changed_workers[worker] = None
+        self._changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:
-        if worker := self.primaries.pop(index, None):
+        if worker := self._primaries.pop(index, None):
             del worker.primaries[index]
             worker.load -= self._queue.byte_counts[index]
-            self.changed_workers[worker] = None
+            self._changed_workers[worker] = None
 
     def _back_up_worker(
         self, primary: Worker, cause: MoveCause, slots: Counter[Worker], candidates: _Candidates, now: float
@@ -308,11 +314,11 @@ class Scheduler:
         worker.start_work(now)
         worker.backups[index], self._backups.setdefault(index, {})[worker] = worker.allocation_number + 1, now
         worker.attempted_backups.add(index)
-        self.changed_workers[worker] = None
+        self._changed_workers[worker] = None
 
     def _end_backup(self, worker: Worker, index: int) -> None:
         del worker.backups[index], self._backups[index][worker]
-        self.changed_workers[worker] = None
+        self._changed_workers[worker] = None
 
     def _cover_split(self, index: int) -> None:
         self.uncovered_splits.discard(index)
