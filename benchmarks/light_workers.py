@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from detnewton.data.synthetic import generate_shard
 from detnewton.data.synthetic_spec import SyntheticSpec
 from detnewton.formats.codec import decode_value
+from detnewton.formats.fingerprints import format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary
 from detnewton.nodes.transport.dialer import Dialer
 from detnewton.nodes.transport.runtime import run_until_signal
@@ -27,13 +28,14 @@ from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import build_split_rows, warm_up_kernels
 from detnewton.optimizer.task import RoundTask, Term
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
-from detnewton.scheduler.messages import Holding, Inventory
+from detnewton.scheduler.messages import Holding, Inventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.security.credentials import load_worker_credentials
 from detnewton.security.http import create_session
 
 SPEC = SyntheticSpec(shard_count=1, rows_per_shard=12_000, feature_count=400, click_rate=0.2)
 FEATURE_NAMES = SPEC.get_feature_names()
 ROW_BYTES = 1600
+FINGERPRINT_SECONDS = 0.003
 ONE_WAY_SECONDS = 0.115
 """An inventory is delayed by a wide-area round trip. No other message is."""
 
@@ -67,6 +69,14 @@ class Workload:
             for copy in range(2)
         ]
         return Holding([self.build_entry(i) for i in sorted(indices) if i < self.file_count], True, str(worker_index))
+
+
+def fingerprint_holding(holding):
+    shards = {}
+    for file in holding.files or ():
+        fingerprint = format_fingerprint(file.byte_count, "0" * 16, "label", "0" * 16)
+        shards.setdefault(file.shard, ShardFingerprints({})).files[file.path] = fingerprint
+    return SnapshotFingerprints(holding.digest, holding.digest, shards)
 
 
 class SharedRows:
@@ -165,6 +175,7 @@ class LightWorker:
         self.uplink = Uplink(self)
         self._name, self._index, self._start_times = name, index, start_times
         self._holding = workload.build_holding(index)
+        self._fingerprints = fingerprint_holding(self._holding)
         self._engine = TimedEngine(name, workload, rows, self._finish_part)
         self._memory = SessionMemory(itertools.count())
         self._session = self._timer = None
@@ -187,6 +198,9 @@ class LightWorker:
                 thread_count=2,
             )
             asyncio.get_running_loop().call_later(2 * ONE_WAY_SECONDS, self._session.set_inventory, inventory)
+            reports = dict.fromkeys(assignment.snapshots if self._holding.files else (), self._fingerprints)
+            seconds = 2 * ONE_WAY_SECONDS + FINGERPRINT_SECONDS * len(self._holding.files or ())
+            asyncio.get_running_loop().call_later(seconds, self._session.add_fingerprints, reports)
 
     def handle_allocation(self, allocation):
         self._apply_event(Session.handle_allocation, allocation)
