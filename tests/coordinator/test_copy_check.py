@@ -90,7 +90,7 @@ def test_slow_holder_is_awaited_for_the_minor_timeout(worker_names, counted_work
     for name in set(worker_names) - {"b"}:
         send_report(retrain, name, VALID)
     retrain.check.update_verdicts()
-    retrain.check.counted_splits[retrain.workers[counted_worker]].add(0)
+    retrain.check.counted_splits[retrain.workers[counted_worker]].append(0)
     assert is_pending(retrain, 5.0) and is_pending(retrain, 14.9)
     is_pending(retrain, 15.0)
     retrain.check.update_verdicts()
@@ -113,7 +113,7 @@ def test_copy_whose_other_holder_is_frozen_is_compared_with_the_leaders():
 @pytest.mark.parametrize(("worker_names", "manifest"), [("ab", None), ("b", {FILE.path: VALID})])
 def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(worker_names, manifest):
     retrain = start_retrain(worker_names, manifest)
-    retrain.check.counted_splits[retrain.workers["b"]].add(0)
+    retrain.check.counted_splits[retrain.workers["b"]].append(0)
     assert is_pending(retrain, 0.0) and is_pending(retrain, 30.0)
     assert not is_pending(retrain, 40.0, silent_workers="b")
     assert retrain.check.discard_unverified_parts(retrain.readers, 40.0) and retrain.workers["b"].is_usable

@@ -18,7 +18,7 @@ class InvariantChecker:
     def check_instruction(self, instruction):
         if (supervisor := self._members.supervisor) is None or supervisor.collector is None:
             return
-        tag, covered_count = supervisor.collector.request.tag, len(supervisor.collector.covered_splits)
+        tag, covered_count = supervisor.collector.request.tag, supervisor.collector.is_covered.sum()
         assert tag != self._covered[0] or covered_count >= self._covered[1], "a request's coverage has shrunk"
         self._covered = tag, covered_count
         if isinstance(instruction, Broadcast):
@@ -44,7 +44,7 @@ class InvariantChecker:
                     has_failed = supervisor.scheduler.readers.count_failures(
                         self._members.workers[old.worker], task.index
                     )
-                    is_settled = task.index not in supervisor.scheduler.uncovered_splits
+                    is_settled = not supervisor.scheduler.is_uncovered[task.index]
                     assert has_failed or is_settled, f"split {task.index} was taken from {old.worker} in a request"
         for allocation in allocations:
             self._allocations[name := allocation.worker] = allocation

@@ -109,7 +109,8 @@ class Admission:
     """A collector for a recorded request, in which each worker has its recorded splits."""
 
     def __init__(self, record):
-        self.collector = Collector(record.request, decode_value(record.request.task, RoundTask))
+        split_count = sum(len(response.splits) for response in record.inputs.responses)
+        self.collector = Collector(record.request, decode_value(record.request.task, RoundTask), split_count)
         self.contributions = [response.contribution for response in record.inputs.responses]
         self.responses = {response.contribution.worker: response for response in record.inputs.responses}
 

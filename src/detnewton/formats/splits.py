@@ -45,7 +45,7 @@ class Split(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.file.byte_count / self.part_count + packed_byte_count
 
 
-class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
+class SplitSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a worker loaded. Weights are those in the file, without the decay of a window."""
 
     content_hash: str
@@ -60,7 +60,7 @@ class SplitSummary(msgspec.Struct, frozen=True, array_like=True):
     """`squared_weight_sum` and `click_weight_sum` are over the training rows."""
 
 
-class SplitSize(msgspec.Struct, frozen=True, array_like=True):
+class SplitSize(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The size of a split that is not loaded. A field is None if the file does not reveal it."""
 
     row_count: int | None = None

@@ -17,6 +17,7 @@ class SplitStatus(enum.IntEnum):
     UNAVAILABLE = 0
     """No connected worker can read it."""
     SILENT = 1
+    """Its readers are silent, or several have failed it and the others have yet to try."""
     OVERDUE = 2
     """No reader can finish by the deadline."""
     SLOW = 3
@@ -34,13 +35,17 @@ def classify_splits(scheduler: Scheduler, is_open: np.ndarray, remaining_seconds
         return max((_classify_worker(worker, remaining_seconds) for worker in usable), default=SplitStatus.UNAVAILABLE)
 
     statuses = np.full(len(table), SplitStatus.EXPECTED, np.int8)
-    for index in scheduler.list_doubtful_splits():
+    if (is_queued := scheduler.find_unallocated_splits()).any():
+        best_statuses = np.full_like(statuses, SplitStatus.UNAVAILABLE)
+        for volume in sorted(readers.list_queued_volumes(), key=classify_volume):
+            best_statuses[volume.indices] = classify_volume(volume).value
+        statuses[is_queued] = best_statuses[is_queued]
+    for index in scheduler.list_suspected_splits():
         statuses[index] = max(map(classify_volume, readers.get_volumes(index)), default=SplitStatus.UNAVAILABLE)
-    for index, failures in readers.failures.items():
-        untried = (worker for worker in readers.list_readers(index) if worker not in failures.causes)
-        if readers.is_unreadable(index):
+    for index in readers.failures:
+        if not (untried := readers.list_untried_readers(index)):
             statuses[index] = SplitStatus.UNAVAILABLE
-        elif all(worker.is_silent for worker in untried):
+        elif readers.is_suspected(index) or all(worker.is_silent for worker in untried):
             statuses[index] = SplitStatus.SILENT
     statuses[table.is_placeholder | table.build_mask(table.find_shard_errors())] = SplitStatus.UNAVAILABLE
     # A worker whose inventory is outstanding may be a reader.

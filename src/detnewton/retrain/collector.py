@@ -25,18 +25,18 @@ def compare_tags(tag: RoundTag, expected: RoundTag) -> RejectionReason | None:
 
 
 class Collector:
-    def __init__(self, request: RoundRequest, task: RoundTask | None) -> None:
+    def __init__(self, request: RoundRequest, task: RoundTask | None, split_count: int) -> None:
         """`task` is None if the request asks for profiles."""
         self.request = request
         self.tags: dict[tuple[str, int], RoundTag] = {}
         """Of the accepted parts, by worker and part number."""
-        self.covered_splits: set[int] = set()
+        self.is_covered = np.zeros(split_count, bool)
         self.byte_count = 0
         self.is_closed = False
         self._task = task
         self._layout = ContributionLayout(task) if task else None
         self._primary_parts: list[Response] = []
-        self._primary_splits: set[int] = set()
+        self._is_in_primary_part = np.zeros(split_count, bool)
         self._stepping_workers: set[str] = set()
         self._backups: list[tuple[Response, np.ndarray | None]] = []
         self._hessian_sums: dict[str, np.ndarray] = {}
@@ -63,22 +63,22 @@ class Collector:
         """Close the request. Return every primary part, one backup for each split that they lack, and Hessian sums."""
         self.is_closed, responses = True, list(self._primary_parts)
         for response, hessian in self._backups:
-            if response.splits[0] not in self._primary_splits:
+            if not self._is_in_primary_part[response.splits[0]]:
                 responses.append(response)
                 self._add_hessian(response.site, hessian)
         return sorted(responses, key=get_part_key), dict(sorted(self._hessian_sums.items()))
 
     def _store_responses(self, responses: list[Response], is_backup: bool, submission: Submission) -> None:
+        self.is_covered[indices := np.concatenate([response.splits for response in responses])] = True
         for response in responses:
             self.tags[get_part_key(response)] = submission.tag
-            self.covered_splits.update(response.splits)
             self.byte_count += sum(array.nbytes for array in response.contribution.get_arrays())
         self.byte_count += 0 if submission.hessian is None else submission.hessian.nbytes
         if is_backup:
             self._backups.append((responses[0], submission.hessian))
             return
         self._primary_parts += responses
-        self._primary_splits.update(*(response.splits for response in responses))
+        self._is_in_primary_part[indices] = True
         self._stepping_workers.update(r.contribution.worker for r in responses if not r.contribution.is_supplement)
         self._add_hessian(responses[0].site, submission.hessian)
 
@@ -110,10 +110,10 @@ class Collector:
             return RejectionReason.MALFORMED
         if isinstance(claim := find_claim(item.worker, part), RejectionReason):
             return claim
-        if part.is_backup and not self.covered_splits.isdisjoint(part.splits):
+        if part.is_backup and self.is_covered[part.splits].any():
             return RejectionReason.DUPLICATE_SHARD
         is_second_step = not item.is_supplement and item.worker in self._stepping_workers
-        if is_second_step or not self._primary_splits.isdisjoint(part.splits):
+        if is_second_step or self._is_in_primary_part[part.splits].any():
             return RejectionReason.STALE_ALLOCATION
         if not is_bounded(np.concatenate(item.get_arrays())):
             return RejectionReason.NON_FINITE

@@ -1,17 +1,15 @@
 """From a closed round to the commit that records it."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
-from operator import attrgetter
 from typing import Any
 
+import numpy as np
 from msgspec.structs import replace
 
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
-from detnewton.formats.splits import SplitSummary
 from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs, get_part_key
@@ -31,10 +29,6 @@ def _remove_snapshot_sums(inputs: RoundInputs) -> RoundInputs:
         replace(item, contribution=replace(item.contribution, snapshot_sums=None)) for item in inputs.responses
     ]
     return replace(inputs, responses=responses)
-
-
-def _add_summaries(summaries: list[SplitSummary | None]) -> SplitSummary:
-    return SplitSummary("", *(sum(map(attrgetter(name), summaries)) for name in SplitSummary.__struct_fields__[1:]))
 
 
 @dataclass(frozen=True)
@@ -138,16 +132,9 @@ class ClosedRound:
         return checkpoint, outcome
 
     def _sum_snapshots(self) -> dict[int, SnapshotTotals]:
-        """Splits are added up by age, site and inclusion first, because an object for each would be slow."""
-        table, groups = self.table, defaultdict(list)
-        columns = table.records, table.split_ages.tolist(), self.round.is_included.tolist()
-        for index, (item, age, is_included) in enumerate(zip(*columns, strict=True)):
-            if item.split:
-                groups[age, item.site or item.split.file.site, is_included and item.summary is not None].append(index)
-        reports = []
-        for (age, site, is_counted), indices in groups.items():
-            summary = _add_summaries([table.records[index].summary for index in indices]) if is_counted else None
-            reports.append(SplitReport(age, site, float(table.byte_counts[indices].sum()), summary))
+        masks, reports = np.split(~self.round.is_included, self.table.offsets[1:-1]), []
+        for age, (table, is_excluded) in enumerate(zip(self.table.tables, masks, strict=True)):
+            reports += [SplitReport(age, *item) for item in table.sum_sites(set(np.flatnonzero(is_excluded).tolist()))]
         return sum_snapshots(reports, self.has_shared_files())
 
     def _build_model(self, update: Update, version: int) -> Model:

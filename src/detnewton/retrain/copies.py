@@ -18,7 +18,7 @@ class CopyCheck:
     def __init__(self, comparisons: dict[str, SnapshotComparison], timing: TimingSettings) -> None:
         """`comparisons` are by snapshot, newest first."""
         self.comparisons = comparisons
-        self.counted_splits: dict[Worker, set[int]] = defaultdict(set)
+        self.counted_splits: dict[Worker, list[int]] = defaultdict(list)
         """Those of each worker's accepted parts of the open request."""
         self._report_timeout, self._straggler_timeout = timing.minor_timeout_seconds, timing.straggler_timeout_seconds
         self._verified_splits: dict[Worker, set[int]] = defaultdict(set)
@@ -135,7 +135,7 @@ class CopyCheck:
         table, verified, awaited = readers.table, self._verified_splits[worker], self._awaited_snapshots[worker]
         if not awaited and not any(comparison.has_manifest for comparison in self.comparisons.values()):
             return False
-        for index in self.counted_splits.get(worker, set()) - verified:
+        for index in set(self.counted_splits.get(worker, ())) - verified:
             snapshot = table.snapshots[age := table.get_age(index)]
             comparison = self.comparisons[snapshot]
             if snapshot in awaited:

@@ -119,7 +119,7 @@ class ExclusionPolicy:
         returned = {
             index
             for index in candidates - self._table.find_shard_errors().keys()
-            if (is_needed or not self._readers.is_unreadable(index))
+            if (is_needed or not self._readers.is_suspected(index))
             and any(w.is_responsive and (is_needed or not w.is_slow) for w in self._readers.list_readers(index))
         }
         self.lost_splits -= returned

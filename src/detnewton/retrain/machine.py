@@ -241,8 +241,11 @@ class RetrainMachine:
         members, workers, previous = self.members, self.members.workers, self.members.supervisor
         if previous and previous.collector and not members.profiles:
             for worker in workers.values():
-                known = (index for index, attempt in worker.primaries.items() if attempt <= worker.received_number)
-                worker.cached_keys.update(previous.table.get_keys([*worker.answered_splits, *known]).tolist())
+                attempts, is_answered = worker.primaries.items(), previous.scheduler.is_answered
+                known = [
+                    index for index, attempt in attempts if attempt <= worker.received_number or is_answered[index]
+                ]
+                worker.cached_keys.update(previous.table.get_keys(known).tolist())
         if previous is None:
             self._copies.forget_absent_workers()
         for snapshot in (outdated_snapshots := self._copies.update_verdicts()):
@@ -377,7 +380,7 @@ class RetrainMachine:
             has_shared_files=supervisor.scheduler.readers.has_shared_files,
             summary_fields=self.members.reporter.summarize_round(supervisor, now),
         )
-        counted = supervisor.layout_id, len(supervisor.counted_splits)
+        counted = supervisor.layout_id, int(supervisor.is_counted.sum())
         self._instructions.append(CloseRound(has_new_rows=counted != self._counted))
         self._counted = None if self._closed.inputs.absent_splits else counted
 

@@ -125,16 +125,16 @@ class Members:
                 compare_tags(tag, expected) or RejectionReason.WRONG_REQUEST for _ in submission.parts
             ]
         else:
-            was_open = bool(supervisor.scheduler.uncovered_splits)
+            was_open = bool(supervisor.scheduler.is_uncovered.any())
             reasons = supervisor.add_submission(submission, now)
-            self.is_urgent |= was_open and not supervisor.scheduler.uncovered_splits
+            self.is_urgent |= was_open and not supervisor.scheduler.is_uncovered.any()
         for item, part, reason in zip(submission.contributions, submission.parts, reasons, strict=True):
             if reason is not None:
                 self._reject_message(reject_contribution(item, tag, reason))
                 continue
             self._replies.append(Acknowledgement(worker=item.worker, tag=tag, part_number=item.part_number))
             self.reporter.advance_time = now
-            self.copies.counted_splits[self.workers[item.worker]].update(part.splits)
+            self.copies.counted_splits[self.workers[item.worker]].extend(part.splits)
             if self.profiles is not None:
                 self.profiles.add_part(part)
 

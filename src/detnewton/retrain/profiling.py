@@ -34,7 +34,8 @@ class ProfileRound:
             layout_id=supervisor.layout_id,
             columns=columns,
         )
-        supervisor.open_request(Collector(self.request, None), supervisor.is_included, profiled_splits, now)
+        collector = Collector(self.request, None, len(supervisor.table))
+        supervisor.open_request(collector, supervisor.is_included, profiled_splits, now)
 
     def add_part(self, part: Part) -> None:
         table = self._table

@@ -162,5 +162,5 @@ def _classify_worker(worker: Worker, has_failed: bool) -> WorkerState:
     if worker.is_silent:
         return WorkerState.SILENT
     if not worker.has_work:
-        return WorkerState.ANSWERED if worker.answered_splits else WorkerState.IDLE
+        return WorkerState.ANSWERED if worker.answer_time < math.inf else WorkerState.IDLE
     return WorkerState.SLOW if worker.is_late or worker.is_stalled else WorkerState.WORKING

@@ -24,14 +24,11 @@ class Round:
         self._set_included(is_included)
         self.state, task, request = parent.plan_round(self.draft, is_renewal, epoch, reopen_count)
         columns = Columns(tuple(self.state.feature_names), self.draft.encoding)
-        self.collector = Collector(replace(request, columns=encode_value(columns)), task)
+        self.collector = Collector(replace(request, columns=encode_value(columns)), task, len(is_included))
 
     def change_splits(self, is_included: np.ndarray) -> bool:
         """Adopt `is_included` if the request and its parts remain valid, and return whether they do."""
-        if (
-            self.parent.checkpoint.optimizer.frame is not None
-            or not is_included[list(self.collector.covered_splits)].all()
-        ):
+        if self.parent.checkpoint.optimizer.frame is not None or not is_included[self.collector.is_covered].all():
             return False
         self._set_included(is_included)
         return True
@@ -39,7 +36,7 @@ class Round:
     def build_inputs(self, scheduler: Scheduler) -> RoundInputs:
         """Close the round."""
         table = scheduler.table
-        absent_splits = np.flatnonzero(self.is_included & ~table.build_mask(self.collector.covered_splits)).tolist()
+        absent_splits = np.flatnonzero(self.is_included & ~self.collector.is_covered).tolist()
         weights = _estimate_weights(scheduler, absent_splits) if absent_splits else {}
         row_count = int(table.training_row_counts[self.is_included].sum())
         squared_weight_sum = float(table.squared_weights[self.is_included].sum())

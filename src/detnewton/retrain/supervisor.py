@@ -40,8 +40,8 @@ class Supervisor:
         self.exclusion = ExclusionPolicy(scheduler, timing)
         self.collector: Collector | None = None
         self.is_included = np.ones(len(self.table), bool)
-        self.counted_splits: set[int] = set()
-        """Their summaries are this retrain's. The others may be those of files that have since been replaced."""
+        self.is_counted = np.zeros(len(self.table), bool)
+        """By split: its summary is this retrain's. The others may be those of files that have since been replaced."""
         self.outdated_snapshots: set[str] = set()
         self.measured_sizes: dict[int, SplitSize] = {}
         self.quorum_time = math.inf
@@ -61,7 +61,7 @@ class Supervisor:
     def resume_exclusions(self, excluded_splits: list[int], split_errors: dict[int, str]) -> None:
         self.exclusion.lost_splits, self.exclusion.split_errors = set(excluded_splits), dict(split_errors)
         self.exclusion.update_invalid_splits()
-        self.counted_splits = set(range(len(self.table)))
+        self.is_counted[:] = True
 
     def open_request(
         self, collector: Collector, is_included: np.ndarray, settled_splits: list[int], now: float
@@ -84,7 +84,7 @@ class Supervisor:
                 continue
             if reason is None:
                 self.scheduler.add_part(worker, part.splits, part.is_backup, part.is_kept, now)
-                self.counted_splits.update(part.splits)
+                self.is_counted[part.splits] = True
                 worker.read_byte_count, self._activity_time = max(worker.read_byte_count, part.read_byte_count), now
             elif reason is RejectionReason.STALE_ALLOCATION:
                 self.scheduler.repeat_allocation(worker)
@@ -96,11 +96,11 @@ class Supervisor:
         """Raise `InvalidDataError` if invalid splits end the retrain."""
         while self.measured_sizes:
             key, size = self.measured_sizes.popitem()
-            for index in self.table.find_indices([key]):
+            for index in self.table.find_indices([key]).tolist():
                 self._measurement_times[index] = now
                 self.table.set_size(index, size)
         table, coverage = self.table, self.get_coverage()
-        is_open = table.build_mask([*self.scheduler.uncovered_splits, *table.find_shard_errors()])
+        is_open = self.scheduler.is_uncovered | table.build_mask(table.find_shard_errors())
         is_open = (is_open | table.is_placeholder) & self.is_included
         statuses = classify_splits(self.scheduler, is_open, self._deadline - now)
         is_doubtful = (statuses < SplitStatus.EXPECTED) | ~self.exclusion.find_included()
@@ -156,14 +156,15 @@ class Supervisor:
         table, worker = self.table, self.scheduler.workers.get(name)
         if worker is None or not self.scheduler.is_allocated(worker, part.splits, part.is_backup):
             return RejectionReason.STALE_ALLOCATION
-        for index in part.summaries.keys() & part.splits:
-            record, summary = table.records[index], part.summaries[index]
-            if not _is_plausible(summary):
-                return RejectionReason.MALFORMED
-            if record.summary is None:
-                table.set_summary(index, summary, name, worker.site)
-            elif record.summary.content_hash != summary.content_hash:
-                if index in self.counted_splits:
+        summaries = {index: part.summaries[index] for index in part.summaries.keys() & part.splits}
+        if not all(map(_is_plausible, summaries.values())):
+            return RejectionReason.MALFORMED
+        table.set_summaries(
+            {i: item for i, item in summaries.items() if not table.records[i].summary}, name, worker.site
+        )
+        for index, summary in summaries.items():
+            if (record := table.records[index]).summary and record.summary.content_hash != summary.content_hash:
+                if self.is_counted[index]:
                     cause = f"workers {record.worker!r} and {name!r} loaded different rows"
                     self.exclusion.split_errors[index] = f"file {table.get_split(index).file.path}: {cause}"
                 else:
@@ -177,4 +178,4 @@ class Supervisor:
 
 def _is_plausible(summary: SplitSummary) -> bool:
     sums = (summary.weight_sum, summary.training_weight_sum, summary.squared_weight_sum, summary.click_weight_sum)
-    return all(0 <= value < math.inf for value in sums) and 0 <= summary.training_row_count <= summary.row_count
+    return min(sums) >= 0 and sum(sums) < math.inf and 0 <= summary.training_row_count <= summary.row_count

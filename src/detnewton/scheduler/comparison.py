@@ -78,7 +78,10 @@ class SnapshotComparison:
         """Return whether one has changed."""
         names, self._changed_shards, has_changed = self._changed_shards, set(), False
         for name in filter(self._shards.__contains__, names):
-            verdict = self._compare_copies(self._shards[name], dict(sorted(self._copies[name].items())))
+            shard, copies = self._shards[name], list(self._copies[name].values())
+            if not (shard.files or self.has_manifest or name in self.verdicts or copies[1:] != copies[:-1]):
+                continue  # Equal copies, and nothing else to compare them with.
+            verdict = self._compare_copies(shard, dict(sorted(self._copies[name].items())))
             has_changed |= verdict != self.verdicts.pop(name, CopyVerdict({}, {}))
             if any(verdict):
                 self.verdicts[name] = verdict

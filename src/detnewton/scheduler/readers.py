@@ -1,30 +1,30 @@
 """Which workers can read each split of a table, and which have failed to."""
 
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+
+import numpy as np
 
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
 _CONFIRMING_FAILURE_COUNT = 3
-"""A split is unreadable once this many workers that read others have failed it. It is still offered to every reader."""
+"""A split is suspected once this many workers that read others have failed it. It is still offered to every reader."""
 
 
 @dataclass(eq=False, slots=True)
 class Volume:
     """Splits of one snapshot with their readers: a site's files in the leader's storage, or one worker's copies."""
 
-    offset: int
-    table_indices: list[int]
+    indices: np.ndarray
     workers: list[Worker]
     is_shared: bool
     queue: dict[int, None] = field(default_factory=dict)
     """Its splits that have no primary. The last is dealt first."""
 
-    def list_splits(self) -> Iterable[int]:
-        return map(self.offset.__add__, self.table_indices)
+    def list_splits(self) -> list[int]:
+        return list(self.indices.tolist())
 
 
 @dataclass(slots=True)
@@ -66,6 +66,9 @@ class Readers:
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
         return found
 
+    def list_queued_volumes(self) -> list[Volume]:
+        return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
+
     def list_readers(self, index: int) -> list[Worker]:
         """Return the usable workers with a copy of the split that has not proved invalid."""
         causes = self.failures[index].causes if index in self.failures else {}
@@ -87,10 +90,13 @@ class Readers:
             for worker, cause in self.failures.pop(index).causes.items():
                 worker.read_error = cause.message
 
-    def is_unreadable(self, index: int) -> bool:
+    def list_untried_readers(self, index: int) -> list[Worker]:
+        return [worker for worker in self.list_readers(index) if not self.count_failures(worker, index)]
+
+    def is_suspected(self, index: int) -> bool:
         causes = self.failures[index].causes if index in self.failures else {}
         confirming_count = sum(worker.has_read and not cause.is_input_error for worker, cause in causes.items())
-        return confirming_count >= _CONFIRMING_FAILURE_COUNT or causes.keys() >= set(self.list_readers(index))
+        return confirming_count >= _CONFIRMING_FAILURE_COUNT or not self.list_untried_readers(index)
 
     def find_invalid_splits(self) -> dict[int, str]:
         """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
@@ -129,15 +135,17 @@ class Readers:
 
     def has_shared_files(self) -> bool:
         """Return whether several sites can read one file of the newest snapshot."""
-        sites = {volume: {worker.site for worker in volume.workers} for volume in self._get_age_volumes(0).values()}
-        groups = {self._split_volumes[index] for index in range(self.table.offsets[1])}
-        return any(len(set().union(*map(sites.__getitem__, volumes))) > 1 for volumes in groups)
+        masks: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(self.table.offsets[1], bool))
+        for volume in self._get_age_volumes(0).values():
+            for site in {worker.site for worker in volume.workers}:
+                masks[site][volume.indices] = True
+        return bool(np.any(sum(masks.values()) > 1))
 
     def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
         if age not in self._volumes:
             self._volumes[age] = {}
             for site, indices in self.table.tables[age].site_splits.items():
-                self._add_volume(age, site, Volume(self.table.offsets[age], indices, [], is_shared=True))
+                self._add_volume(age, site, indices, [])
             for worker in self._workers.values():
                 if worker.inventory is not None:
                     self._add_worker(worker, age)
@@ -155,10 +163,11 @@ class Readers:
             return None
         indices, _, partial_indices = self.table.tables[age].match_holding(holding)
         self.partly_held_splits.update(self.table.offsets[age] + index for index in partial_indices)
-        return self._add_volume(age, worker, Volume(self.table.offsets[age], indices, [worker], is_shared=False))
+        return self._add_volume(age, worker, indices, [worker])
 
-    def _add_volume(self, age: int, key: Worker | str, volume: Volume) -> Volume:
-        self._volumes[age][key] = volume
+    def _add_volume(self, age: int, key: Worker | str, table_indices: list[int], workers: list[Worker]) -> Volume:
+        indices = np.array(table_indices, np.intp) + self.table.offsets[age]
+        volume = self._volumes[age][key] = Volume(indices, workers, is_shared=isinstance(key, str))
         split_volumes, added = self._split_volumes, (volume,)
         for index in volume.list_splits():
             split_volumes[index] += added

@@ -6,7 +6,7 @@ See journal/scheduler.md.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -22,6 +22,8 @@ MAX_BACKUP_COUNT = 2
 PREFETCH_BYTES = 256 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _INITIAL_SHARE = 0.5
+_MAX_LOAD_RATIO = 1.5
+"""To the mean. A fast machine pulls up to this much, and more is left over from its peers' absence."""
 
 _Candidates = dict[object, list[tuple[tuple[bool, int], Worker]]]
 """For one step, by a split's volumes: the readers that ranked best for a backup, least loaded last."""
@@ -35,15 +37,17 @@ class Scheduler:
         self.workers = workers
         self.readers = Readers(table, workers)
         self.clock = clock
-        self.uncovered_splits: set[int] = set()
-        """The included splits that are in no accepted part of the open request."""
+        self.is_uncovered = np.zeros(len(table), bool)
+        """By split: it is included, and in no accepted part of the open request."""
+        self.is_answered = np.zeros(len(table), bool)
+        """By split: it is in an accepted part of its primary."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
         self._queue = WorkQueue(self.readers, workers)
         self._deal_limit: float = PREFETCH_BYTES
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
-        self._primaries: dict[int, Worker] = {}
+        self._primaries = np.full(len(table), None)
         self._backups: dict[int, dict[Worker, float]] = {}
         """Those in flight, with their start times."""
         self._successors: dict[int, Worker] = {}
@@ -53,35 +57,42 @@ class Scheduler:
             worker.primaries, worker.backups, worker.load = {}, {}, 0.0
 
     def get_primary(self, index: int) -> Worker | None:
-        return self._primaries.get(index)
+        primary: Worker | None = self._primaries[index]
+        return primary
 
-    def list_doubtful_splits(self) -> set[int]:
-        """Return the uncovered splits that have no primary, or a suspected one."""
+    def find_unallocated_splits(self) -> np.ndarray:
+        """Return, by split, whether it is uncovered and waits in the queue."""
+        return np.asarray(self.table.build_mask(self._queue.queued_splits) & self.is_uncovered)
+
+    def list_suspected_splits(self) -> list[int]:
+        """Return the uncovered splits whose primary is late or unresponsive."""
         suspected = (w for w in self.workers.values() if w.has_open_primaries and (w.is_late or not w.is_responsive))
-        return self._queue.queued_splits.union(*(worker.primaries for worker in suspected)) & self.uncovered_splits
+        return [index for worker in suspected for index in filter(self.is_uncovered.item, worker.primaries)]
 
     def set_included(self, is_included: np.ndarray, now: float) -> None:
         is_included = is_included & ~self.table.is_placeholder
         for index in np.flatnonzero(self._is_included & ~is_included).tolist():
             self._queue.remove_split(index)
             self._remove_primary(index)
-            self._cover_split(index)
-        added, self._is_included = set(np.flatnonzero(is_included & ~self._is_included).tolist()), is_included
-        self.uncovered_splits |= added
-        self._queue.add_splits(added - self._restore_cached_splits(self.workers.values() if added else (), added, now))
+            self._end_backups(index)
+        is_added, self._is_included = is_included & ~self._is_included, is_included
+        self.is_uncovered = self.is_uncovered & is_included | is_added
+        if is_added.any():
+            is_added[self._restore_cached_splits(self.workers.values(), is_added, now)] = False
+            self._queue.add_splits(np.flatnonzero(is_added).tolist())
 
     def update_worker(self, worker: Worker, now: float) -> None:
         """Take in a new inventory."""
         self._queue.update_worker(worker)
         self._changed_workers[worker] = None
-        for index in self._restore_cached_splits([worker], self._queue.queued_splits, now):
-            self._queue.remove_split(index)
+        for index in self._restore_cached_splits([worker], self.table.build_mask(self._queue.queued_splits), now):
+            self._queue.remove_split(int(index))
 
     def start_request(self, now: float) -> None:
         """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
         for index, successor in self._successors.items():
-            primary = self._primaries.get(index)
-            if self._is_included[index] and successor.is_usable and not (primary and index in primary.answered_splits):
+            has_room = successor.load + self._queue.byte_counts[index] <= successor.capacity
+            if self._is_included[index] and successor.is_usable and has_room and not self.is_answered[index]:
                 self._queue.remove_split(index)
                 self._remove_primary(index)
                 self._add_primaries(successor, [index], now)
@@ -94,7 +105,7 @@ class Scheduler:
             worker.start_request(now)
         self.clock.start_request(now)
         self._backups, self._successors = {}, {}
-        self.uncovered_splits = set(np.flatnonzero(self._is_included).tolist())
+        self.is_uncovered, self.is_answered = self._is_included.copy(), np.zeros(len(self.table), bool)
         if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
             thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
@@ -105,7 +116,7 @@ class Scheduler:
         """Take in a report on the open request. Return whether it shows progress."""
         self.clock.record_response(worker, now)
         for index, failure in report.failures.items():
-            is_primary = worker.primaries.get(index) == failure.attempt and index not in worker.answered_splits
+            is_primary = worker.primaries.get(index) == failure.attempt and not self.is_answered[index]
             if is_primary or worker.backups.get(index) == failure.attempt:
                 self.readers.add_failure(worker, index, failure, now)
                 self.table.set_size(index, failure.size)
@@ -116,34 +127,36 @@ class Scheduler:
                     self._end_backup(worker, index)
         return worker.record_progress(report, now)
 
-    def is_allocated(self, worker: Worker, splits: Collection[int], is_backup: bool) -> bool:
+    def is_allocated(self, worker: Worker, splits: list[int], is_backup: bool) -> bool:
         """Return whether a part may cover `splits`. The primary parts that pass are disjoint."""
         if is_backup:
             return len(splits) == 1 and all(i in worker.attempted_backups and self._is_included[i] for i in splits)
-        return bool(splits) and worker.primaries.keys() >= set(splits) and worker.answered_splits.isdisjoint(splits)
+        if not splits or min(splits) < 0 or max(splits) >= len(self.table):
+            return False
+        return set(self._primaries[indices := np.array(splits)]) == {worker} and not self.is_answered[indices].any()
 
     def add_part(self, worker: Worker, splits: list[int], is_backup: bool, is_kept: bool, now: float) -> None:
         self.clock.record_response(worker, now)
         worker.record_advance(now)
+        self.is_uncovered[indices := np.array(splits)] = False
         if not is_backup:
-            worker.answered_splits.update(splits)
-            worker.answer_time = min(worker.answer_time, now)
+            self.is_answered[indices], worker.answer_time = True, min(worker.answer_time, now)
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
-        if is_backup and (primary := self._primaries.get(splits[0])):
+        if is_backup and (primary := self.get_primary(splits[0])):
             self._changed_workers[primary] = None
-        self.uncovered_splits.difference_update(splits)
-        for index in splits if self._backups or self.readers.failures else ():
-            self._cover_split(index)
+        for index in self._backups.keys() & splits if self._backups else ():
+            self._end_backups(index)
+        for index in splits if self.readers.failures else ():
             self.readers.clear_failures(index)
-        worker.has_open_primaries = not self.uncovered_splits.isdisjoint(worker.primaries)
+        worker.has_open_primaries = any(map(self.is_uncovered.item, worker.primaries))
 
     def schedule_splits(self, now: float, allows_backups: bool = True) -> None:
         """Extend the queues that are running out, and start the backups that are due."""
         workers = self.workers.values()
         for worker in workers:
             if worker.has_open_primaries:
-                worker.has_open_primaries = not self.uncovered_splits.isdisjoint(worker.primaries)
+                worker.has_open_primaries = any(map(self.is_uncovered.item, reversed(worker.primaries)))
         self.clock.classify_workers(workers, now)
         self._queue.release_retries(now)
         if self._queue.queued_splits:
@@ -181,10 +194,10 @@ class Scheduler:
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.backups
         roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
-        for index in set(attempts) - self.uncovered_splits:
-            roles[index] = Role.ANSWERED if index in worker.answered_splits else Role.COVERED
         # Arrays are read instead of records, each of which would be a cache miss.
         indices = np.fromiter(attempts, np.intp)
+        for index in indices[~self.is_uncovered[indices]].tolist():
+            roles[index] = Role.ANSWERED if self.is_answered[index] else Role.COVERED
         keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
         received_number, cached_keys = worker.received_number, worker.cached_keys
         splits = [
@@ -195,8 +208,10 @@ class Scheduler:
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits))
 
     def _list_overflow(self) -> list[int]:
-        """Return splits that their primaries would read again in every round, although other readers have room."""
-        free = {w: w.capacity - w.load for w in self.workers.values() if w.is_responsive}
+        """Return splits that their primaries read again in every round, although others have room or read far less."""
+        workers = [worker for worker in self.workers.values() if worker.is_responsive]
+        mean_load = sum(w.load for w in workers) / max(sum(w.thread_count for w in workers), 1)
+        free = {w: max(w.capacity, _MAX_LOAD_RATIO * mean_load * w.thread_count) - w.load for w in workers}
         overflow, most_free = [], max((count for worker, count in free.items() if not worker.is_late), default=0.0)
         for worker in (worker for worker, count in free.items() if count < 0):
             for index in reversed(worker.primaries):
@@ -207,42 +222,40 @@ class Scheduler:
                         overflow.append(index)
         return overflow
 
-    def _restore_cached_splits(self, workers: Iterable[Worker], splits: set[int], now: float) -> set[int]:
-        """Give each of `splits` that is in memory to its holder, or to the least loaded of several. Return those."""
-        cached = {
-            worker: splits.intersection(self.table.find_indices(worker.cached_keys))
-            for worker in workers
-            if worker.cached_keys and worker.is_usable
-        }
-        restored, duplicates, holders = set[int](), set[int](), defaultdict(list)
-        for indices in cached.values():
-            duplicates |= restored & indices
-            restored |= indices
+    def _restore_cached_splits(self, workers: Iterable[Worker], is_free: np.ndarray, now: float) -> np.ndarray:
+        """Give each split of `is_free` that is in memory to its least loaded holder. Return their indices."""
+        cached = {w: self.table.find_indices(w.cached_keys) for w in workers if w.cached_keys and w.is_usable}
+        all_indices = np.concatenate([np.zeros(0, np.intp), *cached.values()])
+        holder_counts, holders = np.bincount(all_indices, minlength=len(is_free)) * is_free, defaultdict(list)
         for worker, indices in cached.items():
-            self._add_primaries(worker, sorted(indices - duplicates), now)
-            for index in indices & duplicates:
+            self._add_primaries(worker, indices[holder_counts[indices] == 1].tolist(), now)
+            for index in indices[holder_counts[indices] > 1].tolist():
                 holders[index].append(worker)
         for index in sorted(holders, key=lambda index: (len(holders[index]), index)):
             self._add_primaries(min(holders[index], key=lambda w: w.load / w.thread_count), [index], now)
-        return restored
+        return np.flatnonzero(holder_counts)
 
     def _deal_splits(self, outstanding: dict[Worker, float], limit: float, now: float) -> None:
+        dealt = defaultdict(list)
         for index, worker in self._queue.deal_splits(outstanding, limit).items():
+            dealt[worker].append(index)
             if index in worker.backups:
                 self._end_backup(worker, index)
-            self._add_primaries(worker, [index], now)
+        for worker, indices in dealt.items():
+            self._add_primaries(worker, indices, now)
 
     def _add_primaries(self, worker: Worker, indices: list[int], now: float) -> None:
         if indices and not worker.has_open_primaries:
             worker.start_work(now)
             worker.has_open_primaries, worker.completed_byte_count = True, worker.load
         worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
-        self._primaries |= dict.fromkeys(indices, worker)
+        self._primaries[indices] = worker
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
 
     def _remove_primary(self, index: int) -> None:
-        if worker := self._primaries.pop(index, None):
+        if worker := self.get_primary(index):
+            self._primaries[index], self.is_answered[index] = None, False
             del worker.primaries[index]
             worker.load -= self._queue.byte_counts[index]
             self._changed_workers[worker] = None
@@ -259,7 +272,7 @@ class Scheduler:
         may_stream = is_urgent and (primary.is_slow or not primary.is_responsive)
         byte_budget = math.inf if is_urgent else primary.outstanding_byte_count
         timeout = self.clock.timeout + min(self.clock.median_time, now) - self.clock.start_time
-        for index in (index for index in reversed(primary.primaries) if index in self.uncovered_splits and slots):
+        for index in (index for index in reversed(primary.primaries) if self.is_uncovered[index] and slots):
             if (byte_budget := byte_budget - self._queue.byte_counts[index]) < 0:
                 return
             attempts = self._backups.get(index, {})
@@ -320,8 +333,7 @@ class Scheduler:
         del worker.backups[index], self._backups[index][worker]
         self._changed_workers[worker] = None
 
-    def _cover_split(self, index: int) -> None:
-        self.uncovered_splits.discard(index)
+    def _end_backups(self, index: int) -> None:
         for worker in list(self._backups.get(index, ())):
             self._end_backup(worker, index)
 

@@ -5,6 +5,7 @@ import zlib
 from collections import defaultdict
 from functools import cached_property
 from itertools import chain
+from operator import attrgetter
 from typing import NamedTuple, Self
 
 import numpy as np
@@ -12,12 +13,15 @@ from msgspec import Raw
 
 from detnewton.formats.codec import compute_digest, decode_value, encode_array, encode_value
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
-from detnewton.formats.splits import SplitSize
+from detnewton.formats.splits import SplitSize, SplitSummary
 from detnewton.objective.profile import ProfileSum
 from detnewton.scheduler.messages import Holding, SplitFailure
 
 WEIGHT_TOLERANCE = 1e-5
 """Relative: a manifest's weight sum may have been added in another order or precision."""
+
+SiteSum = tuple[str, float, SplitSummary | None]
+"""A site, and the byte count and the summary of some of its splits."""
 
 
 class HoldingMatch(NamedTuple):
@@ -45,6 +49,7 @@ class SnapshotTable:
         """Of the features that the summaries were made with."""
         self._is_weighted = is_weighted
         self._blob: tuple[str, bytes] | None = None
+        self._site_sums: tuple[set[int], list[SiteSum]] | None = None
         self._matches: dict[str, HoldingMatch] = {}
 
     @classmethod
@@ -75,11 +80,10 @@ class SnapshotTable:
         return np.fromiter(chain.from_iterable(rows), float).reshape(-1, 5)
 
     @cached_property
-    def shard_splits(self) -> dict[int, list[int]]:
-        indices = defaultdict(list)
-        for index, record in enumerate(self.records):
-            indices[record.shard_index].append(index)
-        return indices
+    def _shard_order(self) -> tuple[list[int], list[int]]:
+        """The splits in the order of their shards, and each shard's first position. It takes no list for each shard."""
+        order = self.split_values[:, 0].argsort(kind="stable")
+        return order.tolist(), self.split_values[order, 0].searchsorted(np.arange(len(self.shards) + 1)).tolist()
 
     @cached_property
     def site_splits(self) -> dict[str, list[int]]:
@@ -102,6 +106,10 @@ class SnapshotTable:
     @cached_property
     def shard_indices(self) -> dict[str, int]:
         return {name: index for index, shard in enumerate(self.shards) for name in shard.names}
+
+    def list_shard_splits(self, shard_index: int) -> list[int]:
+        order, starts = self._shard_order
+        return order[starts[shard_index] : starts[shard_index + 1]]
 
     def fill_caches(self) -> None:
         _ = self.split_values, self.shard_values, self.site_splits
@@ -132,21 +140,38 @@ class SnapshotTable:
         """Record that the table was built with knowledge of `holding`, so that what it lacks was omitted on purpose."""
         self._matches[holding.digest] = HoldingMatch(indices, has_new_files=False)
 
-    def set_record(self, index: int, record: SplitRecord) -> None:
-        self.split_values[index] = self.describe_record(record)
-        self.records[index], self._blob = record, None
-        if record.summary is not None:
-            self.check_exact_size(record.shard_index)
+    def set_records(self, records: dict[int, SplitRecord]) -> np.ndarray:
+        """Return their rows of `split_values`."""
+        values = self.split_values[list(records)] = np.array(list(map(self.describe_record, records.values())), float)
+        self._blob = self._site_sums = None
+        for index, record in records.items():
+            self.records[index] = record
+        for shard_index in {record.shard_index for record in records.values() if record.summary}:
+            self.check_exact_size(shard_index)
+        return values
+
+    def sum_sites(self, excluded_splits: set[int]) -> list[SiteSum]:
+        """Return, for each site, the sum of the loaded splits that are included, and that of the others."""
+        if self._site_sums is None or self._site_sums[0] != excluded_splits:
+            groups, sums = defaultdict(list), []
+            for index, item in enumerate(self.records):
+                if item.split:
+                    is_counted = item.summary is not None and index not in excluded_splits
+                    groups[item.site or item.split.file.site, is_counted].append(index)
+            for (site, is_counted), indices in groups.items():
+                summary = _add_summaries([self.records[index].summary for index in indices]) if is_counted else None
+                sums.append((site, float(self.split_values[indices, 1].sum()), summary))
+            self._site_sums = excluded_splits, sums
+        return self._site_sums[1]
 
     def check_exact_size(self, shard_index: int) -> None:
-        shard, summaries = self.shards[shard_index], []
+        shard, row_count, weight_sum = self.shards[shard_index], 0, 0.0
         if shard.is_upper_bound or (expected_count := shard.size.row_count) is None:
             return
-        for index in reversed(self.shard_splits[shard_index]):
+        for index in reversed(self.list_shard_splits(shard_index)):
             if (summary := self.records[index].summary) is None:
                 return
-            summaries.append(summary)
-        row_count, weight_sum = sum(s.row_count for s in summaries), math.fsum(s.weight_sum for s in summaries)
+            row_count, weight_sum = row_count + summary.row_count, weight_sum + summary.weight_sum
         expected_sum = weight_sum if shard.size.weight_sum is None else shard.size.weight_sum
         if row_count != expected_count:
             cause = f"it has {row_count} rows, but the manifest lists {expected_count}"
@@ -161,3 +186,7 @@ class SnapshotTable:
     def _convert_size(self, size: SplitSize) -> tuple[float, float]:
         weight_sum = size.row_count if size.weight_sum is None and not self._is_weighted else size.weight_sum
         return math.nan if size.row_count is None else size.row_count, math.nan if weight_sum is None else weight_sum
+
+
+def _add_summaries(summaries: list[SplitSummary | None]) -> SplitSummary:
+    return SplitSummary("", *(sum(map(attrgetter(name), summaries)) for name in SplitSummary.__struct_fields__[1:]))

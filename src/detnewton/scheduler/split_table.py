@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from functools import cached_property
-from itertools import accumulate, chain, islice
+from itertools import accumulate, chain, groupby, islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -37,12 +37,13 @@ class SplitTable:
         self.name_counts, self.is_exact, self.declared_sizes = values[1].astype(int), values[2] > 0, values[3:]
         """These and the two above are by shard. Those below are by split."""
 
-        values = np.vstack([table.split_values for table in tables]).T.copy()
+        values = self._values = np.vstack([table.split_values for table in tables]).T.copy()
         self.shard_indices = values[0].astype(np.intp) + np.repeat(self.shard_offsets[:-1], np.diff(self.offsets))
         self.byte_counts, self.is_active, self.is_placeholder = values[1], values[2] > 0, values[3] > 0
         self.sizes, self.training_row_counts = values[4:6], values[6]
-        self.training_weights = values[7] * self.decays[self.shard_indices]
-        self.squared_weights = values[8] * self.decays[self.shard_indices] ** 2
+        self.training_weights, self.squared_weights = values[7], values[8]
+        self.training_weights *= self.decays[self.shard_indices]
+        self.squared_weights *= self.decays[self.shard_indices] ** 2
         self.split_ages = np.repeat(np.arange(len(tables)), np.diff(self.offsets))
         self._keys = np.concatenate([table.keys for table in tables])
         for table, keys in zip(tables, np.split(self._keys, self.offsets[1:-1]), strict=True):
@@ -57,11 +58,11 @@ class SplitTable:
             self._keys[index] = compute_split_key(self.tables[self.get_age(index)].snapshot, self.get_split(index))
         return self._keys.take(indices)
 
-    def find_indices(self, keys: Iterable[int]) -> list[int]:
-        """Return the index of each of `keys` that is in the table."""
+    def find_indices(self, keys: Iterable[int]) -> np.ndarray:
+        """Return the sorted indices of those of `keys` that are in the table."""
         (known_keys, indices), values = self._key_index, np.fromiter(keys, np.uint64)
         starts, ends = known_keys.searchsorted(values), known_keys.searchsorted(values, "right")
-        return list(indices[starts[starts < ends]].tolist())
+        return np.sort(indices[starts[starts < ends]])
 
     @cached_property
     def _key_index(self) -> tuple[np.ndarray, np.ndarray]:
@@ -106,15 +107,14 @@ class SplitTable:
             offset + index: error
             for table, offset in zip(self.tables, self.offsets, strict=False)
             for shard_index, error in table.shard_errors.items()
-            for index in table.shard_splits[shard_index]
+            for index in table.list_shard_splits(shard_index)
         }
 
     def set_columns(self, columns_digest: str) -> None:
         """Forget the summaries that were made with other features."""
         for table, offset in zip(self.tables, self.offsets, strict=False):
             if table.columns_digest not in ("", columns_digest):
-                for index, record in enumerate(table.records, offset):
-                    self._set_record(index, replace(record, summary=None))
+                self._set_records({i: replace(record, summary=None) for i, record in enumerate(table.records, offset)})
             table.columns_digest = columns_digest
 
     def set_size(self, index: int, size: SplitSize) -> None:
@@ -125,21 +125,23 @@ class SplitTable:
         merged = SplitSize(max(row_counts, default=None), max(weight_sums, default=None))
         is_valid = all(0 <= value < math.inf for value in (*row_counts, *weight_sums))
         if record.summary is None and merged != record.size and is_valid:
-            self._set_record(index, replace(record, size=merged))
+            self._set_records({index: replace(record, size=merged)})
 
-    def set_summary(self, index: int, summary: SplitSummary, worker: str, site: str) -> None:
-        size = SplitSize(summary.row_count, summary.weight_sum)
-        self._set_record(index, replace(self.records[index], size=size, summary=summary, worker=worker, site=site))
+    def set_summaries(self, summaries: dict[int, SplitSummary], worker: str, site: str) -> None:
+        records = {}
+        for index, summary in summaries.items():
+            old, size = self.records[index], SplitSize(summary.row_count, summary.weight_sum)
+            records[index] = SplitRecord(old.shard_index, old.split, size, summary, worker, site)
+        self._set_records(records)
 
-    def _set_record(self, index: int, record: SplitRecord) -> None:
-        age = self.get_age(index)
-        table, table_index = self.tables[age], index - self.offsets[age]
-        table.set_record(table_index, record)
-        values, decay = table.split_values[table_index].tolist(), compute_decay(age, self.settings.half_life)
-        self.sizes[0, index], self.sizes[1, index], self.training_row_counts[index] = values[4:7]
-        self.training_weights[index], self.squared_weights[index] = values[7] * decay, values[8] * decay**2
-        self.records[index] = record
-        self.revision += 1
+    def _set_records(self, records: dict[int, SplitRecord]) -> None:
+        for age, group in groupby(sorted(records), self.split_ages.item):
+            indices, offset, decay = list(group), self.offsets[age], compute_decay(age, self.settings.half_life)
+            values = self.tables[age].set_records({index - offset: records[index] for index in indices})
+            self._values[4:, indices] = (values[:, 4:] * (1, 1, 1, decay, decay**2)).T
+            for index in indices:
+                self.records[index] = records[index]
+            self.revision += 1
 
     def _add_snapshot(self, shard_index: int, name: str) -> str:
         return f"{self.snapshots[age]}/{name}" if (age := self.ages[shard_index]) else name

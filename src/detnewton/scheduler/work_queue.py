@@ -58,7 +58,8 @@ class WorkQueue:
     def compute_retry_time(self, index: int) -> float:
         if (failures := self._readers.failures.get(index)) is None:
             return -math.inf
-        delay = _FIRST_RETRY_SECONDS * math.exp2(min(failures.counts.total() - 1, 10))
+        # One reader's failure says little about the next, so only repeated failures add delay.
+        delay = _FIRST_RETRY_SECONDS * math.exp2(min(failures.counts.total() - len(failures.counts), 10))
         return failures.last_time + min(delay, _MAX_RETRY_SECONDS)
 
     def retry_split(self, index: int) -> None:

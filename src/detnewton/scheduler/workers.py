@@ -53,9 +53,8 @@ class Worker:
     is_far_behind: bool = False
     """Repeating even its finished splits is faster than waiting for it."""
 
-    answered_splits: set[int] = field(default_factory=set)
-    """Those of its accepted primary parts. This field and those below are of the open request."""
     attempted_backups: set[int] = field(default_factory=set)
+    """This field and those below are of the open request."""
     has_open_primaries: bool = False
     answer_time: float = math.inf
     completed_byte_count: float = 0.0
@@ -91,7 +90,7 @@ class Worker:
 
     def start_request(self, now: float) -> None:
         self.start_work(now)
-        self.answered_splits, self.attempted_backups, self.backups = set(), set(), {}
+        self.attempted_backups, self.backups = set(), {}
         self.has_open_primaries, self.answer_time = bool(self.primaries), math.inf
         self.reset_progress()
 

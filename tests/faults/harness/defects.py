@@ -29,7 +29,8 @@ def remove_duplicate_check():
     check_part = Collector._check_part
 
     def check_part_alone(self, *arguments):
-        with patch.multiple(self, tags={}, covered_splits=set(), _primary_splits=set(), _stepping_workers=set()):
+        mask = self.is_covered & False
+        with patch.multiple(self, tags={}, is_covered=mask, _is_in_primary_part=mask, _stepping_workers=set()):
             return check_part(self, *arguments)
 
     def is_allocated(_self, worker, splits, is_backup):
@@ -43,7 +44,7 @@ def count_redundant_backups():
     select_parts = Collector.select_parts
 
     def select_all_parts(self):
-        with patch.object(self, "_primary_splits", set()):
+        with patch.object(self, "_is_in_primary_part", self.is_covered & False):
             return select_parts(self)
 
     Collector.select_parts = select_all_parts
