@@ -27,6 +27,7 @@ class CopyCheck:
         self._awaited_snapshots: dict[Worker, set[str]] = {}
         self.wait_start_times: dict[Worker, float] = {}
         self._requested_paths: set[tuple[str, str]] = set()
+        self._report_count = 0
 
     def add_inventory(self, worker: Worker, table: SplitTable | None) -> None:
         self._holdings[worker], self._awaited_snapshots[worker] = worker.holdings, set()
@@ -50,8 +51,14 @@ class CopyCheck:
                     if item.shards is None:
                         return False
                     comparison.set_report(worker.name, item)
+                    self._report_count += 1
                 self._awaited_snapshots[worker].discard(snapshot)
         return True
+
+    def take_report_count(self) -> int:
+        """Return the number of new reports since the last call."""
+        count, self._report_count = self._report_count, 0
+        return count
 
     def update_verdicts(self) -> set[str]:
         """Return the snapshots whose verdicts have changed. Their tables must be built again."""
@@ -99,7 +106,7 @@ class CopyCheck:
         self._requested_paths.update((snapshot, file.path) for snapshot, file in files)
         return files
 
-    def is_pending(self, readers: Readers, now: float) -> bool:
+    def is_pending(self, readers: Readers, now: float, awaits_slow: bool = True) -> bool:
         """Return whether a fingerprint that may change a verdict is still expected. This starts the timeouts.
 
         The leader's copy takes the place of a second one that a pool lacks, or whose report is no longer expected.
@@ -112,7 +119,7 @@ class CopyCheck:
             timeout = self._straggler_timeout if is_required else self._report_timeout
             end_time = self.wait_start_times.setdefault(worker, now) + timeout
             if worker.is_usable and now < min(end_time, worker.contact_time + self._report_timeout):
-                is_pending = True
+                is_pending |= is_required or awaits_slow or not worker.is_slow
                 continue
             for (snapshot, comparison), holding in zip(self.comparisons.items(), self._holdings[worker], strict=True):
                 comparison.require_leader_fingerprints(holding.files or () if snapshot in snapshots else ())

@@ -13,6 +13,9 @@ from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
 _MOST_OUTSTANDING_SECONDS = 2.5
+_STRAGGLER_SHARE = 0.05
+_STRAGGLER_QUIET_SHARE = 0.2
+"""Of the grace period, once every site has answered but for `_STRAGGLER_SHARE`: no round trip is left to wait for."""
 
 
 class InventoryWait:
@@ -36,10 +39,14 @@ class InventoryWait:
         self._awaited_workers.discard(worker)
         return not self._awaited_workers
 
-    def is_over(self, workers: Collection[Worker], now: float) -> bool:
-        share = sum(worker.is_connected for worker in self._awaited_workers) / max(len(workers), 1)
+    def is_over(self, workers: Collection[Worker], knows_files: bool, now: float) -> bool:
+        """Unless the leader `knows_files`, a late inventory may also add some, which replaces the plan."""
+        counts = Counter(worker.site for worker in self._awaited_workers if worker.is_connected)
+        share, site_sizes = counts.total() / max(len(workers), 1), Counter(worker.site for worker in workers)
         grace = self._timing.straggler_grace_seconds
         quiet_seconds = _MOST_OUTSTANDING_SECONDS if share > 0.5 else grace * (share > 0)
+        if knows_files and all(count <= _STRAGGLER_SHARE * site_sizes[site] for site, count in counts.items()):
+            quiet_seconds *= _STRAGGLER_QUIET_SHARE
         end_time = max(self._inventory_time + quiet_seconds, self._connection_time + grace)
         if now < min(end_time, self._first_time + max(grace, self._timing.disconnect_grace_seconds)):
             return False

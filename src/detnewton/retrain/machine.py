@@ -119,6 +119,7 @@ class RetrainMachine:
         self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
+        self._resumed: tuple[SplitTable, str] | None = None
         self._round: Round | None = None
         """None between rounds."""
         self._assessment: Assessment | None = None
@@ -140,7 +141,9 @@ class RetrainMachine:
             if (now >= self._step_time or members.is_urgent) and not (self._closed or self._is_over):
                 self._step_time = now + _STEP_SECONDS + _STEP_SECONDS_PER_WORKER * len(members.workers)
                 self._check_time = -math.inf if members.is_urgent else self._check_time
-                if not (members.has_started or self._start.table_blobs):
+                if not members.has_started:
+                    self._resumed = self._resume_table()
+                if not (members.has_started or self._resumed):
                     settings = self.assignment.data_settings
                     self._planner.prepare_tables(self._start.window, settings, len(members.workers))
                 members.is_urgent, members.has_started = False, True
@@ -192,7 +195,8 @@ class RetrainMachine:
     def _advance_retrain(self, now: float) -> None:
         members = self.members
         is_planning = members.needs_plan and self._final_commit is None
-        if is_planning and members.inventory_wait.is_over(members.workers.values(), now):
+        knows_files = self._resumed is not None or all(self.assignment.site_digests)
+        if is_planning and members.inventory_wait.is_over(members.workers.values(), knows_files, now):
             self._plan_splits(now)
             return
         if (supervisor := members.supervisor) is None or supervisor.collector is None:
@@ -207,7 +211,10 @@ class RetrainMachine:
         if self._final_commit is not None:
             self._check_renewal(supervisor, self._final_commit, now)
             return
-        supervisor.outdated_snapshots |= self._copies.update_verdicts()
+        if (
+            not self._copies.take_report_count()
+        ):  # A shard is compared whole, so reports that keep arriving are collected.
+            supervisor.outdated_snapshots |= self._copies.update_verdicts()
         if files := self._copies.take_requested_files():
             self._instructions.append(Fingerprint(files))
         supervisor.exclusion.split_errors |= self._copies.find_split_errors(supervisor.table)
@@ -250,7 +257,7 @@ class RetrainMachine:
             self._copies.forget_absent_workers()
         for snapshot in (outdated_snapshots := self._copies.update_verdicts()):
             self._planner.forget_snapshot(snapshot)
-        resumed = None if previous or outdated_snapshots else self._resume_table()
+        resumed = None if previous or outdated_snapshots else self._resumed
         table, layout_id = resumed or self._build_table(previous.layout_id if previous else "")
         self._copies.set_table(table)
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
@@ -291,6 +298,7 @@ class RetrainMachine:
         table = checkpoint.decode_table(blobs.__getitem__)
         for catalog, item in zip(self._start.window.catalogs, table.tables, strict=True):
             self._planner.adopt_table(catalog, self.assignment.data_settings, item, checkpoint.worker_count)
+        table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
     def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
@@ -344,7 +352,8 @@ class RetrainMachine:
         is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
         if np.array_equal(is_included, current.is_included):
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, now)
-            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now):
+            may_be_last = current.state.frame is not None
+            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now, awaits_slow=may_be_last):
                 return
             if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
                 self._open_round(supervisor, now)

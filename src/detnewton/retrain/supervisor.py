@@ -138,6 +138,10 @@ class Supervisor:
             return self.quorum_time < math.inf
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
+        # Steps without a split cost further rounds, so a slow reader gets as long again as the others have taken.
+        is_early = now < 2 * self._activity_time - self.scheduler.clock.start_time
+        if is_early and assessment.has_status(SplitStatus.SLOW):
+            return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
         is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
         return is_timed_out or not assessment.has_status(SplitStatus.UNAVAILABLE)

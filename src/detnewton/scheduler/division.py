@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from detnewton.formats.splits import FileEntry, Split
+from detnewton.scheduler.messages import compute_split_key
 
 _SPLITS_PER_WORKER = 16
 """Enough for a lost worker's share to be spread over its peers."""
@@ -15,6 +16,9 @@ _MAX_LOAD_RATIO = 1.2
 _SIZE_TOLERANCE = 0.01
 """Of a share. Files with equal row counts differ slightly in size, and should be divided alike."""
 _MAX_PACKED_COUNT = 256
+_ASSUMED_COPY_COUNT = 2
+_PRELOADED_SHARE = 0.3
+"""Of a worker's share. It lasts while the leader plans. With two copies, 7.5% of it is loaded twice."""
 
 
 class Division(NamedTuple):
@@ -63,3 +67,18 @@ class Division(NamedTuple):
         if share_count > _MAX_LOAD_RATIO:
             part_count = max(part_count, math.ceil(share_count))
         return max(part_count, 1)
+
+
+def choose_first_splits(worker: str, files: list[FileEntry], row_group_byte_count: int) -> list[Split]:
+    """Return the splits of a pool worker's own `files` that it loads before it has an allocation.
+
+    Each worker draws its own sample, so few splits are chosen twice. Only the leader knows which files it will pack.
+    """
+    share_byte_count = sum(file.byte_count for file in files) / _ASSUMED_COPY_COUNT
+    division, budget, chosen = Division(share_byte_count, row_group_byte_count), _PRELOADED_SHARE * share_byte_count, []
+    splits = division.build_splits(file for file in files if 2 * file.byte_count > division.compute_pack_limit())
+    for split in sorted(splits, key=lambda split: compute_split_key(worker, split)):
+        if split.byte_count <= budget:
+            budget -= split.byte_count
+            chosen.append(split)
+    return sorted(chosen, key=lambda split: (split.file.path, split.part))

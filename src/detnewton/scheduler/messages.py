@@ -99,6 +99,8 @@ class Allocation(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Of the split table that the indices refer to."""
     request_digest: str
     tasks: list[Task]
+    needs_step: bool = True
+    """Otherwise all of its parts are supplements."""
 
 
 class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):

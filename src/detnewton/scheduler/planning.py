@@ -70,6 +70,7 @@ class Planner:
         """Keep a table that an earlier leader has stored."""
         for shard_index in range(len(table.shards)):
             table.check_exact_size(shard_index)
+        table.fill_caches()
         self._tables[catalog.snapshot, catalog.digest, settings] = table, worker_count, self.retrain_count
 
     def prepare_tables(self, window: Window, settings: DataSettings, worker_count: int) -> None:

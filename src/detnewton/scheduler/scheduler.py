@@ -7,6 +7,7 @@ See journal/scheduler.md.
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from statistics import median_low
 
 import numpy as np
 
@@ -22,6 +23,8 @@ MAX_BACKUP_COUNT = 2
 PREFETCH_BYTES = 256 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _INITIAL_SHARE = 0.5
+_MIN_STEP_SHARE = 0.25
+"""Of its site's median load. A worker with less is slow, and its Hessian would cost as much as anyone's."""
 _MAX_LOAD_RATIO = 1.5
 """To the mean. A fast machine pulls up to this much, and more is left over from its peers' absence."""
 
@@ -110,7 +113,12 @@ class Scheduler:
             byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
             thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
             self._deal_limit = max(_INITIAL_SHARE * byte_count / thread_count, PREFETCH_BYTES)
-            self._deal_splits(dict.fromkeys(workers, 0.0), PREFETCH_BYTES, now)
+            unloaded: dict[Worker | None, float] = defaultdict(float)
+            for index in np.flatnonzero(
+                np.isnan(self.table.training_weights) & ~self.find_unallocated_splits()
+            ).tolist():
+                unloaded[self._primaries[index]] += self._queue.byte_counts[index]
+            self._deal_splits({worker: unloaded[worker] for worker in workers}, PREFETCH_BYTES, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
@@ -173,20 +181,23 @@ class Scheduler:
 
     def take_allocations(self, layout_id: str, request_digest: str) -> list[Allocation]:
         """Return the next allocation of each worker whose tasks have changed."""
-        workers, self._changed_workers, allocations = self._changed_workers, {}, []
+        workers, self._changed_workers, site_loads = self._changed_workers, {}, defaultdict(list)
+        for worker in self.workers.values() if workers else ():
+            site_loads[worker.site].append(worker.load)
+        min_loads = {site: _MIN_STEP_SHARE * median_low(loads) for site, loads in site_loads.items()}
         for worker in workers:
             worker.allocation_number += 1
-            tasks = self._build_tasks(worker)
-            allocations.append(
-                Allocation(
-                    worker=worker.name,
-                    number=worker.allocation_number,
-                    layout_id=layout_id,
-                    request_digest=request_digest,
-                    tasks=tasks,
-                )
+        return [
+            Allocation(
+                worker=worker.name,
+                number=worker.allocation_number,
+                layout_id=layout_id,
+                request_digest=request_digest,
+                tasks=self._build_tasks(worker),
+                needs_step=worker.shard is not None or worker.load >= min_loads[worker.site],
             )
-        return allocations
+            for worker in workers
+        ]
 
     def repeat_allocation(self, worker: Worker) -> None:
         self._changed_workers[worker] = None

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import chain
 from operator import attrgetter
@@ -95,13 +95,24 @@ class SnapshotTable:
         return dict(indices)
 
     @cached_property
-    def file_splits(self) -> dict[str, list[int]]:
-        """By path."""
-        indices = defaultdict(list)
+    def file_splits(self) -> dict[str, tuple[int, ...]]:
+        """By path. The garbage collector stops tracking such tuples."""
+        indices: dict[str, tuple[int, ...]] = {}
         for index, record in enumerate(self.records):
             for file in record.split.files if record.split else ():
-                indices[file.path].append(index)
-        return dict(indices)
+                indices[file.path] = (*indices.get(file.path, ()), index)
+        return indices
+
+    @cached_property
+    def _file_byte_counts(self) -> dict[str, int]:
+        return {file.path: file.byte_count for record in self.records if record.split for file in record.split.files}
+
+    @cached_property
+    def _packed_counts(self) -> dict[int, int]:
+        """The file count of each split that has several."""
+        return {
+            i: len(item.split.files) for i, item in enumerate(self.records) if item.split and item.split.packed_files
+        }
 
     @cached_property
     def shard_indices(self) -> dict[str, int]:
@@ -112,7 +123,9 @@ class SnapshotTable:
         return order[starts[shard_index] : starts[shard_index + 1]]
 
     def fill_caches(self) -> None:
-        _ = self.split_values, self.shard_values, self.site_splits
+        _ = self.split_values, self.shard_values
+        if not self.site_splits:
+            _ = self.file_splits, self._file_byte_counts, self._packed_counts
 
     def describe_record(self, record: SplitRecord) -> tuple[float, ...]:
         """Return its shard, byte count, two flags, size, training row count, training weight and squared weight."""
@@ -123,16 +136,18 @@ class SnapshotTable:
 
     def match_holding(self, holding: Holding) -> HoldingMatch:
         if holding.digest not in self._matches:
-            byte_counts = {file.path: file.byte_count for file in holding.files or ()}
-            candidates = sorted({index for path in byte_counts for index in self.file_splits.get(path, ())})
-            files = {index: split.files for index in candidates if (split := self.records[index].split)}
-            known_counts = {file.path: file.byte_count for items in files.values() for file in items}
-            new_shards = {f.shard for f in holding.files or () if f.byte_count != known_counts.get(f.path)}
-            is_held = {i: [byte_counts.get(f.path) == f.byte_count for f in items] for i, items in files.items()}
+            held, new_shards, byte_counts, file_splits = list[int](), set(), self._file_byte_counts, self.file_splits
+            for file in holding.files or ():
+                if byte_counts.get(file.path) == file.byte_count:
+                    held += file_splits[file.path]
+                else:
+                    new_shards.add(file.shard)
+            counts = Counter(filter(self._packed_counts.__contains__, held))
+            partial = {index for index, count in counts.items() if count < self._packed_counts[index]}
             self._matches[holding.digest] = HoldingMatch(
-                [index for index, flags in is_held.items() if all(flags)],
+                sorted(set(held) - partial),
                 any(not self.shards[self.shard_indices[s]].is_listed for s in new_shards if s in self.shard_indices),
-                tuple(index for index, flags in is_held.items() if any(flags) and not all(flags)),
+                tuple(sorted(partial)),
             )
         return self._matches[holding.digest]
 

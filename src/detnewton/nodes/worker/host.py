@@ -24,7 +24,7 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.optimizer.task import RoundTask
 from detnewton.optimizer.worker_step import WeightedRows, WorkerStep
 from detnewton.retrain.messages import Assignment, Columns, RoundRequest, WorkerIdentity
-from detnewton.scheduler.division import Division
+from detnewton.scheduler.division import Division, choose_first_splits
 from detnewton.scheduler.messages import SplitFailure, compute_split_key
 
 logger = logging.getLogger(__name__)
@@ -76,20 +76,17 @@ class SplitHost:
                 keys += [key] * self._pipeline.is_cached(source, self._assignment.data_settings)
         return keys
 
-    def preload_shard(self) -> dict[int, tuple[str, Split]]:
-        """A worker with a shard's credential will be allocated all its files, so it need not wait for the leader."""
-        snapshots, settings, names = (
-            self._assignment.snapshots,
-            self._assignment.data_settings,
-            self.listing.feature_names,
-        )
-        if self._identity.shard is None or not names or settings.needs_encoding:
+    def preload_splits(self) -> dict[int, tuple[str, Split]]:
+        """Start on its own files without waiting for the leader: on all with a shard's credential, or else on a few."""
+        listing, snapshots, settings = self.listing, self._assignment.snapshots, self._assignment.data_settings
+        if not (names := listing.feature_names) or settings.needs_encoding:
             return {}
-        splits = [
-            AllocatedSplit(split, age, is_backup=False)
-            for age, item in enumerate(self.listing.snapshots.values())
-            for split in Division().build_splits(item.holding.files or ())
-        ]
+        files = [item.holding.files or [] for item in listing.snapshots.values()]
+        if self._identity.shard is None:
+            groups = [choose_first_splits(self._identity.name, files[0], listing.row_group_byte_count)]
+        else:
+            groups = [list(Division().build_splits(items)) for items in files]
+        splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_source, splits), -len(splits)))
         self._pipeline.allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))), snapshots)
         items = [(snapshots[age], item) for split, age, _ in splits for item in (split, _remove_versions(split))]

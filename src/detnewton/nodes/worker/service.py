@@ -187,8 +187,14 @@ class WorkerService:
                 session.add_fingerprints(reports)
 
     def _find_cached_keys(self, host: SplitHost, is_new_session: bool) -> list[int]:
-        memory = self._memory
-        memory.splits |= host.preload_shard() if is_new_session else {}
+        memory, is_pooled, newest = (
+            self._memory,
+            self._storage.identity.shard is None,
+            next(iter(host.listing.snapshots)),
+        )
+        if is_new_session and not (is_pooled and any(snapshot == newest for snapshot, _ in memory.splits.values())):
+            memory.splits |= (preloaded := host.preload_splits())
+            memory.unconfirmed_keys = set(preloaded if is_pooled else ())
         keys = host.select_cached_splits(memory.splits)
         if is_new_session and not (self._session and self._session.has_allocation):
             others = [key for key, (snapshot, _) in memory.splits.items() if snapshot not in host.listing.snapshots]
@@ -209,7 +215,7 @@ class WorkerService:
             while not host.listing.feature_names and not isinstance(host.listing.find_error(), InputError):
                 await asyncio.sleep(backoff.draw_delay() if host.listing.snapshots else 0)
                 host.listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing)
-            self._memory.splits |= host.preload_shard()
+            self._memory.splits |= host.preload_splits()
             file_count = len(host.listing.snapshots[snapshots[0]].files or ())
             logger.info("preloading", extra={"snapshot": snapshots[0], "file_count": file_count})
             await run_in_daemon_thread(self._fingerprints.start_assignment, assignment)

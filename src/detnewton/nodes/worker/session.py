@@ -52,6 +52,8 @@ class SessionMemory:
     epoch: int = 0
     splits: dict[int, tuple[str, Split]] = field(default_factory=dict)
     """By key, with their snapshots."""
+    unconfirmed_keys: set[int] = field(default_factory=set)
+    """Of splits that it has preloaded and that no allocation has named. The next session forgets them."""
     content_hashes: dict[int, str] = field(default_factory=dict)
     """By key: of the summaries that the leader has accepted."""
     holding_digests: dict[str, str] = field(default_factory=dict)
@@ -83,6 +85,8 @@ class Session:
         """The second argument of `send_message` asks for another path."""
         if memory.epoch != assignment.epoch:
             memory.epoch, memory.content_hashes, memory.holding_digests = assignment.epoch, {}, {}
+        while memory.unconfirmed_keys:
+            memory.splits.pop(memory.unconfirmed_keys.pop(), None)
         self.assignment = assignment
         self._worker = worker
         self._engine = engine
@@ -131,6 +135,7 @@ class Session:
     def handle_allocation(self, allocation: Allocation) -> None:
         if self._allocation is None or allocation.number > self._allocation.number:
             self._allocation = allocation
+            self._memory.unconfirmed_keys.difference_update(task.key for task in allocation.tasks)
             for task in allocation.tasks:
                 if task.split is not None:
                     self._memory.splits[task.key] = self.assignment.snapshots[task.age], task.split
@@ -200,7 +205,7 @@ class Session:
         if self._inventory and self._allocation and self._allocation.layout_id == request.layout_id:
             tasks = self._list_tasks(self._allocation, request)
             self._collect_failures(tasks)
-            self._update_parts(request, tasks)
+            self._update_parts(request, tasks, self._allocation.needs_step)
         for part in self._sent.values():
             if now >= part.repeat_time:
                 self._send_message(part.submission, True)
@@ -265,7 +270,7 @@ class Session:
             if index in progress and (failure := progress[index].failure):
                 self._failures[index, attempt], self._report_time = replace(failure, attempt=attempt), -math.inf
 
-    def _update_parts(self, request: RoundRequest, tasks: dict[Attempt, Task]) -> None:
+    def _update_parts(self, request: RoundRequest, tasks: dict[Attempt, Task], needs_step: bool) -> None:
         optional = {attempt for attempt, task in tasks.items() if task.role in (Role.COVERED, Role.ANSWERED)}
         for number, attempts in list(self._running.items()):
             for attempt in sorted(attempts - (tasks.keys() - optional - self._failures.keys())):
@@ -290,7 +295,7 @@ class Session:
             if self._primary_number is None:
                 has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
                 has_answered |= any(task.role is Role.ANSWERED for task in tasks.values())
-                self._primary_number = self._start_part(request, primaries, has_answered)
+                self._primary_number = self._start_part(request, primaries, has_answered or not needs_step)
             elif self._engine.extend_part(self._primary_number, [index for index, _ in primaries]):
                 self._running[self._primary_number].update(primaries)
         for attempt in pending:
