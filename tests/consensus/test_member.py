@@ -1,9 +1,12 @@
 """The etcd process, its sockets and the reader of its log."""
 
 import asyncio
+import fcntl
+import io
 import os
 import ssl
 import stat
+import subprocess
 import urllib.request
 
 import pytest
@@ -12,6 +15,7 @@ from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
 from detnewton.errors import InputError
 from detnewton.security.credentials import CredentialLayout
 from detnewton.storage.consensus.binary import find_etcd
+from detnewton.storage.consensus.etcd.member import MemberProcess
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.etcd.wal import read_log_state
 from detnewton.storage.consensus.store import Put
@@ -30,6 +34,29 @@ def test_missing_etcd_is_reported_with_installation_advice(monkeypatch, tmp_path
 def test_peer_url_without_tls_or_port_is_refused(url):
     with pytest.raises(ValueError, match="https://HOST:PORT"):
         ReplicaConfig("a", "", url)
+
+
+async def test_closing_the_log_pipe_closes_no_other_file(tmp_path):
+    other_descriptors = []
+
+    class InterleavedPipe(io.BufferedReader):
+        def close(self):
+            """First take the lowest free descriptor from this one on, as `open` in another thread can."""
+            if not self.closed:
+                other_descriptors.append(fcntl.fcntl(other_file, fcntl.F_DUPFD_CLOEXEC, self.fileno()))
+            super().close()
+
+    process = subprocess.Popen(["sh", "-c", "echo panic >&2; exit 2"], stderr=subprocess.PIPE, bufsize=0)
+    process.stderr = InterleavedPipe(process.stderr)
+    member = MemberProcess(process)
+    with (tmp_path / "other").open("wb") as other_file:
+        await member.forward_log()
+
+    assert process.stderr.closed
+    assert member.has_failed and member.describe_exit() == "etcd exited with status 2: panic"
+    [other_descriptor] = other_descriptors
+    assert os.path.samestat(os.fstat(other_descriptor), (tmp_path / "other").stat())
+    os.close(other_descriptor)
 
 
 def test_member_accepts_only_its_coordinator_and_certified_peers(start_replica_set):

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
-from detnewton.concurrency.tasks import run_in_background, wait_for_event
+from detnewton.concurrency.tasks import run_in_background, run_in_daemon_thread, wait_for_event
 from detnewton.config.consensus import ConsensusTimeouts, ReplicaConfig
 from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
@@ -69,17 +69,16 @@ class MemberProcess:
 
     async def forward_log(self) -> None:
         """Pass etcd's output to `logger` until the process exits."""
-        reader = asyncio.StreamReader(limit=2**24)
-        transport, _ = await asyncio.get_running_loop().connect_read_pipe(
-            lambda: asyncio.StreamReaderProtocol(reader), self._process.stderr
-        )
-        try:
-            async for line in reader:
-                self._handle_log_line(line.decode(errors="replace").rstrip())
-        finally:
-            transport.close()
-        await asyncio.to_thread(self._process.wait)
+        await run_in_daemon_thread(self._read_log_until_exit)
         self.exited.set()
+
+    def _read_log_until_exit(self) -> None:
+        # Not `connect_read_pipe`: uvloop closes that descriptor twice, and another thread may reuse it in between.
+        assert self._process.stderr is not None
+        with self._process.stderr as pipe:
+            for line in pipe:
+                self._handle_log_line(line.decode(errors="replace").rstrip())
+        self._process.wait()
 
     def _handle_log_line(self, text: str) -> None:
         logger.debug("etcd: %s", text)
