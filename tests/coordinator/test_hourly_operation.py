@@ -17,6 +17,8 @@ from tests.support.waiting import wait_until
 SHARDS = [f"shard-{index}" for index in range(12)]
 ROW_COUNT = 2000
 NEW_FEATURE_HOUR, LATE_SHARD_HOUR, CORRUPT_HOUR, LEADER_FAILURE_HOUR, RESTART_HOUR = 5, 9, 13, 17, 20
+FOLLOW_UP_HOUR = 2
+"""Its last shard arrives while its partial model is in service. That of `LATE_SHARD_HOUR` arrives afterwards."""
 
 
 def write_shard(data_directory, hour, shard):
@@ -69,9 +71,15 @@ def run_hour(cluster, hour, paths):
     return client.wait_for_retrain(retrain.id, timeout_seconds=60)
 
 
+def deliver_late_shard(data_directory, hour):
+    """The rename keeps the leader from listing a file that is still being written."""
+    path = write_shard(data_directory.with_name("staging"), hour, SHARDS[-1])
+    return path.rename(data_directory / f"hour-{hour}" / path.name)
+
+
 def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path):
     data_directory = tmp_path / "data"
-    shards = {hour: SHARDS[:-1] if hour == LATE_SHARD_HOUR else SHARDS for hour in range(24)}
+    shards = {hour: SHARDS[:-1] if hour in (FOLLOW_UP_HOUR, LATE_SHARD_HOUR) else SHARDS for hour in range(24)}
     paths = {hour: [write_shard(data_directory, hour, shard) for shard in shards[hour]] for hour in range(24)}
     options = {
         "schedule.enabled": True,
@@ -91,20 +99,27 @@ def test_24_hours_publish_every_valid_hour_exactly_once(start_cluster, tmp_path)
             continue
         assert (retrain.state, retrain.attempt, retrain.version) == ("published", 1, model.version), retrain.reason
         assert ("new" in model.feature_names) == (hour >= NEW_FEATURE_HOUR)
-        assert model.missing_shards == (SHARDS[-1:] if hour == LATE_SHARD_HOUR else [])
+        assert model.missing_shards == SHARDS[len(shards[hour]) :]
         assert model.coverage == len(shards[hour]) / len(SHARDS)
         assert compute_model_gap(model, paths[hour]) <= 1e-8
         wait_until(lambda model=model: seen_models and seen_models[-1]["version"] == model.version)
-        if hour == LATE_SHARD_HOUR:
-            write_shard(data_directory, hour, SHARDS[-1])
+        if hour == FOLLOW_UP_HOUR:
+            late_path = deliver_late_shard(data_directory, hour)
+            model = client.wait_for_model(model.version, timeout_seconds=60)
+            follow_up = client.get_retrain(client.get_retrain(retrain.id).follow_up_id)
+            assert (model.retrain_id, model.coverage) == (follow_up.id, 1)
+            assert compute_model_gap(model, [*paths[hour], late_path]) <= 1e-8
+            wait_until(lambda model=model: seen_models[-1]["version"] == model.version)
+        if hour == LATE_SHARD_HOUR + 1:
+            deliver_late_shard(data_directory, LATE_SHARD_HOUR)
         if hour == RESTART_HOUR:
             cluster.restart_node(next(r.name for r in client.get_status().replicas if not r.is_reachable))
 
-    valid_snapshots = [f"hour-{hour}" for hour in range(24) if hour != CORRUPT_HOUR]
+    valid_snapshots = [f"hour-{hour}" for hour in sorted([*range(24), FOLLOW_UP_HOUR]) if hour != CORRUPT_HOUR]
     published = client.list_versions(limit=100, published_only=True)[::-1]
     assert [version.snapshot for version in published] == valid_snapshots
     assert [model["version"] for model in seen_models] == [version.version for version in published]
-    assert len(client.list_retrains(limit=100)) == 24
+    assert len(client.list_retrains(limit=100)) == 24 + 1
     cluster.stop()
     audit = run_command("audit", "--state-directory", cluster.state_directory)
     assert audit.returncode == 0, audit.stderr
