@@ -85,6 +85,15 @@ class Client:
     def run_retrain(self, request: dict[str, Any]) -> Exchange:
         return self.wait_for_state(self.submit_retrain(request))
 
+    def wait_for_follow_up(self, retrain_id: str) -> Exchange:
+        """Return the final status of the retrain that the cluster starts when the data of `retrain_id` returns."""
+
+        def read_follow_up_id() -> str | None:
+            return self.send("GET", f"/v1/retrains/{retrain_id}").answer.get("follow_up_id")
+
+        wait_until(read_follow_up_id, LIVENESS_TIMEOUT_SECONDS)
+        return self.wait_for_state(read_follow_up_id() or "not-started")
+
     def wait_until_ready(self, replicas: list[Node]) -> None:
         for replica in replicas:
             self.send("GET", "/readyz", replica=replica).expect("recovers")

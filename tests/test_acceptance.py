@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from acceptance.client import FINAL_STATES
 from acceptance.record import FINAL_CLIENT, Exchange, Expectation, Fault, Record, ScheduleWindow
 from acceptance.rules import RULES, check_record
 from acceptance.scenarios import SCENARIOS
@@ -54,9 +55,9 @@ def alter_entry(record, version, /, **changes):
 
 
 def get_final_version(record, snapshot):
-    """A follow-up retrain that is superseded has no version."""
+    """Return the version of the snapshot's first finished retrain, not that of a follow-up."""
     statuses = select_answers(record, r"/v1/retrains/\w+", snapshot=snapshot)
-    return next(status.answer["version"] for status in reversed(statuses) if status.answer["version"])
+    return next(status.answer["version"] for status in statuses if status.answer["state"] in FINAL_STATES)
 
 
 def scale_coefficients(factor):
