@@ -9,7 +9,7 @@ other cores with the workers of `light_workers`. Every connection uses TLS. The 
 
     python -m benchmarks.leader_scale --layout shared --files 20000
     python -m benchmarks.leader_scale --layout file-shards --files 3200 --window 24 --file-megabytes 34
-    python -m benchmarks.leader_scale --workers 4000 --files 500000 --load-seconds 30 --round-seconds 5
+    python -m benchmarks.leader_scale --workers 4000 --files 500000 --file-megabytes 26 --load-seconds 30
 """
 
 import argparse

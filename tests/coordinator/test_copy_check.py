@@ -73,7 +73,7 @@ def test_equal_copies_cost_the_leader_no_read_and_are_sent_once():
 def test_rejected_copy_stays_rejected_in_the_next_retrain(worker_names):
     retrain = start_retrain(worker_names, planner=start_conflict(VALID).planner)
     assert not retrain.check.update_verdicts()
-    assert {worker.name for worker in retrain.readers.list_readers(0)} == set(worker_names) - {"b"}
+    assert {worker.name for worker in list(retrain.readers.iterate_readers(0))} == set(worker_names) - {"b"}
     assert "worker 'b' differs from the leader's" in retrain.readers.find_error(0)
 
 

@@ -43,9 +43,9 @@ def classify_splits(scheduler: Scheduler, is_open: np.ndarray, remaining_seconds
     for index in scheduler.list_suspected_splits():
         statuses[index] = max(map(classify_volume, readers.get_volumes(index)), default=SplitStatus.UNAVAILABLE)
     for index in readers.failures:
-        if not (untried := readers.list_untried_readers(index)):
+        if not any(readers.iterate_untried_readers(index)):
             statuses[index] = SplitStatus.UNAVAILABLE
-        elif readers.is_suspected(index) or all(worker.is_silent for worker in untried):
+        elif readers.is_suspected(index) or all(w.is_silent for w in readers.iterate_untried_readers(index)):
             statuses[index] = SplitStatus.SILENT
     statuses[table.is_placeholder | table.build_mask(table.find_shard_errors())] = SplitStatus.UNAVAILABLE
     # A worker whose inventory is outstanding may be a reader.

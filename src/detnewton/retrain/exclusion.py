@@ -86,7 +86,7 @@ class ExclusionPolicy:
         self.shortage_time = min(self.shortage_time, loss_time) if has_shortage else math.inf
         evidence_times = np.full(len(statuses), now)
         for index, failures in self._readers.failures.items():
-            if self._readers.list_readers(index):  # It is being tried again, so only a further failure is evidence.
+            if any(self._readers.iterate_readers(index)):  # It is tried again, so only a further failure is evidence.
                 evidence_times[index] = failures.last_time
         is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
         if not has_shortage:
@@ -120,7 +120,7 @@ class ExclusionPolicy:
             index
             for index in candidates - self._table.find_shard_errors().keys()
             if (is_needed or not self._readers.is_suspected(index))
-            and any(w.is_responsive and (is_needed or not w.is_slow) for w in self._readers.list_readers(index))
+            and any(w.is_responsive and (is_needed or not w.is_slow) for w in self._readers.iterate_readers(index))
         }
         self.lost_splits -= returned
         self._readmitted_splits |= returned

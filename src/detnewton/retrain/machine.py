@@ -235,7 +235,7 @@ class RetrainMachine:
         """Return whether a table is outdated, or has packed a file that must be excluded or read on its own."""
         table, exclusion, snapshots = supervisor.table, supervisor.exclusion, supervisor.outdated_snapshots
         readers = supervisor.scheduler.readers
-        readerless = {index for index in readers.partly_held_splits if not readers.list_readers(index)}
+        readerless = {index for index in readers.partly_held_splits if not any(readers.iterate_readers(index))}
         for index in exclusion.invalid_splits.keys() | (exclusion.lost_splits & readers.failures.keys()) | readerless:
             if (split := table.records[index].split) and split.packed_files:
                 self._unpacked_paths.update(file.path for file in split.files)

@@ -1,6 +1,7 @@
 """Which workers can read each split of a table, and which have failed to."""
 
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -69,12 +70,12 @@ class Readers:
     def list_queued_volumes(self) -> list[Volume]:
         return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
 
-    def list_readers(self, index: int) -> list[Worker]:
-        """Return the usable workers with a copy of the split that has not proved invalid."""
+    def iterate_readers(self, index: int) -> Iterator[Worker]:
+        """Yield the usable workers with a copy of the split that has not proved invalid."""
         causes = self.failures[index].causes if index in self.failures else {}
         refusing = [worker for worker, cause in causes.items() if cause.is_input_error]
         volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
-        return [worker for volume in volumes for worker in volume.workers if worker.is_usable]
+        return (worker for volume in volumes for worker in volume.workers if worker.is_usable)
 
     def count_failures(self, worker: Worker, index: int) -> int:
         return self.failures[index].counts[worker] if index in self.failures else 0
@@ -90,13 +91,13 @@ class Readers:
             for worker, cause in self.failures.pop(index).causes.items():
                 worker.read_error = cause.message
 
-    def list_untried_readers(self, index: int) -> list[Worker]:
-        return [worker for worker in self.list_readers(index) if not self.count_failures(worker, index)]
+    def iterate_untried_readers(self, index: int) -> Iterator[Worker]:
+        return (worker for worker in self.iterate_readers(index) if not self.count_failures(worker, index))
 
     def is_suspected(self, index: int) -> bool:
         causes = self.failures[index].causes if index in self.failures else {}
         confirming_count = sum(worker.has_read and not cause.is_input_error for worker, cause in causes.items())
-        return confirming_count >= _CONFIRMING_FAILURE_COUNT or not self.list_untried_readers(index)
+        return confirming_count >= _CONFIRMING_FAILURE_COUNT or not any(self.iterate_untried_readers(index))
 
     def find_invalid_splits(self) -> dict[int, str]:
         """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
@@ -106,7 +107,7 @@ class Readers:
             record, volumes = self.table.records[index], self.get_volumes(index)
             # Another copy was valid when it was loaded, and its worker may return.
             has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
-            if refusals and not has_valid_copy and not self.list_readers(index):
+            if refusals and not has_valid_copy and not any(self.iterate_readers(index)):
                 errors[index] = next(iter(refusals.values()))
         return errors
 

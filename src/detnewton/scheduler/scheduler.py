@@ -6,7 +6,6 @@ See journal/scheduler.md.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from statistics import median_low
 
 import numpy as np
@@ -65,7 +64,7 @@ class Scheduler:
 
     def find_unallocated_splits(self) -> np.ndarray:
         """Return, by split, whether it is uncovered and waits in the queue."""
-        return np.asarray(self.table.build_mask(self._queue.queued_splits) & self.is_uncovered)
+        return np.asarray(self._queue.is_queued & self.is_uncovered)
 
     def list_suspected_splits(self) -> list[int]:
         """Return the uncovered splits whose primary is late or unresponsive."""
@@ -81,15 +80,16 @@ class Scheduler:
         is_added, self._is_included = is_included & ~self._is_included, is_included
         self.is_uncovered = self.is_uncovered & is_included | is_added
         if is_added.any():
-            is_added[self._restore_cached_splits(self.workers.values(), is_added, now)] = False
+            is_added[self._restore_cached_splits(is_added, now)] = False
             self._queue.add_splits(np.flatnonzero(is_added).tolist())
 
     def update_worker(self, worker: Worker, now: float) -> None:
         """Take in a new inventory."""
         self._queue.update_worker(worker)
-        self._changed_workers[worker] = None
-        for index in self._restore_cached_splits([worker], self.table.build_mask(self._queue.queued_splits), now):
-            self._queue.remove_split(int(index))
+        cached = self.table.find_indices(worker.cached_keys).tolist() if worker.cached_keys and worker.is_usable else []
+        self._add_primaries(worker, indices := list(filter(self._queue.is_queued.item, cached)), now)
+        for index in indices:
+            self._queue.remove_split(index)
 
     def start_request(self, now: float) -> None:
         """Primaries change only here: to a worker that has delivered the split, or from one that is gone or full."""
@@ -109,14 +109,12 @@ class Scheduler:
         self.clock.start_request(now)
         self._backups, self._successors = {}, {}
         self.is_uncovered, self.is_answered = self._is_included.copy(), np.zeros(len(self.table), bool)
-        if self._queue.queued_splits and (workers := [w for w in self.workers.values() if w.is_responsive]):
-            byte_count = sum(map(self._queue.byte_counts.__getitem__, self._queue.queued_splits))
+        if self._queue.length and (workers := [w for w in self.workers.values() if w.is_responsive]):
+            byte_count = float(self.table.byte_counts[self._queue.is_queued].sum())
             thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
             self._deal_limit = max(_INITIAL_SHARE * byte_count / thread_count, PREFETCH_BYTES)
             unloaded: dict[Worker | None, float] = defaultdict(float)
-            for index in np.flatnonzero(
-                np.isnan(self.table.training_weights) & ~self.find_unallocated_splits()
-            ).tolist():
+            for index in np.flatnonzero(np.isnan(self.table.training_weights) & ~self._queue.is_queued).tolist():
                 unloaded[self._primaries[index]] += self._queue.byte_counts[index]
             self._deal_splits({worker: unloaded[worker] for worker in workers}, PREFETCH_BYTES, now)
 
@@ -148,7 +146,7 @@ class Scheduler:
         worker.record_advance(now)
         self.is_uncovered[indices := np.array(splits)] = False
         if not is_backup:
-            self.is_answered[indices], worker.answer_time = True, min(worker.answer_time, now)
+            self.is_answered[indices] = True
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
         if is_backup and (primary := self.get_primary(splits[0])):
@@ -158,6 +156,8 @@ class Scheduler:
         for index in splits if self.readers.failures else ():
             self.readers.clear_failures(index)
         worker.has_open_primaries = any(map(self.is_uncovered.item, worker.primaries))
+        if not (is_backup or worker.has_open_primaries):
+            worker.answer_time = now
 
     def schedule_splits(self, now: float, allows_backups: bool = True) -> None:
         """Extend the queues that are running out, and start the backups that are due."""
@@ -167,7 +167,7 @@ class Scheduler:
                 worker.has_open_primaries = any(map(self.is_uncovered.item, reversed(worker.primaries)))
         self.clock.classify_workers(workers, now)
         self._queue.release_retries(now)
-        if self._queue.queued_splits:
+        if self._queue.length:
             outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
             short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
             self._deal_splits(short, self._deal_limit, now)
@@ -227,15 +227,16 @@ class Scheduler:
         for worker in (worker for worker, count in free.items() if count < 0):
             for index in reversed(worker.primaries):
                 if free[worker] < 0 and (byte_count := self._queue.byte_counts[index]) <= most_free:
-                    readers = (w for w in self.readers.list_readers(index) if not w.is_late)
+                    readers = (w for w in self.readers.iterate_readers(index) if not w.is_late)
                     if reader := next((w for w in readers if free.get(w, 0.0) >= byte_count), None):
                         free[worker], free[reader] = free[worker] + byte_count, free[reader] - byte_count
                         overflow.append(index)
         return overflow
 
-    def _restore_cached_splits(self, workers: Iterable[Worker], is_free: np.ndarray, now: float) -> np.ndarray:
+    def _restore_cached_splits(self, is_free: np.ndarray, now: float) -> np.ndarray:
         """Give each split of `is_free` that is in memory to its least loaded holder. Return their indices."""
-        cached = {w: self.table.find_indices(w.cached_keys) for w in workers if w.cached_keys and w.is_usable}
+        workers = (worker for worker in self.workers.values() if worker.is_usable)
+        cached = {w: self.table.find_indices(w.cached_keys) for w in workers if w.cached_keys}
         all_indices = np.concatenate([np.zeros(0, np.intp), *cached.values()])
         holder_counts, holders = np.bincount(all_indices, minlength=len(is_free)) * is_free, defaultdict(list)
         for worker, indices in cached.items():
@@ -258,7 +259,7 @@ class Scheduler:
     def _add_primaries(self, worker: Worker, indices: list[int], now: float) -> None:
         if indices and not worker.has_open_primaries:
             worker.start_work(now)
-            worker.has_open_primaries, worker.completed_byte_count = True, worker.load
+            worker.has_open_primaries, worker.completed_byte_count, worker.answer_time = True, worker.load, math.inf
         worker.primaries |= dict.fromkeys(indices, worker.allocation_number + 1)
         self._primaries[indices] = worker
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
@@ -321,7 +322,9 @@ class Scheduler:
             if worker in slots and worker not in busy and rank_load(worker)[:2] == rank:
                 return worker
             ranked.pop()
-        readers = (worker for worker in self.readers.list_readers(index) if worker.is_responsive and worker not in busy)
+        readers = (
+            worker for worker in self.readers.iterate_readers(index) if worker.is_responsive and worker not in busy
+        )
         ranks = {worker: (self.readers.count_failures(worker, index), worker.is_late) for worker in readers}
         best_rank = min(ranks.values(), default=None)
         loads = {worker: rank_load(worker) for worker, item in ranks.items() if item == best_rank and worker in slots}

@@ -8,7 +8,7 @@ from itertools import islice
 
 import numpy as np
 
-from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.readers import Readers, Volume
 from detnewton.scheduler.workers import Worker
 
 _CANDIDATE_COUNT = 16
@@ -18,7 +18,8 @@ _FIRST_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.02, 1.0
 
 class WorkQueue:
     def __init__(self, readers: Readers, workers: Collection[str]) -> None:
-        self.queued_splits: set[int] = set()
+        self.is_queued = np.zeros(len(readers.table), bool)
+        self.length = 0
         # An empty file takes time too.
         self.byte_counts: list[float] = np.maximum(readers.table.byte_counts, 1.0).tolist()
         self._readers = readers
@@ -33,7 +34,8 @@ class WorkQueue:
         if not (indices := sorted(indices, reverse=True)):
             return
         byte_counts = self._readers.table.byte_counts[indices]
-        self.queued_splits.update(indices)
+        self.is_queued[indices] = True
+        self.length = int(np.count_nonzero(self.is_queued))
         large_byte_count = min(2 * np.median(byte_counts), byte_counts.sum() / max(4 * len(self._workers), 1))
         volumes = list(map(self._readers.get_volumes, indices))
         for position in np.lexsort([np.maximum(byte_counts, large_byte_count), [len(v) < 2 for v in volumes]]).tolist():
@@ -42,8 +44,8 @@ class WorkQueue:
 
     def remove_split(self, index: int) -> None:
         self._retry_times.pop(index, None)
-        if index in self.queued_splits:
-            self.queued_splits.remove(index)
+        if self.is_queued[index]:
+            self.is_queued[index], self.length = False, self.length - 1
             for volume in self._readers.get_volumes(index):
                 # `popitem` also drops the dictionary's trailing holes, which `reversed` would have to skip.
                 if next(reversed(volume.queue)) == index:
@@ -53,7 +55,7 @@ class WorkQueue:
 
     def update_worker(self, worker: Worker) -> None:
         for volume in self._readers.update_worker(worker):
-            volume.queue = dict.fromkeys(sorted(self.queued_splits.intersection(volume.list_splits()), reverse=True))
+            volume.queue = dict.fromkeys(sorted(filter(self.is_queued.item, volume.list_splits()), reverse=True))
 
     def compute_retry_time(self, index: int) -> float:
         if (failures := self._readers.failures.get(index)) is None:
@@ -87,11 +89,12 @@ class _Deal:
         self._volumes = {worker: readers.list_worker_volumes(worker) for worker in outstanding}
         self._recipients: dict[int, Worker] = {}
         self._exhausted_workers: set[Worker] = set()
+        self._reader_heaps: dict[Volume, list[tuple[bool, float, str, Worker]]] = {}
 
     def run(self, limit: float) -> dict[int, Worker]:
         heap = [(self._compute_level(worker), worker.load, worker.name, worker) for worker in self._outstanding]
         heapq.heapify(heap)
-        while heap and heap[0][0] < limit and self._queue.queued_splits:
+        while heap and heap[0][0] < limit and self._queue.length:
             worker = heap[0][-1]
             if self._extend_share(worker):
                 heapq.heapreplace(heap, (self._compute_level(worker), worker.load, worker.name, worker))
@@ -146,11 +149,28 @@ class _Deal:
 
     def _may_take(self, worker: Worker, index: int) -> bool:
         """A worker that has failed the split, is slow or has no room leaves it to a responsive reader that does not."""
-        if not any(rank := self._rank_reader(worker, index)) and index not in self._readers.failures:
-            return True
-        readers = self._readers.list_readers(index)
-        return worker in readers and all(rank <= self._rank_reader(w, index) for w in readers if w.is_responsive)
+        rank, readers = self._rank_reader(worker, index), self._readers
+        if index in readers.failures:
+            others = (other for other in readers.iterate_readers(index) if other.is_responsive) if any(rank) else ()
+            return all(rank <= self._rank_reader(w, index) for w in others) and worker in readers.iterate_readers(index)
+        best_readers = filter(None, map(self._find_best_reader, readers.get_volumes(index)))
+        return not any(rank) or all(rank <= self._rank_reader(other, index) for other in best_readers)
+
+    def _find_best_reader(self, volume: Volume) -> Worker | None:
+        """Return the responsive one with the most room, and a slow one only if all are."""
+
+        def build_entry(worker: Worker) -> tuple[bool, float, str, Worker]:
+            return worker.is_slow, -self._compute_room(worker), worker.name, worker
+
+        if (heap := self._reader_heaps.get(volume)) is None:
+            heap = self._reader_heaps[volume] = sorted(build_entry(w) for w in volume.workers if w.is_responsive)
+        while heap and heap[0] != (entry := build_entry(heap[0][-1])):
+            heapq.heapreplace(heap, entry)
+        return heap[0][-1] if heap else None
+
+    def _compute_room(self, worker: Worker) -> float:
+        return worker.capacity - worker.load - self._byte_counts.get(worker, 0.0)
 
     def _rank_reader(self, worker: Worker, index: int) -> tuple[int, bool, bool]:
-        load = worker.load + self._byte_counts.get(worker, 0.0) + self._queue.byte_counts[index]
-        return self._readers.count_failures(worker, index), worker.is_slow, load > worker.capacity
+        is_full = self._compute_room(worker) < self._queue.byte_counts[index]
+        return self._readers.count_failures(worker, index), worker.is_slow, is_full

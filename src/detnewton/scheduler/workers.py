@@ -57,6 +57,7 @@ class Worker:
     """This field and those below are of the open request."""
     has_open_primaries: bool = False
     answer_time: float = math.inf
+    """Of the part that completed its primaries. It is infinite again if it gets more."""
     completed_byte_count: float = 0.0
     elapsed_seconds: float = 0.0
     """By its own clock, at its last progress."""

@@ -89,8 +89,8 @@ class MachineDriver:
     async def _pass_instructions(self, machine: RetrainMachine) -> None:
         while True:
             self._wakeup.clear()
-            events, self._events = self._events, []
-            for instruction in await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._step, machine, events):
+            arguments, self._events = (machine, self._events, time.monotonic()), []
+            for instruction in await asyncio.get_running_loop().run_in_executor(_EXECUTOR, self._step, *arguments):
                 match instruction:
                     case Allocate(allocations):
                         for count, allocation in enumerate(allocations, 1):
@@ -116,12 +116,12 @@ class MachineDriver:
                 self._count_rejection(reply.reason)
                 self._hub.send_rejection(reply)
 
-    def _step(self, machine: RetrainMachine, events: list[Event]) -> list[Instruction]:
-        now = time.monotonic()
+    def _step(self, machine: RetrainMachine, events: list[Event], now: float) -> list[Instruction]:
+        """`events` are all those until `now`. At a later time, the machine would take its own backlog for silence."""
         for event in events:
             event(machine.members, now)
         instructions: list[Instruction] = []
-        while (instruction := machine.poll(time.monotonic())) is not None:
+        while (instruction := machine.poll(now)) is not None:
             instructions.append(instruction)
             if isinstance(instruction, Broadcast | CloseRound):  # Every worker waits for these.
                 return instructions

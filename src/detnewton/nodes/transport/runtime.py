@@ -6,15 +6,15 @@ import gc
 import resource
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Iterator
 from typing import Any
 
 import uvloop
 
 _SWITCH_INTERVAL_SECONDS = 0.001
 """After each system call, the event loop waits this long for a thread that computes in Python."""
-_GC_THRESHOLD = 20_000
-"""Above the number of objects that a round keeps alive on a hub. The default of 700 traverses them many times."""
+_GC_THRESHOLDS = 20_000, 1, 50
+"""The first is above the number of objects that a round keeps alive on a hub. The second keeps collections short."""
 
 
 def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
@@ -29,8 +29,18 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
 
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     gc.freeze()
-    gc.set_threshold(_GC_THRESHOLD)
+    gc.set_threshold(*_GC_THRESHOLDS)
     uvloop.run(run_cancellable())
+
+
+@contextlib.contextmanager
+def defer_full_collections() -> Iterator[None]:
+    """A full garbage collection stops every thread, for over a second with 500,000 files."""
+    gc.set_threshold(*_GC_THRESHOLDS[:2], 100 * _GC_THRESHOLDS[2])
+    try:
+        yield
+    finally:
+        gc.set_threshold(*_GC_THRESHOLDS)
 
 
 def raise_descriptor_limit() -> None:

@@ -31,11 +31,10 @@ from detnewton.scheduler.messages import (
 )
 
 _IDLE_REPORT_FACTOR = 3
-_REPEAT_FACTOR = 3
-"""Both are multiples of the report interval."""
+_REPEAT_FACTOR, _MAX_REPEAT_FACTOR = 3, 10
+"""All are multiples of the report interval."""
 _MIN_BYTES_PER_SECOND = 200_000
 """A part is repeated only after it could have been delivered at this rate, so that repeats cause no congestion."""
-_MAX_REPEAT_SECONDS = 2.0
 _PATH_REASONS = (RejectionReason.NOT_LEADER, RejectionReason.UNAUTHORIZED, RejectionReason.OVERLAPPING_SUM)
 """Another path may accept a part that is rejected for one of these."""
 
@@ -209,7 +208,8 @@ class Session:
         for part in self._sent.values():
             if now >= part.repeat_time:
                 self._send_message(part.submission, True)
-                part.timeout = max(part.timeout, min(2 * part.timeout, _MAX_REPEAT_SECONDS))
+                max_timeout = _MAX_REPEAT_FACTOR * self.assignment.report_seconds
+                part.timeout = max(part.timeout, min(2 * part.timeout, max_timeout))
                 part.repeat_time = now + part.timeout
         repeat_time = min((part.repeat_time for part in self._sent.values()), default=math.inf)
         is_busy = bool(self._running) or repeat_time < math.inf
