@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from detnewton.data.cache import SplitCache
+from detnewton.data.loading import SplitReader
 from detnewton.data.pipeline import ColumnKey, ScanAbortedError, SplitPipeline, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.formats.settings import DataSettings
@@ -80,7 +81,8 @@ def test_scan_grows_with_the_allocation_and_omits_a_failed_split(tmp_path):
     assert count_scanned_rows(pipeline, scan) == {0: 100, 3: 300}
     assert scan.indices == [0, 2, 3] and changed.is_set() and not pipeline.extend_scan(scan, [1])
     assert [state.completed_share for state in pipeline.get_states().values()] == [1, 0, 1, 1]
-    assert (pipeline.count_rows([0, 3]), pipeline.count_rows([0, 1])) == (400, 0)
+    assert pipeline.estimate_row_count([0, 3]) == 400
+    assert pipeline.estimate_row_count([0, 1]) == pytest.approx(300, rel=0.1)
 
     (tmp_path / "moved").rename(tmp_path / "part-001.parquet")
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
@@ -93,7 +95,7 @@ def test_scan_grows_with_the_allocation_and_omits_a_failed_split(tmp_path):
 def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
     sources = write_sources(tmp_path, [100] * 3)
     pipeline = start_pipeline(sources)
-    wait_until(lambda: pipeline.count_rows(sources))
+    wait_until(lambda: all(state.is_resident for state in pipeline.get_states().values()))
     chunks = pipeline.read_scan(pipeline.start_scan(sources))
     assert next(chunks)[0] == 0
     pipeline.allocate_splits({0: sources[0]._replace(is_backup=True), 2: sources[2]}, COLUMNS, ["hour"])
@@ -105,6 +107,38 @@ def test_removal_aborts_a_scan_only_after_it_has_taken_a_chunk(tmp_path):
     assert not pipeline.is_cached(sources[1], COLUMNS.settings)
     with pytest.raises(ScanAbortedError):
         next(chunks)
+
+
+def test_split_can_leave_its_scan_between_its_chunks(tmp_path, monkeypatch):
+    sources, load_chunk = write_sources(tmp_path, [40_000] * 3 + [100]), SplitReader.load_chunk
+    sources = {1: sources.pop(3)} | pack_sources(sources)
+    later_loads, is_stalled, is_resumed = [], threading.Event(), threading.Event()
+
+    def stall_second_chunk(reader, chunk, *arguments):
+        if reader.source == sources[1]:
+            assert is_stalled.wait(10)
+        elif chunk.first_row:
+            later_loads.append((chunk.first_row, threading.current_thread()))
+            is_stalled.set()
+            assert is_resumed.wait(10)
+        return load_chunk(reader, chunk, *arguments)
+
+    monkeypatch.setattr(SplitReader, "load_chunk", stall_second_chunk)
+    pipeline = start_pipeline(sources)
+    chunks = pipeline.read_scan(scan := pipeline.start_scan(sources))
+    assert next(chunks)[0] == 1 and pipeline.shrink_scan(scan, 0)
+    assert not list(chunks) and scan.indices == [1]
+
+    pipeline.allocate_splits({1: sources[1]}, COLUMNS, ["hour"])
+    is_resumed.set()
+    later_loads[0][1].join()
+    assert [first_row for first_row, _ in later_loads] == [40_000]
+
+
+def test_chunk_counts_the_whole_mapping_of_its_tiles(tmp_path, monkeypatch):
+    monkeypatch.setattr("detnewton.numerics.tile_memory._MIN_ROUNDED_BYTES", 1000)
+    [chunk] = load_rows(write_sources(tmp_path, [100])).chunks
+    assert chunk.byte_count > len(chunk.slices[0].block.tiles.base.base) == 2**21
 
 
 @pytest.mark.parametrize(("memory_limit", "is_kept"), [(10**8, True), (4 * 10**6, False)])
@@ -137,6 +171,20 @@ def test_concurrent_scans_cover_their_splits_within_the_limit(tmp_path, used_byt
             counts = sum(executor.map(count_scanned_rows, [pipeline] * 3, scans), Counter())
         assert counts == {k: row_counts[k] for k in allocation if k not in primaries[2::3]}
     assert max(used_byte_counts) <= 3 * 10**6
+
+
+def test_backup_reclaims_the_reserve_from_cached_splits_that_became_primaries(tmp_path, used_byte_counts):
+    sources = write_sources(tmp_path, [256] * 100 + [20_000])
+    backup = sources.pop(100)._replace(is_backup=True)
+    pipeline = start_pipeline({}, 2 * 10**6)
+    for index, source in sources.items():
+        pipeline.allocate_splits({index: source}, COLUMNS, ["hour"])
+        count_scanned_rows(pipeline, pipeline.start_scan([index]))
+    cached = {index: source for index, source in sources.items() if pipeline.is_cached(source, COLUMNS.settings)}
+    pipeline.allocate_splits(cached | {100: backup}, COLUMNS, ["hour"])
+
+    assert count_scanned_rows(pipeline, pipeline.start_scan([100])) == {100: 20_000}
+    assert max(used_byte_counts) <= 2 * 10**6
 
 
 def test_packing_changes_neither_the_rows_nor_the_held_out_ones(tmp_path):

@@ -128,11 +128,11 @@ async def test_streamed_split_whose_rows_change_is_a_failure(start_worker, tmp_p
         assert len({item[index].content_hash for item in summaries if index in item}) == 2
 
 
-@pytest.mark.parametrize(("memory_limit", "mapping_count"), [(10**9, 3), (19 * 10**6, 0)])
+@pytest.mark.parametrize(("memory_limit", "mapping_count"), [(10**9, 4), (23 * 10**6, 0)])
 async def test_idle_worker_faults_in_spare_pages_within_its_limit(
     start_worker, tmp_path, monkeypatch, memory_limit, mapping_count
 ):
-    """The rows take 13 MB, so spare pages for half as many again are 3 mappings of 2 MiB."""
+    """The rows take 18.6 MB, so spare pages for half as many again are 4 mappings of 2 MiB."""
     results, grow_spare_bytes = [], TileMemory.grow_spare_bytes
 
     def record_growth(memory, max_byte_count):

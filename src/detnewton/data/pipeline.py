@@ -1,6 +1,6 @@
 """Loads the allocated splits in background threads, and passes their chunks to scans.
 
-A scan takes whichever chunk is ready, so reading overlaps with computing and a stalled read holds up only its own
+A scan takes whichever split is loaded, so reading overlaps with computing and a stalled read holds up only its own
 split. If memory is full, a load evicts a chunk that its scan has finished with. Each scan thus starts with a full
 cache, and reads only the rest. See journal/split-cache.md.
 """
@@ -25,6 +25,7 @@ from detnewton.data.scans import LoadFailure, PipelineSplit, Scan, ScanAbortedEr
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.numerics.split_rows import SplitRows
+from detnewton.numerics.tile_memory import choose_page_size
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
 
@@ -61,6 +62,7 @@ class _Load:
     """Reserved from its start to its end."""
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
+    needs_memory: bool = False
     progress_time: float = field(default_factory=time.monotonic)
 
     def get_owner(self) -> PipelineSplit:
@@ -91,6 +93,7 @@ class SplitPipeline:
         self._loads: dict[CachedSplit, _Load] = {}
         self._scans: set[Scan] = set()
         self._memory_ratio = _DEFAULT_MEMORY_RATIO
+        self._rows_per_byte: float | None = None
 
     def allocate_splits(
         self, sources: Mapping[int, SplitSource], columns: ColumnKey, snapshots: Collection[str]
@@ -141,11 +144,11 @@ class SplitPipeline:
         """Return how many bytes of files fit in memory, judging by the splits that were loaded last."""
         return round(self._row_capacity / self._memory_ratio)
 
-    def count_rows(self, indices: Iterable[int]) -> int:
-        """Return the row count of these splits, or 0 unless all of them have been loaded."""
+    def estimate_row_count(self, indices: Iterable[int]) -> int:
+        """Return the row count of these splits. For those that were never loaded, it follows from their bytes."""
         with self._condition:
-            summaries = [self._splits[index].cached.summary if index in self._splits else None for index in indices]
-            return sum(summary.row_count for summary in summaries if summary) if all(summaries) else 0
+            splits = [self._splits[index] for index in indices if index in self._splits]
+            return round(sum(split.estimate_row_count(self._rows_per_byte) for split in splits))
 
     def prepare_headroom(self) -> None:
         """Fault in spare pages for the splits that may be taken over in the next retrain. Return when work arrives."""
@@ -214,15 +217,15 @@ class SplitPipeline:
         """Yield each chunk of each of the scan's splits once, with the split's index, or raise `ScanAbortedError`."""
         while True:
             with self._condition:
-                self._condition.wait_for(lambda: not scan.is_waiting())
+                self._condition.wait_for(lambda: scan.is_aborted or scan.is_finished or self._find_chunk(scan))
                 if scan.is_aborted:
                     raise ScanAbortedError
-                if not scan.ready:
+                if (chunk := self._find_chunk(scan)) is None:
                     scan.is_complete, scan.indices = True, sorted(split.index for split in scan.splits)
                     self.stop_scan(scan)
                     return
-                previous, (split, index) = scan.last_chunk, scan.ready.popleft()
-                scan.last_chunk = split, index
+                scan.ready.remove(chunk)
+                previous, scan.last_chunk, (split, index) = scan.last_chunk, chunk, chunk
                 self._trim_backup(previous[0] if previous else split)
                 self._condition.notify_all()
                 split.taken_chunks.add(index)
@@ -235,6 +238,13 @@ class SplitPipeline:
                     split.finished_chunks.add(index)
                     self._trim_backup(split)
                     self._update_finished(split)
+
+    def _find_chunk(self, scan: Scan) -> tuple[PipelineSplit, int] | None:
+        """A split can leave its scan until a chunk is taken, so that waits for its load, unless memory is full."""
+        for split, index in scan.ready:
+            if split.taken_chunks or not split.needs_load():
+                return split, index
+        return scan.ready[0] if scan.ready and any(load.needs_memory for load in self._loads.values()) else None
 
     def _apply_allocation(self) -> None:
         owners = {split.cached: split for split in sorted(self._splits.values(), key=lambda s: -s.source.age)}
@@ -331,6 +341,7 @@ class SplitPipeline:
             # Half of the memory leaves room to load one chunk while another is evaluated.
             share = (1 - PARSER_SHARE * bool(load.parser_byte_count)) / 2
             cached.max_chunk_bytes = cached.max_chunk_bytes or int(share * self._count_usable_bytes(load.get_owner()))
+            cached.max_chunk_bytes -= cached.max_chunk_bytes % choose_page_size(cached.max_chunk_bytes)
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
         for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
@@ -348,8 +359,10 @@ class SplitPipeline:
             cached.has_exact_features = reader.has_exact_features
             cached.summary = cached.summary or summarize_split(cached.chunk_summaries)
             loaded = [split for split in self._splits.values() if split.cached.summary]
-            if byte_count := sum(chunk.byte_count for split in loaded for chunk in split.cached.chunk_summaries):
-                self._memory_ratio = byte_count / sum(split.source.split.byte_count for split in loaded)
+            if chunks := [chunk for split in loaded for chunk in split.cached.chunk_summaries]:
+                file_byte_count = sum(split.source.split.byte_count for split in loaded)
+                self._memory_ratio = sum(chunk.byte_count for chunk in chunks) / file_byte_count
+                self._rows_per_byte = sum(chunk.row_count for chunk in chunks) / file_byte_count
 
     def _load_chunk(self, load: _Load, reader: SplitReader, index: int, chunk: Chunk) -> None:
         row_bytes = chunk.byte_count
@@ -379,10 +392,13 @@ class SplitPipeline:
 
     def _wait_for_memory(self, load: _Load, row_bytes: int, buffer_bytes: int) -> None:
         evict_to_fit = partial(self._evict_to_fit, load, row_bytes, buffer_bytes)
+        load.needs_memory = True
+        self._condition.notify_all()
         while not self._condition.wait_for(evict_to_fit, _DEADLOCK_TIMEOUT_SECONDS):
             if self._is_deadlocked():
                 logger.warning("exceeding memory_limit=%d to load %s", self.memory_limit, load.cached.path)
-                return
+                break
+        load.needs_memory = False
 
     def _choose_thread_count(self, split: PipelineSplit, chunk_byte_count: int) -> int:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
@@ -419,6 +435,9 @@ class SplitPipeline:
             raise _LoadCancelledError
         if is_backup and excess > 0:
             self._check_streamable(split, row_bytes)
+            # Splits that were cached before their allocation may occupy the reserve.
+            kept = sorted((s for s in splits if not (s.source.is_backup and s.scan)), key=lambda s: s.priority)
+            _evict_chunks(reversed(kept), sum(map(self._count_bytes, kept)) - self._row_capacity)
             # Two backups that each hold half of the reserve would wait for each other.
             running = [other for other in splits if other.source.is_backup and other.scan and self._count_bytes(other)]
             if split not in running and not all(other.is_finished for other in running):

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from detnewton.data.cache import CachedSplit
 from detnewton.data.loading import SplitSource
 from detnewton.formats.splits import SplitSize, SplitSummary
+from detnewton.numerics.limits import count_row_bytes
 
 _LOADING_SHARE = 0.9
 """Of the progress of a chunk that must be loaded and then evaluated."""
@@ -50,6 +51,10 @@ class PipelineSplit:
     def priority(self) -> tuple[bool, bool]:
         """The lowest is loaded first."""
         return self.source.is_backup, self.scan is None
+
+    def estimate_row_count(self, rows_per_byte: float | None) -> float:
+        rows_per_byte = rows_per_byte or 1 / count_row_bytes(len(self.cached.key.columns.feature_names))
+        return self.cached.summary.row_count if self.cached.summary else rows_per_byte * self.source.split.byte_count
 
     def needs_chunk(self, index: int) -> bool:
         return index not in self.cached.chunks and not (self.scan and index in self.taken_chunks)
@@ -104,5 +109,6 @@ class Scan:
         self.splits.remove(split)
         self.ready = deque(item for item in self.ready if item[0] is not split)
 
-    def is_waiting(self) -> bool:
-        return not (self.is_aborted or self.ready or all(split.is_finished for split in self.splits))
+    @property
+    def is_finished(self) -> bool:
+        return all(split.is_finished for split in self.splits)

@@ -27,6 +27,15 @@ def create_mapping(byte_count: int) -> mmap.mmap:
     return mapping
 
 
+def choose_page_size(byte_count: int) -> int:
+    """The kernel aligns a mapping to huge pages if its size is a multiple of theirs."""
+    return _HUGE_PAGE_BYTES if byte_count >= _MIN_ROUNDED_BYTES else mmap.PAGESIZE
+
+
+def round_to_pages(byte_count: int) -> int:
+    return byte_count + -byte_count % choose_page_size(byte_count)
+
+
 class TileMemory:
     """Creates one memory mapping for each array, and takes it back when the array is no longer referenced.
 
@@ -45,9 +54,7 @@ class TileMemory:
     def allocate_tiles(self, shape: tuple[int, int, int]) -> np.ndarray:
         """Return a page-aligned float32 array with undefined content."""
         cell_count = math.prod(shape)
-        # The kernel aligns a mapping to huge pages if its size is a multiple of theirs.
-        unit = _HUGE_PAGE_BYTES if 4 * cell_count >= _MIN_ROUNDED_BYTES else mmap.PAGESIZE
-        byte_count = math.ceil(4 * cell_count / unit) * unit
+        byte_count = round_to_pages(4 * cell_count)
         with self.lock:
             self._collect_mappings()
             while self._spare_byte_count < _CHOICE_FACTOR * byte_count and self._free_tiles():
