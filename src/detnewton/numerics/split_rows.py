@@ -15,7 +15,7 @@ from detnewton.numerics.moments import combine_moments
 from detnewton.numerics.native import call_kernel, load_kernels
 from detnewton.numerics.row_block import RowBlock, RowBlockBuilder, allocate_aligned
 from detnewton.numerics.summation import compute_exact_dot
-from detnewton.numerics.tile_memory import TileMemory
+from detnewton.numerics.tile_memory import TileMemory, round_to_pages
 
 _SLICE_ROW_COUNT = 32_768
 _CACHE_BYTES_PER_ROW = 32
@@ -61,8 +61,9 @@ class SplitRows:
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
         self.squared_weight_sum = math.fsum(block.weights @ block.weights for block in blocks)
         self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(_SLICE_ROW_COUNT)]
-        arrays = (array for b in blocks for array in (b.tiles, b.error_tiles, b.labels, b.weights, b.offsets))
-        self.byte_count = sum(array.nbytes for array in arrays) + _CACHE_BYTES_PER_ROW * self.row_count
+        tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
+        row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
+        self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count
 
 
 def _evaluate_block(block: RowBlock, points: list[np.ndarray]) -> list[SliceSums]:

@@ -112,12 +112,13 @@ def _encode_columns(parts: list[_ColumnPart]) -> ColumnSums:
 class SnapshotAccumulator:
     """Builds one part's `SnapshotSums`. Any thread may add rows, in any order of the splits."""
 
-    def __init__(self, query: SnapshotQuery | None, window_row_count: int) -> None:
+    def __init__(self, query: SnapshotQuery | None, window_row_count: int, score_center: float | None) -> None:
         """`window_row_count` is an estimate."""
         query = query or SnapshotQuery(1, [], [])
         self._score_ages, self._column_ages = set(query.score_ages), set(query.column_ages)
+        self._score_center = score_center or 0.0
         self._stride = math.ceil(window_row_count / query.snapshot_count / _SCORED_ROW_COUNT)
-        self._scored_rows: list[tuple[int, tuple[int, int], np.ndarray]] = []
+        self._score_parts: list[tuple[int, tuple[int, int], ScoreSums]] = []
         self._column_parts: list[tuple[int, int, _ColumnPart]] = []
 
     def add_columns(self, age: int, split_index: int, rows: SplitRows) -> None:
@@ -130,15 +131,15 @@ class SnapshotAccumulator:
             values = np.array([array[: block.row_count : stride] for array in (block.weights, block.labels, *margins)])
             values[0] *= stride
             if values[0].any():
-                self._scored_rows.append((age, (split_index, block.first_row), values))
+                self._score_parts.append((age, (split_index, block.first_row), _sum_scores(values, self._score_center)))
 
-    def build_sums(self, score_center: float | None) -> SnapshotSums | None:
-        scored_rows, column_parts = defaultdict(list), defaultdict(list)
-        for age, _, values in sorted(self._scored_rows, key=itemgetter(0, 1)):
-            scored_rows[age].append(values)
+    def build_sums(self) -> SnapshotSums | None:
+        score_parts, column_parts = defaultdict(list), defaultdict(list)
+        for age, _, sums in sorted(self._score_parts, key=itemgetter(0, 1)):
+            score_parts[age].append(sums)
         for age, _, part in sorted(self._column_parts, key=itemgetter(0, 1)):
             column_parts[age].append(part)
-        scores = {age: _sum_scores(np.hstack(parts), score_center or 0.0) for age, parts in scored_rows.items()}
+        scores = {age: combine_scores(parts) for age, parts in score_parts.items()}
         columns = {age: _encode_columns(parts) for age, parts in column_parts.items()}
         return SnapshotSums(scores, columns) if scores or columns else None
 

@@ -1,6 +1,7 @@
 """A worker's validation statistics, from the margins of its gradient pass."""
 
 import math
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -12,35 +13,35 @@ from detnewton.optimizer.task import RoundTask
 _TRAINING_SAMPLE_SIZE = 65_536
 
 
-class ValidationRows(NamedTuple):
-    margins: np.ndarray
-    """(point_count, row_count)"""
-    labels: np.ndarray
-    weights: np.ndarray
+class SliceScores(NamedTuple):
+    statistics: np.ndarray
+    """`compute_statistics` of each scored point."""
+    weight_sum: float
 
 
-def select_validation_rows(
+def score_slice(
     task: RoundTask, block: RowBlock, margins: list[np.ndarray], decay: float, worker_row_count: int
-) -> ValidationRows:
-    """Return the block's held-out rows or, without a holdout, its part of an even sample of the worker's rows."""
+) -> SliceScores:
+    """Score the block's held-out rows or, without a holdout, its part of an even sample of the worker's rows."""
+    assert task.score_center is not None
     rows, weights = block.held_out_rows, block.held_out_weights
     if task.held_out_unit is None:
         stride = max(1, math.ceil(worker_row_count / _TRAINING_SAMPLE_SIZE))
         rows = np.arange(-block.first_row % stride, block.row_count, stride)
         weights = block.weights[rows]
-    rows, weights = rows[weights > 0], weights[weights > 0]
-    selected = np.array([values[rows] for values in margins], np.float64)
-    return ValidationRows(selected, block.labels[rows], decay * weights)
+    rows, weights = rows[weights > 0], decay * weights[weights > 0]
+    arguments = block.labels[rows], weights, task.score_bins, task.score_center
+    statistics = [compute_statistics(values[rows].astype(np.float64), *arguments) for values in margins]
+    return SliceScores(np.array(statistics), float(weights.sum()))
 
 
-def compute_scores(task: RoundTask, parts: list[ValidationRows]) -> np.ndarray:
+def compute_scores(task: RoundTask, parts: list[SliceScores]) -> np.ndarray:
     """Return the statistics of each scored point, with weights in `held_out_unit`, or else scaled to sum to 1."""
     if task.score_center is None:
         return np.zeros(0, np.float32)
-    if not sum(part.weights.sum() for part in parts):
+    if not (weight_sum := sum(part.weight_sum for part in parts)):
         point_count = len(task.candidates) + (task.current_point is not None)
         return np.zeros(point_count * task.score_bins.statistic_count, np.float32)
-    margins, labels, weights = map(np.hstack, zip(*parts, strict=True))
-    weights /= task.held_out_unit or weights.sum()
-    statistics = [compute_statistics(row, labels, weights, task.score_bins, task.score_center) for row in margins]
-    return np.hstack(statistics, dtype=np.float32)
+    statistics = reduce(np.add, (part.statistics for part in parts))
+    statistics[:, 1:] /= task.held_out_unit or weight_sum
+    return statistics.astype(np.float32).ravel()

@@ -27,7 +27,7 @@ from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.task import Contribution, CurvatureField, RoundTask, Term, encode_moments
-from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
+from detnewton.optimizer.validation import SliceScores, compute_scores, score_slice
 
 
 @dataclasses.dataclass(frozen=True)
@@ -46,7 +46,7 @@ class _SliceResult(NamedTuple):
     """For the task's points and pending points, with gradients centred at `shifts`. Zeros where nothing is owed."""
     shifts: np.ndarray
     hessian: SliceHessian | None
-    validation: ValidationRows | None
+    validation: SliceScores | None
     decay: float
 
 
@@ -87,7 +87,7 @@ class WorkerStep:
             if not is_usable or (task.is_hessian_new and source != self._hessian_source):
                 hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
-        snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count)
+        snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count, task.score_center)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
@@ -111,7 +111,7 @@ class WorkerStep:
             steps,
             compute_scores(task, validation),
             is_supplement,
-            snapshots.build_sums(task.score_center),
+            snapshots.build_sums(),
         )
         if model is None or not task.expects_hessian(self._worker):
             return contribution, None
@@ -124,7 +124,7 @@ class WorkerStep:
         row_count: int,
         hessian_sum: LocalHessianSum | None,
         snapshots: SnapshotAccumulator,
-    ) -> tuple[np.ndarray, ColumnMoments | None, list[ValidationRows]]:
+    ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores]]:
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
@@ -222,6 +222,6 @@ def _evaluate_slice(
         scored = [
             evaluations[id(point)].margins for point in (*task.candidates, task.current_point) if point is not None
         ]
-        validation = select_validation_rows(task, part.block, scored, decay, row_count)
+        validation = score_slice(task, part.block, scored, decay, row_count)
         add_margins([evaluations[id(point)].margins for point in (task.base, task.current_point) if point is not None])
     return _SliceResult(terms, part.block.shifts, hessian, validation, decay)

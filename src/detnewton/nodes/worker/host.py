@@ -125,7 +125,7 @@ class SplitHost:
             self._scans = {other: scan for other, scan in self._scans.items() if not scan.is_complete}
             scan = self._scans[number] = self._pipeline.start_scan(splits)
             source = request.tag.round_number, {index: self._splits[index].split for index in splits}
-            row_count = self._pipeline.count_rows(i for i, split in self._splits.items() if not split.is_backup)
+            row_count = self._pipeline.estimate_row_count(i for i, split in self._splits.items() if not split.is_backup)
 
             def evaluate() -> PartResult | None:
                 return self._evaluate_scan(scan, request, reference_blob, row_count, None if is_supplement else source)
