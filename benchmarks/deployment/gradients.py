@@ -16,18 +16,19 @@ from threadpoolctl import threadpool_limits
 
 from benchmarks.deployment.plan import append_event, create_client, get_shard_name, load_plan, parse_snapshot_name
 
-BATCH_ROW_COUNT = 16_384
+BATCH_ROW_COUNT = 8192
 
 
 def sum_file(path, models):
     """Return one row for each model: the row count, the loss, and the gradient by coefficient and by intercept."""
     names, sums = list(models[0].feature_names), 0.0
     points = np.array([[*model.coefficients, model.intercept] for model in models])
+    buffer = np.ones((len(names) + 1, BATCH_ROW_COUNT))
     for batch in pq.ParquetFile(path).iter_batches(BATCH_ROW_COUNT, use_threads=False):
         labels = batch["label"].to_numpy().astype(np.float64)
-        design = np.ones((len(names) + 1, len(labels)))
+        design = buffer[:, : len(labels)]
         for index, name in enumerate(names):
-            design[index] = batch[name].to_numpy()
+            design[index] = batch.column(name).to_numpy()
         margins = points @ design
         losses = np.sum(np.logaddexp(0, margins) - labels * margins, axis=1)
         sums += np.column_stack([np.full(len(models), len(labels)), losses, (expit(margins) - labels) @ design.T])

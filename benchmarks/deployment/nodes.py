@@ -76,15 +76,16 @@ def measure_usage():
 
 
 def instrument_workers(directory, host):
-    """Print each assignment, allocation, request and answer. After a retrain, evict the other hours' files."""
+    """Print each assignment, first read, allocation, request and answer. After a retrain, evict the other hours' files."""
+    from detnewton.data.loading import SplitReader
     from detnewton.nodes.worker.service import WorkerService
     from tests.network_faults.faulty_worker import install_reply_filter
 
     handle_assignment, handle_allocation = WorkerService.handle_assignment, WorkerService.handle_allocation
-    handle_request = WorkerService.handle_request
+    handle_request, read_chunks = WorkerService.handle_request, SplitReader.read_chunks
     plan = load_plan(directory)
     generator = random.Random(f"{plan.seed}-{host}")
-    snapshot, stalled_snapshots = None, set()
+    snapshot, stalled_snapshots, read_snapshots = None, set(), set()
 
     def print_worker_event(event, **fields):
         print_event(event, pid=os.getpid(), snapshot=snapshot, **fields)
@@ -111,6 +112,12 @@ def instrument_workers(directory, host):
                 stall_channel(worker.uplink.active_link.channel)
         handle_request(worker, request, reference_blob)
 
+    def record_read(*arguments):
+        if snapshot not in read_snapshots:
+            read_snapshots.add(snapshot)
+            print_worker_event("read")
+        return read_chunks(*arguments)
+
     def record_answer(submission):
         is_delayed = host in list_victims(plan, snapshot, "delayed") and generator.random() < DELAY_PROBABILITY
         delays = [DELAY_SECONDS * is_delayed]
@@ -118,7 +125,7 @@ def instrument_workers(directory, host):
         return delays
 
     WorkerService.handle_assignment, WorkerService.handle_allocation = record_assignment, record_allocation
-    WorkerService.handle_request = record_request
+    WorkerService.handle_request, SplitReader.read_chunks = record_request, record_read
     install_reply_filter(record_answer)
 
 

@@ -15,7 +15,7 @@ from benchmarks.deployment.gaps import GapChecker
 from benchmarks.deployment.plan import get_shard_name, load_plan, parse_snapshot_name
 
 MAX_GAP = 1e-8
-WORKER_EVENTS = ("assignment", "allocation", "request", "answer")
+WORKER_EVENTS = ("assignment", "read", "allocation", "request", "answer")
 
 
 def read_events(log_directory):
@@ -73,6 +73,7 @@ def print_workers(result, timelines):
     print(
         f"  submitted at {result['status']['submitted_at'] - result['started_at']:.2f} s,",
         f"assigned at {format_quantiles(list_first_times('assignment'))},",
+        f"reading at {format_quantiles(list_first_times('read'))},",
         f"allocated at {format_quantiles(list_first_times('allocation'))} (min/median/max over workers)",
     )
     print(
@@ -90,7 +91,7 @@ def print_rounds(result, timelines, events):
         number, request_times, durations = overview["round_number"], [], {}
         for (host, _), timeline in timelines.items():
             requests, answers = (
-                [e["time"] for e in timeline[kind] if e["round"] == number] for kind in WORKER_EVENTS[2:]
+                [e["time"] for e in timeline[kind] if e["round"] == number] for kind in WORKER_EVENTS[3:]
             )
             request_times += requests[:1]
             if requests and answers:
