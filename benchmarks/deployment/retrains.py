@@ -81,6 +81,8 @@ def main():
     log_directory = plan.get_log_directory(arguments.host)
     log_directory.mkdir(parents=True, exist_ok=True)
     for hour in range(find_next_hour(client, plan, name), plan.series[name].hours)[: arguments.count]:
+        # Like each hour's command, it starts with the first replica, whichever answered last.
+        client = create_client(arguments.directory, timeout_seconds=arguments.timeout_seconds, model=name)
         status = wait_for_workers(client, worker_count, arguments.start_timeout_seconds)
         label = plan.get_case(snapshot := get_snapshot_name(name, hour))
         options = settings | {"curvature": "pooled"} if label == "pooled" else settings

@@ -51,7 +51,8 @@ class InvariantChecker:
             backups = [task for task in allocation.tasks if task.role is Role.BACKUP]
             assert len(backups) <= self._members.workers[name].thread_count, f"{name} has too many backups"
             if any(task.attempt == allocation.number for task in backups):
-                assert all(task.role is not Role.PRIMARY for task in allocation.tasks), f"{name} is not idle"
+                roles = {task.role for task in allocation.tasks}
+                assert roles.isdisjoint((Role.PRIMARY, Role.DEFERRED)), f"{name} is not idle"
             for task in allocation.tasks:
                 if task.role is Role.BACKUP:
                     self._backup_workers[digest, task.index].add(name)

@@ -21,7 +21,7 @@ from detnewton.model import Model
 
 logger = logging.getLogger(__name__)
 
-LONG_POLL_SECONDS = 5.0
+LONG_POLL_SECONDS = 1.0
 """Short, because a replica that goes silent during a long poll is noticed only when the poll times out."""
 
 ChannelName = Literal["published", "latest"]

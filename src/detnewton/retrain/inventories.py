@@ -44,7 +44,7 @@ class InventoryWait:
         counts = Counter(worker.site for worker in self._awaited_workers if worker.is_connected)
         share, site_sizes = counts.total() / max(len(workers), 1), Counter(worker.site for worker in workers)
         grace = self._timing.straggler_grace_seconds
-        quiet_seconds = _MOST_OUTSTANDING_SECONDS if share > 0.5 else grace * (share > 0)
+        quiet_seconds = _MOST_OUTSTANDING_SECONDS if share > 0.5 else grace * (share > 0) * (1 if knows_files else 2)
         if knows_files and all(count <= _STRAGGLER_SHARE * site_sizes[site] for site, count in counts.items()):
             quiet_seconds *= _STRAGGLER_QUIET_SHARE
         end_time = max(self._inventory_time + quiet_seconds, self._connection_time + grace)

@@ -95,7 +95,7 @@ class RetrainMachine:
         self._start = start
         self._timing = timing
         self._planner = planner
-        self._deadline = now - start.age_seconds + timing.deadline_seconds
+        self._submit_time = now - start.age_seconds
         self._parent = _load_parent(start.checkpoint, start.reference_blob)
         comparisons = {catalog.snapshot: planner.get_comparison(catalog, settings.label) for catalog in catalogs}
         if self._parent and (old := self._parent.checkpoint).review is None:  # Its next round is a starting round.
@@ -116,7 +116,7 @@ class RetrainMachine:
             shard_fingerprint_snapshots=[name for name, item in comparisons.items() if item.needs_shard_fingerprints],
         )
         self._copies = CopyCheck(comparisons, timing)
-        self.members = Members(self.assignment, planner, self._copies, timing, now - start.age_seconds, now)
+        self.members = Members(self.assignment, planner, self._copies, timing, self._submit_time, now)
         self._instructions: deque[Instruction] = deque()
         self._unpacked_paths: set[str] = set()
         self._resumed: tuple[SplitTable, str] | None = None
@@ -262,7 +262,7 @@ class RetrainMachine:
         self._copies.set_table(table)
         clock = RequestClock(self.assignment.report_seconds, self._timing.suspicion_factor, now)
         scheduler = Scheduler(table, workers, clock)
-        supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._deadline)
+        supervisor = members.supervisor = Supervisor(scheduler, layout_id, self._timing, self._submit_time)
         members.needs_plan = resumed is not None and any(map(members.has_new_files, workers.values()))
         members.profiles = self._assessment = None
         if self._parent is None:
@@ -351,9 +351,9 @@ class RetrainMachine:
     def _check_round(self, supervisor: Supervisor, current: Round, assessment: Assessment, now: float) -> None:
         is_included = supervisor.update_exclusions(assessment, current.state.plan.is_awaited, now)
         if np.array_equal(is_included, current.is_included):
-            may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, now)
-            may_be_last = current.state.frame is not None
-            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now, awaits_slow=may_be_last):
+            is_start = current.state.frame is None
+            may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
+            if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now, awaits_slow=not is_start):
                 return
             if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
                 self._open_round(supervisor, now)

@@ -33,7 +33,7 @@ class Assessment(NamedTuple):
 
 
 class Supervisor:
-    def __init__(self, scheduler: Scheduler, layout_id: str, timing: TimingSettings, deadline: float) -> None:
+    def __init__(self, scheduler: Scheduler, layout_id: str, timing: TimingSettings, submit_time: float) -> None:
         self.scheduler = scheduler
         self.table = scheduler.table
         self.layout_id = layout_id
@@ -46,7 +46,7 @@ class Supervisor:
         self.measured_sizes: dict[int, SplitSize] = {}
         self.quorum_time = math.inf
         self._timing = timing
-        self._deadline = deadline
+        self._submit_time, self._deadline = submit_time, submit_time + timing.deadline_seconds
         self._coverage = Coverage(self.table)
         self._is_settled = np.zeros(len(self.table), bool)
         self._activity_time = -math.inf
@@ -132,15 +132,15 @@ class Supervisor:
             exclusion.exclude_overdue(is_overdue, coverage)
         return exclusion.find_included()
 
-    def may_close(self, assessment: Assessment, is_awaited: bool, now: float) -> bool:
+    def may_close(self, assessment: Assessment, is_awaited: bool, is_start: bool, now: float) -> bool:
         """Coverage (P3) overrides every timeout."""
         if (assessment.statuses == SplitStatus.COVERED).all():
             return self.quorum_time < math.inf
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
-        # Steps without a split cost further rounds, so a slow reader gets as long again as the others have taken.
-        is_early = now < 2 * self._activity_time - self.scheduler.clock.start_time
-        if is_early and assessment.has_status(SplitStatus.SLOW):
+        # Only the first step loses little without a split. Later, a slow reader may double the retrain's age.
+        wait_seconds = min(self._activity_time - self._submit_time, self._timing.minor_timeout_seconds)
+        if not is_start and now < self._activity_time + wait_seconds and assessment.has_status(SplitStatus.SLOW):
             return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
         is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()

@@ -74,6 +74,8 @@ class Role(enum.IntEnum):
     ANSWERED = 2
     """A primary split that is in an accepted part of this worker, or of an earlier process of its name."""
     BACKUP = 3
+    DEFERRED = 4
+    """A primary split that a faster worker can back up. The worker first answers for those that are PRIMARY."""
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -67,6 +67,11 @@ class Readers:
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
         return found
 
+    def list_unloaded_copies(self, worker: Worker) -> list[int]:
+        """Return the splits of the newest snapshot on the worker's own disk that no worker has loaded yet."""
+        volume = self._volumes.get(0, {}).get(worker)
+        return volume.indices[np.isnan(self.table.training_weights[volume.indices])].tolist() if volume else []
+
     def list_queued_volumes(self) -> list[Volume]:
         return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
 

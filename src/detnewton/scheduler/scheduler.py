@@ -19,7 +19,7 @@ from detnewton.scheduler.work_queue import WorkQueue
 from detnewton.scheduler.workers import Worker
 
 MAX_BACKUP_COUNT = 2
-PREFETCH_BYTES = 256 * 2**20
+PREFETCH_BYTES = 384 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
 _INITIAL_SHARE = 0.5
 _MIN_STEP_SHARE = 0.25
@@ -110,13 +110,16 @@ class Scheduler:
         self._backups, self._successors = {}, {}
         self.is_uncovered, self.is_answered = self._is_included.copy(), np.zeros(len(self.table), bool)
         if self._queue.length and (workers := [w for w in self.workers.values() if w.is_responsive]):
-            byte_count = float(self.table.byte_counts[self._queue.is_queued].sum())
-            thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
-            self._deal_limit = max(_INITIAL_SHARE * byte_count / thread_count, PREFETCH_BYTES)
             unloaded: dict[Worker | None, float] = defaultdict(float)
             for index in np.flatnonzero(np.isnan(self.table.training_weights) & ~self._queue.is_queued).tolist():
                 unloaded[self._primaries[index]] += self._queue.byte_counts[index]
-            self._deal_splits({worker: unloaded[worker] for worker in workers}, PREFETCH_BYTES, now)
+            outstanding = {worker: unloaded[worker] for worker in workers}
+            byte_count = (
+                sum(outstanding.values()) + _INITIAL_SHARE * self.table.byte_counts[self._queue.is_queued].sum()
+            )
+            thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
+            self._deal_limit = max(float(byte_count) / thread_count, PREFETCH_BYTES)
+            self._deal_splits(outstanding, PREFETCH_BYTES, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
@@ -167,6 +170,9 @@ class Scheduler:
                 worker.has_open_primaries = any(map(self.is_uncovered.item, reversed(worker.primaries)))
         self.clock.classify_workers(workers, now)
         self._queue.release_retries(now)
+        for worker in workers:
+            if worker.is_lagging and worker.is_responsive and self.clock.has_reported(worker.site, now):
+                self._prioritize_splits(worker, now)
         if self._queue.length:
             outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
             short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
@@ -207,6 +213,8 @@ class Scheduler:
         roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
         # Arrays are read instead of records, each of which would be a cache miss.
         indices = np.fromiter(attempts, np.intp)
+        if worker.urgent_splits:
+            roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, Role.DEFERRED)
         for index in indices[~self.is_uncovered[indices]].tolist():
             roles[index] = Role.ANSWERED if self.is_answered[index] else Role.COVERED
         keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
@@ -217,6 +225,19 @@ class Scheduler:
         ]
         ages = table.split_ages[indices].tolist()
         return list(map(Task, attempts, attempts.values(), roles.values(), ages, keys, splits))
+
+    def _prioritize_splits(self, worker: Worker, now: float) -> None:
+        """Let a lagging worker first load those of its copies that no other worker will load sooner."""
+        for index in self.readers.list_unloaded_copies(worker):
+            primary, readers = self.get_primary(index), self.readers.iterate_readers(index)
+            if index in worker.urgent_splits or any(other.is_responsive and not other.is_lagging for other in readers):
+                continue
+            if self._queue.is_queued[index] and not worker.urgent_splits and index not in self.readers.failures:
+                self._queue.remove_split(index)
+                self._add_primaries(primary := worker, [index], now)
+            if primary is worker:
+                worker.urgent_splits.add(index)
+                self._changed_workers[worker] = None
 
     def _list_overflow(self) -> list[int]:
         """Return splits that their primaries read again in every round, although others have room or read far less."""

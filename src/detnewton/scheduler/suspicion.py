@@ -13,6 +13,7 @@ _BACKUP_DELAY_SHARE = 0.1
 _FAR_BEHIND_FACTOR = 2
 _SLOW_FACTOR = 3
 """Of the median worker's time for the same load. A healthy worker reaches this when it loads into new pages."""
+_LAG_FACTOR = 2 * _SLOW_FACTOR
 _SILENT_REPORT_COUNT = 5
 _STALL_FACTOR = 5
 """Of the timeout, for weaker evidence: reports without progress, or the silence of a whole site."""
@@ -35,11 +36,16 @@ class RequestClock:
     def record_response(self, worker: Worker, now: float) -> None:
         self._response_times.setdefault(worker.site, now)
 
+    def has_reported(self, site: str, now: float) -> bool:
+        """Return whether each sound worker of `site` has had the time to report on the request."""
+        return now > self._response_times.get(site, math.inf) + self._backup_delay
+
     def classify_workers(self, workers: Collection[Worker], now: float) -> None:
         if now - self._check_time > self.timeout / 2:
             self._resume_time = now  # The leader itself was paused or busy, and has messages to read.
         self._check_time = now
         median_times = self._find_median_times(workers)
+        self._find_lagging_workers(workers)
         median_load = median_low([w.load / w.thread_count for w in workers if w.primaries] or [1.0])
         for worker in workers:
             if not (worker.is_connected and (worker.has_work or worker.inventory is None)):
@@ -58,6 +64,15 @@ class RequestClock:
                 fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
                 median_time = min(median_times.get(worker.site, math.inf), fallback_time)
                 self._judge_lateness(worker, median_time, worker.load / worker.thread_count / median_load, now)
+
+    def _find_lagging_workers(self, workers: Collection[Worker]) -> None:
+        sites: dict[str, dict[Worker, float]] = defaultdict(dict)
+        for worker in (worker for worker in workers if worker.primaries):
+            sites[worker.site][worker] = (worker.load - worker.outstanding_byte_count) / worker.thread_count
+        for byte_counts in sites.values():
+            limit = median_low(byte_counts.values()) / _LAG_FACTOR
+            for worker, byte_count in byte_counts.items() if limit else ():
+                worker.is_lagging = byte_count < limit
 
     def _find_median_times(self, workers: Collection[Worker]) -> dict[str, float]:
         times = defaultdict(list)

@@ -52,9 +52,12 @@ class Worker:
     """It is late even for the size of its load."""
     is_far_behind: bool = False
     """Repeating even its finished splits is faster than waiting for it."""
+    is_lagging: bool = False
+    """It has done far less than its site's median worker. This shows sooner than lateness, and only orders its work."""
 
     attempted_backups: set[int] = field(default_factory=set)
     """This field and those below are of the open request."""
+    urgent_splits: set[int] = field(default_factory=set)
     has_open_primaries: bool = False
     answer_time: float = math.inf
     """Of the part that completed its primaries. It is infinite again if it gets more."""
@@ -91,7 +94,7 @@ class Worker:
 
     def start_request(self, now: float) -> None:
         self.start_work(now)
-        self.attempted_backups, self.backups = set(), {}
+        self.attempted_backups, self.urgent_splits, self.backups = set(), set(), {}
         self.has_open_primaries, self.answer_time = bool(self.primaries), math.inf
         self.reset_progress()
 

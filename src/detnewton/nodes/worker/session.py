@@ -272,8 +272,11 @@ class Session:
 
     def _update_parts(self, request: RoundRequest, tasks: dict[Attempt, Task], needs_step: bool) -> None:
         optional = {attempt for attempt, task in tasks.items() if task.role in (Role.COVERED, Role.ANSWERED)}
+        settled = set(self._failures).union(*(part.attempts for part in self._sent.values()))
+        has_urgent = any(task.role is Role.PRIMARY and attempt not in settled for attempt, task in tasks.items())
+        deferred = {attempt for attempt, task in tasks.items() if task.role is Role.DEFERRED and has_urgent}
         for number, attempts in list(self._running.items()):
-            for attempt in sorted(attempts - (tasks.keys() - optional - self._failures.keys())):
+            for attempt in sorted(attempts - (tasks.keys() - optional - deferred - self._failures.keys())):
                 if self._engine.shrink_part(number, attempt[0]):
                     attempts.remove(attempt)
             if not attempts or not attempts <= tasks.keys() - self._failures.keys():
@@ -281,7 +284,8 @@ class Session:
                 self.finish_part(number, None, 0.0)
         started = set().union(*self._running.values(), *(part.attempts for part in self._sent.values()))
         self._omitted |= optional - started
-        needed = {a: task for a, task in tasks.items() if a not in self._failures and a not in self._omitted}
+        unneeded = self._omitted.union(self._failures, deferred - started)
+        needed = {attempt: task for attempt, task in tasks.items() if attempt not in unneeded}
         splits = {
             task.index: AllocatedSplit(self._memory.splits[task.key][1], task.age, task.role is Role.BACKUP)
             for task in needed.values()
@@ -291,7 +295,7 @@ class Session:
             self._keys |= {task.index: task.key for task in needed.values()}
             self._engine.set_splits(request, splits)
         pending = [attempt for attempt in needed if attempt not in started]
-        if primaries := [attempt for attempt in pending if tasks[attempt].role is Role.PRIMARY]:
+        if primaries := [attempt for attempt in pending if tasks[attempt].role is not Role.BACKUP]:
             if self._primary_number is None:
                 has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
                 has_answered |= any(task.role is Role.ANSWERED for task in tasks.values())
