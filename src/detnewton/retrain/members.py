@@ -52,7 +52,8 @@ class Members:
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
         """It may be a new process, with other files and an empty cache."""
         worker = self.workers.setdefault(identity.name, Worker(identity.name, identity.site, identity.shard))
-        worker.is_connected, worker.inventory, worker.error, worker.progress_time = True, None, "", now
+        worker.is_connected, worker.inventory, worker.error = True, None, ""
+        worker.connection_time = worker.progress_time = now
         worker.record_contact(now)
         worker.reset_progress()
         self.inventory_wait.record_connection(worker, self.has_started, now)

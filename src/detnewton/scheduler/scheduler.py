@@ -153,7 +153,7 @@ class Scheduler:
         elif is_kept:
             self._successors.setdefault(splits[0], worker)
         if is_backup and (primary := self.get_primary(splits[0])):
-            self._changed_workers[primary] = None
+            self._changed_workers[primary], primary.is_superseded = None, primary.is_far_behind and primary.is_slow
         for index in self._backups.keys() & splits if self._backups else ():
             self._end_backups(index)
         for index in splits if self.readers.failures else ():

@@ -59,7 +59,7 @@ class RequestClock:
             if now > min(max(contact_time, response_time) + self.timeout, contact_time + long_timeout):
                 worker.is_silent = True
             worker.is_stalled = now > progress_time + long_timeout
-            if worker.has_open_primaries:
+            if worker.has_open_primaries and not worker.is_superseded:
                 # A site of one worker, or of slow ones, is compared with the others.
                 fallback_time = max(self.median_time, response_time) + self.median_time - self.start_time
                 median_time = min(median_times.get(worker.site, math.inf), fallback_time)
@@ -93,5 +93,5 @@ class RequestClock:
         elif now > progress_time + max(self.timeout, delay):
             remaining_seconds = math.inf
         worker.is_late, worker.is_far_behind = remaining_seconds > delay, remaining_seconds > _FAR_BEHIND_FACTOR * delay
-        total_seconds = now + remaining_seconds - self.start_time
+        total_seconds = now + remaining_seconds - max(self.start_time, worker.connection_time)
         worker.is_slow = worker.is_late and total_seconds > _SLOW_FACTOR * relative_load * duration

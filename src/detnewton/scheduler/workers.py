@@ -41,6 +41,7 @@ class Worker:
     inventory_number: int = 0
     """`allocation_number` at its last inventory. Allocations up to this one may have omitted splits that it lacks."""
 
+    connection_time: float = 0.0
     contact_time: float = 0.0
     progress_time: float = 0.0
     """`contact_time` and `progress_time` also advance when it gets work after having had none."""
@@ -59,6 +60,8 @@ class Worker:
     """This field and those below are of the open request."""
     urgent_splits: set[int] = field(default_factory=set)
     has_open_primaries: bool = False
+    is_superseded: bool = False
+    """Backups have covered some of its splits while it was slow. Omitting those looks like progress."""
     answer_time: float = math.inf
     """Of the part that completed its primaries. It is infinite again if it gets more."""
     completed_byte_count: float = 0.0
@@ -96,6 +99,7 @@ class Worker:
         self.start_work(now)
         self.attempted_backups, self.urgent_splits, self.backups = set(), set(), {}
         self.has_open_primaries, self.answer_time = bool(self.primaries), math.inf
+        self.is_superseded = False
         self.reset_progress()
 
     def reset_progress(self) -> None:
