@@ -138,9 +138,7 @@ class Supervisor:
             return self.quorum_time < math.inf
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
-        # Only the first step loses little without a split. Later, a slow reader may double the retrain's age.
-        wait_seconds = min(self._activity_time - self._submit_time, self._timing.minor_timeout_seconds)
-        if not is_start and now < self._activity_time + wait_seconds and assessment.has_status(SplitStatus.SLOW):
+        if not is_start and self._is_worth_waiting(assessment, now):  # The first step loses little without a split.
             return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
         is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
@@ -151,6 +149,13 @@ class Supervisor:
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
         splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
         return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
+
+    def _is_worth_waiting(self, assessment: Assessment, now: float) -> bool:
+        """A slow reader, or one whose inventory is on its way, is awaited until the retrain's age has doubled."""
+        wait_seconds = min(self._activity_time - self._submit_time, self._timing.minor_timeout_seconds)
+        unlisted = (w for w in self.scheduler.workers.values() if w.is_connected and not w.inventory)
+        is_coming = assessment.has_status(SplitStatus.SLOW) or any(not (w.is_silent or w.is_stalled) for w in unlisted)
+        return is_coming and now < self._activity_time + wait_seconds
 
     def _is_grace_over(self, now: float) -> bool:
         """Late workers get a grace period after the last one that was on schedule has answered."""
