@@ -17,6 +17,7 @@ from detnewton.retrain.exclusion import ExclusionPolicy
 from detnewton.retrain.messages import Part, RejectionReason, Submission
 from detnewton.scheduler.scheduler import Scheduler
 
+_BRIEF_SILENCE_FACTOR = 3
 _MEASUREMENT_RETRY_SECONDS = 5.0
 _MAX_MEASUREMENT_COUNT = 256
 """At one time, so that a brief doubt about many splits does not make the leader open all their files."""
@@ -138,9 +139,7 @@ class Supervisor:
             return self.quorum_time < math.inf
         if is_awaited or assessment.has_status(SplitStatus.EXPECTED) or not self._is_grace_over(now):
             return False
-        # Only the first step loses little without a split. Later, a slow reader may double the retrain's age.
-        wait_seconds = min(self._activity_time - self._submit_time, self._timing.minor_timeout_seconds)
-        if not is_start and now < self._activity_time + wait_seconds and assessment.has_status(SplitStatus.SLOW):
+        if not is_start and self._is_worth_waiting(assessment, now):  # The first step loses little without a split.
             return False
         # Unavailable splits are about to return or to be excluded, and steps without them would be wasted.
         is_timed_out = now >= self.quorum_time + self.exclusion.compute_max_wait()
@@ -151,6 +150,16 @@ class Supervisor:
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
         splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
         return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
+
+    def _is_worth_waiting(self, assessment: Assessment, now: float) -> bool:
+        """A slow reader, which may also be silent for moments, is awaited until the retrain's age has doubled."""
+        if now >= self._activity_time + min(
+            self._activity_time - self._submit_time, self._timing.minor_timeout_seconds
+        ):
+            return False
+        times = (worker.contact_time for worker in self.scheduler.workers.values() if worker.is_silent)
+        is_recent = now < max(times, default=-math.inf) + _BRIEF_SILENCE_FACTOR * self.scheduler.clock.timeout
+        return assessment.has_status(SplitStatus.SLOW) or (is_recent and assessment.has_status(SplitStatus.SILENT))
 
     def _is_grace_over(self, now: float) -> bool:
         """Late workers get a grace period after the last one that was on schedule has answered."""

@@ -140,7 +140,9 @@ class WorkerService:
 
     async def _refresh_inventory(self, session: Session, host: SplitHost) -> None:
         """List the files, and again from time to time, because copies may arrive or disappear."""
-        backoff, cached_keys, assignment = Backoff(), None, session.assignment
+        backoff, assignment = Backoff(), session.assignment
+        if (cached_keys := self._find_cached_keys(host, False) if host.listing.snapshots else None) is not None:
+            self._report_inventory(session, host, cached_keys)  # A new leader need not wait for another listing.
         await run_in_daemon_thread(self._fingerprints.start_assignment, assignment)
         while True:
             self._has_failure.clear()
@@ -148,33 +150,34 @@ class WorkerService:
             listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing, host.has_failures)
             if session is not self._session:
                 return
-            pause_seconds, is_first = (
-                _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time),
-                not host.listing.snapshots,
-            )
+            pause_seconds = _LISTING_PAUSE_FACTOR * (time.monotonic() - start_time)
             if (error := listing.find_error()) and str(error) != str(host.listing.find_error()):
                 logger.warning("cannot list the snapshot: %s", describe_error(error))
             host.listing = listing
-            cached_keys = self._find_cached_keys(host, is_first) if cached_keys is None else cached_keys
-            session.set_inventory(
-                Inventory(
-                    retrain_id=assignment.retrain_id,
-                    assignment_number=assignment.number,
-                    worker=self._storage.identity.name,
-                    holdings=[item.holding for item in listing.snapshots.values()],
-                    cached_keys=cached_keys,
-                    feature_names=listing.feature_names,
-                    row_group_byte_count=listing.row_group_byte_count,
-                    thread_count=self._pipeline.thread_count,
-                    capacity=self._pipeline.estimate_capacity(),
-                    error=describe_error(error) if error else "",
-                    is_input_error=isinstance(error, InputError),
-                )
-            )
-            host.changed_snapshots.update(assignment.snapshots)
-            self._has_new_files.set()
+            cached_keys = self._find_cached_keys(host, True) if cached_keys is None else cached_keys
+            self._report_inventory(session, host, cached_keys)
             delay_seconds = _COMPLETE_LISTING_SECONDS if listing.is_complete else backoff.draw_delay()
             await wait_for_event(self._has_failure, max(delay_seconds, pause_seconds))
+
+    def _report_inventory(self, session: Session, host: SplitHost, cached_keys: list[int]) -> None:
+        listing, error = host.listing, host.listing.find_error()
+        session.set_inventory(
+            Inventory(
+                retrain_id=session.assignment.retrain_id,
+                assignment_number=session.assignment.number,
+                worker=self._storage.identity.name,
+                holdings=[item.holding for item in listing.snapshots.values()],
+                cached_keys=cached_keys,
+                feature_names=listing.feature_names,
+                row_group_byte_count=listing.row_group_byte_count,
+                thread_count=self._pipeline.thread_count,
+                capacity=self._pipeline.estimate_capacity(),
+                error=describe_error(error) if error else "",
+                is_input_error=isinstance(error, InputError),
+            )
+        )
+        host.changed_snapshots.update(listing.snapshots)
+        self._has_new_files.set()
 
     async def _report_fingerprints(self, session: Session, host: SplitHost) -> None:
         while await self._has_new_files.wait():
