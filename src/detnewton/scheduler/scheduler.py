@@ -21,6 +21,8 @@ from detnewton.scheduler.workers import Worker
 MAX_BACKUP_COUNT = 2
 PREFETCH_BYTES = 384 * 2**20
 """A worker is kept this far ahead for each thread: what it loads during a report interval and a round trip."""
+_PREFETCH_WORKER_COUNT = 400
+"""With more, the leader reacts later. A worker whose queue runs out sends a part, which delays the leader further."""
 _INITIAL_SHARE = 0.5
 _MIN_STEP_SHARE = 0.25
 """Of its site's median load. A worker with less is slow, and its Hessian would cost as much as anyone's."""
@@ -46,7 +48,8 @@ class Scheduler:
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
         """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
         self._queue = WorkQueue(self.readers, workers)
-        self._deal_limit: float = PREFETCH_BYTES
+        self._prefetch_bytes = PREFETCH_BYTES * max(1.0, len(workers) / _PREFETCH_WORKER_COUNT)
+        self._deal_limit = self._prefetch_bytes
         """For the next step. The rest of a first deal is left to it, so that the request does not wait for that."""
         self._is_included = np.zeros(len(table), bool)
         self._primaries = np.full(len(table), None)
@@ -118,8 +121,8 @@ class Scheduler:
                 sum(outstanding.values()) + _INITIAL_SHARE * self.table.byte_counts[self._queue.is_queued].sum()
             )
             thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
-            self._deal_limit = max(float(byte_count) / thread_count, PREFETCH_BYTES)
-            self._deal_splits(outstanding, PREFETCH_BYTES, now)
+            self._deal_limit = max(float(byte_count) / thread_count, self._prefetch_bytes)
+            self._deal_splits(outstanding, sum(outstanding.values()) / thread_count + self._prefetch_bytes, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
@@ -177,7 +180,7 @@ class Scheduler:
             outstanding = {worker: worker.outstanding_byte_count for worker in workers if worker.is_responsive}
             short = {w: count for w, count in outstanding.items() if count < self._deal_limit * w.thread_count}
             self._deal_splits(short, self._deal_limit, now)
-        self._deal_limit = PREFETCH_BYTES
+        self._deal_limit = self._prefetch_bytes
         idle = (worker for worker in workers if worker.is_responsive and not worker.has_open_primaries)
         slots = +Counter({worker: worker.thread_count - len(worker.backups) for worker in idle})
         candidates: _Candidates = {}
