@@ -272,6 +272,8 @@ def test_pool_reads_the_copies_that_have_the_fingerprints_of_the_manifest(tmp_pa
 
     write_copy(tmp_path / "data", seed=0)
     write_copy(tmp_path / "stale", seed=1)
+    for path in (tmp_path / "stale/hour-1").iterdir():
+        os.utime(path, (1, 1))  # Files written in one clock tick would have the identities of the leader's.
     assert run_command("manifest", tmp_path / "data/hour-1", "--write").returncode == 0
     worker_options = [["--name", "pool-default", "--data-directory", tmp_path / name] for name in ("data", "stale")]
     with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
