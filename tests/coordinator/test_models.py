@@ -101,9 +101,8 @@ def test_delayed_retrain_lets_another_run_and_then_resumes(start_cluster, tmp_pa
     client = cluster.client
     for attempt in range(20):
         # The pause may come after the last round; it must come before, for the retrain to need resuming.
-        head_version = client.get_status().latest_version or 0
         retrain_id = client.submit_retrain("hour-1", l2=1e-4 * (1 + attempt), warm_start=False, **target)
-        send_request(f"{cluster.urls[0]}/v1/models/{head_version + 1}?wait=60", cluster.reader_token)
+        assert any(status.round_count for status in client.follow_retrain(retrain_id, timeout_seconds=60))
         cluster.pause_node("shard-1")
         if (interrupted := client.wait_for_retrain(retrain_id, timeout_seconds=0.5)).finished_at is None:
             break
