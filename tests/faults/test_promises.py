@@ -93,7 +93,9 @@ def test_p5_steps_match_an_independent_recomputation_in_any_arrival_order(tmp_pa
     assert result.findings.counts["rounds with absent shards"] > 0
     records = [stored.record for stored in Archive(tmp_path).read_rounds()]
     # A record lists its responses by name, so the order of arrival is taken from the response times.
-    response_times = [record["summary"]["slowest_shards"] for record in records]
+    # The last retrain does not count, because the delays alone must give these orders.
+    last_id = records[-1]["summary"]["retrain_id"]
+    response_times = [item["summary"]["slowest_shards"] for item in records if item["summary"]["retrain_id"] != last_id]
     assert len({tuple(sorted(times, key=times.get)) for times in response_times}) > 5
     audit = run_command("audit", "--state-directory", tmp_path, env={"OPENBLAS_CORETYPE": "Nehalem"})
     assert audit.returncode == 0, audit.stderr
