@@ -13,6 +13,7 @@ from detnewton.data.listing import DataLocation, compute_site_digests, list_snap
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
+from detnewton.nodes.worker.session import Session
 from detnewton.retrain.messages import RejectionReason, Submission
 from detnewton.scheduler.messages import FingerprintReport, Inventory, Role, WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
@@ -300,6 +301,21 @@ async def test_sums_do_not_depend_on_the_order_in_which_splits_finish_loading(st
         await leader.check_answer(paths)
         answers.append([array.tobytes() for array in leader.get_answers()[0].contributions[0].get_arrays()])
     assert answers[0] == answers[1]
+
+
+async def test_part_that_finishes_as_its_split_is_withdrawn_is_not_sent(start_worker, tmp_path, monkeypatch):
+    paths, leader = write_shards(tmp_path / "hour-0", shard_count=2), start_worker()
+    finish_part = Session.finish_part
+
+    def finish_part_after_allocation(*arguments):
+        monkeypatch.setattr(Session, "finish_part", finish_part)
+        leader.allocate_files([1])
+        finish_part(*arguments)
+
+    monkeypatch.setattr(Session, "finish_part", finish_part_after_allocation)
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    await leader.run_round(paths[1:])
 
 
 @pytest.mark.parametrize("memory_limit", [10**6, 10**9])

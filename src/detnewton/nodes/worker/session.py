@@ -172,6 +172,8 @@ class Session:
         progress, hashes = self._engine.get_progress(), self._memory.content_hashes
         if result is None or not (splits := set(result.splits)) or not progress.keys() >= splits:
             return
+        if self._allocation and not attempts <= {(task.index, task.attempt) for task in self._allocation.tasks}:
+            return  # The allocation has changed since the last `advance`, which would have stopped the part.
         summaries = {index: summary for index in result.splits if (summary := progress[index].summary)}
         part = Part(
             splits=result.splits,
