@@ -107,6 +107,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Comparing fairly with other libraries](peer-comparison.md)
 - [The fault harness](fault-harness.md)
 - [What the fault suite found](fault-findings.md)
+- [Intermittent test failures](intermittent-failures.md)
 - [An independent check of the promises](independent-check.md)
 - [The second independent check](independent-check-2.md)
 - [Other inputs of each kind](other-inputs-check.md)
