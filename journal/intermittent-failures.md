@@ -1,7 +1,7 @@
 # Intermittent test failures
 
 One run of the suite on 32 idle cores failed three tests that usually pass. Repeating the suite on 10 cores found two more,
-and reading the tests found a sixth. Two causes were in the product, and four in tests.
+and reading the tests found a sixth. A seventh came with a change to the scheduler. Three causes were in the product, and four in tests.
 
 ## A descriptor that was closed twice
 
@@ -30,6 +30,13 @@ The worker's test with random allocations timed out. An allocation is only recor
 it outdates. But a finished part's callback could run first, and sent the part. A leader rejects it as stale, so the cost was one
 round trip; the test's scripted leader does not. `finish_part` now compares the part with the newest allocation. Under load, 10 of 307
 runs failed before, and none of 251 after (with the new test, which forces the order).
+
+## Rounds that waited for a lost part
+
+A slow reader is awaited until the retrain's age has doubled, for 10 s at most. A worker that had finished, but whose part never
+arrived, counted as one. Each wait added to the age, so the rounds took 1.9, 4.5, 9.0 and then 11.2 s each. The test with a different
+straggler in each round went from 25 s to about its limit of 120 s, and failed in one of two runs. The wait now requires a slow worker
+with unfinished work.
 
 ## Tests that were wrong
 
@@ -61,3 +68,4 @@ A model that wrote none of them read the diffs.
 |---|---|
 | Random delays of up to 0.5 s before each request and signal of a test, so that the cluster wins every race, as on a fast machine | Reproduced the delayed retrain's failure in 2 of 12 runs. Nothing else in 847 tests |
 | Modification times rounded to 50 ms | Nothing else in 297 tests. A first version rounded only Python's `stat` and not Arrow's, and failed for that reason |
+| The fault, recovery and restart tests twice each, with 16 processes on 10 cores | No failure in 238 tests. Two earlier events under load did not recur and remain unexplained: a restarted replica that needed over 60 s, and a worker that did not reconnect |
