@@ -3,7 +3,7 @@
 import itertools
 import random
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -66,9 +66,11 @@ def test_range_is_received_only_when_each_of_its_responses_is_complete():
             yield memoryview(self.content)[stop - 1 : stop]
 
     is_resumed, read_ahead = threading.Event(), ReadAhead(StalledFile(bytes(9000)), [(0, 9000)])
-    assert not read_ahead.is_received(0, 1000)
-    read_ahead.read_prefix(0, 1000)
-    assert read_ahead.is_received(0, 1000) and not read_ahead.is_received(0, 2000)
-    is_resumed.set()
-    read_ahead.read_prefix(1000, 2000)
-    assert read_ahead.is_received(1000, 2000) and not read_ahead.is_received(1000, 9000)
+    assert not read_ahead.wait_for_responses(0, 1000)
+    read_ahead.start_requests(0)
+    assert read_ahead.wait_for_responses(0, 1999) and not read_ahead.wait_for_responses(1000, 9000)
+    with ThreadPoolExecutor(1) as executor:
+        is_received = executor.submit(lambda: read_ahead.wait_for_responses(0, 2000) and is_resumed.is_set())
+        assert not wait([is_received], 0.05).done
+        is_resumed.set()
+        assert is_received.result()

@@ -23,6 +23,7 @@ from pyarrow import feather, fs
 from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
 from detnewton.data.chunks import summarize_split
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.listing import measure_row_group
 from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri, list_shards, list_snapshots
@@ -31,6 +32,7 @@ from detnewton.data.tables import count_rows, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split
+from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.tile_memory import TileMemory
 from tests.support.loading import summarize_shard
 from tests.support.object_store import BUCKET, HOST, SECRET_KEY, StoreProxy, create_client, format_uri
@@ -337,11 +339,30 @@ def test_other_file_system_of_arrow_gives_the_same_rows(tmp_path, monkeypatch):
     assert list_snapshots("hour") == ["k=1"]
 
 
-def test_label_in_the_footer_response_still_starts_the_request_for_the_features(bucket):
+def test_large_responses_take_the_spare_pages_of_tiles_and_return_them(bucket, monkeypatch):
+    monkeypatch.setattr(downloads, "_MAX_POOLED_BYTES", 0)
     _, file = bucket.write_copies("a.parquet", encode_table("a.parquet", 20_000))
     [span] = open_table(file, DETECTED_DIALECT).read_spans(["label", *FEATURES])
-    assert len(bucket.proxy.pop_requests()) == 1 and not span.is_received()
-    list(span.read_columns(["label"]))
-    wait_until(span.is_received)
-    list(span.read_columns(FEATURES))
-    assert len(bucket.proxy.requests) == 1
+    assert len(bucket.proxy.pop_requests()) == 1 and not span.wait_for_responses()
+    span.start_requests(memory := TileMemory())
+    assert span.wait_for_responses()
+    list(span.read_columns(["label", *FEATURES]))
+    [request] = bucket.proxy.requests
+    del span
+    wait_until(lambda: memory._returned)
+    assert len(memory._returned[0]) >= request.byte_count
+
+
+def test_few_columns_of_a_remote_file_are_not_divided_by_row_group(bucket):
+    local, remote = bucket.write_copies("a.parquet", encode_table("a.parquet"))
+    few_columns = DataSettings(features=("x0", "x1"))
+    assert measure_row_group(remote, few_columns) == math.ceil(remote.size / 2)
+    assert (
+        measure_row_group(remote, DataSettings()) == measure_row_group(local, few_columns) == math.ceil(local.size / 4)
+    )
+
+
+def test_concurrent_readers_share_the_request_for_a_footer(bucket):
+    _, file = bucket.write_copies("a.parquet", encode_table("a.parquet", 20_000))
+    bucket.proxy.latency_seconds = 0.05
+    assert len(set(map_in_threads(remote_parquet.read_tail, [file] * 4, 4))) == len(bucket.proxy.requests) == 1

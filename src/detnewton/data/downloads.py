@@ -5,14 +5,15 @@ import io
 import itertools
 import threading
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
-from weakref import WeakValueDictionary
 
 import numpy as np
 import pyarrow as pa
 
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.numerics.buffers import allocate_buffer
+from detnewton.numerics.tile_memory import TileMemory
 
 ByteRange = tuple[int, int]
 """The offset of the first byte, and the offset after the last."""
@@ -25,6 +26,9 @@ _GAP_SHARE = 0.1
 """Of the needed bytes: how many unneeded ones are received to save requests."""
 _SMALL_GAP_BYTES = 2**16
 """Such a gap is always received, since that takes 2% of a request's latency."""
+_MAX_POOLED_BYTES = 2**23
+"""Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
+_receivers = ThreadPoolExecutor(128, "download")
 
 
 class RemoteFile(Protocol):
@@ -35,58 +39,54 @@ class RemoteFile(Protocol):
 
 
 class _Download:
-    """One request, received by its own thread. Its first bytes can be read while the rest arrives."""
+    """One request. Its first bytes can be read while the rest arrives."""
 
-    def __init__(self, file: RemoteFile, start: int, stop: int) -> None:
+    def __init__(self, file: RemoteFile, start: int, stop: int, memory: TileMemory | None) -> None:
         self._start = self._position = start
-        self._buffer = allocate_buffer(stop - start)
+        self._stop = self._awaited_position = stop
+        if memory and stop - start > _MAX_POOLED_BYTES:
+            self._buffer = memory.allocate_tiles((1, 1, (stop - start) // 4 + 1)).ravel().view(np.uint8)
+        else:
+            self._buffer = allocate_buffer(stop - start)
         self._condition = threading.Condition()
-        self.failure: str | None = None
-        threading.Thread(target=self._receive_blocks, args=(file, start, stop), daemon=True).start()
-
-    @property
-    def is_complete(self) -> bool:
-        return self._position == self._start + len(self._buffer)
+        self._failure: str | None = None
+        _receivers.submit(self._receive_blocks, file)
 
     def read_range(self, start: int, stop: int) -> memoryview:
-        if self._position < stop:
-            with self._condition:
-                self._condition.wait_for(lambda: self._position >= stop or self.failure is not None)
-            if self._position < stop:
-                raise DataUnavailableError(self.failure)
+        with self._condition:
+            while self._position < stop:
+                if self._failure is not None:
+                    raise DataUnavailableError(self._failure)
+                self._awaited_position = min(self._awaited_position, stop)
+                self._condition.wait()
         return self._buffer.data[start - self._start : stop - self._start]
 
-    def _receive_blocks(self, file: RemoteFile, start: int, stop: int) -> None:
+    def _receive_blocks(self, file: RemoteFile) -> None:
+        failure = FILE_CHANGED_MESSAGE
         try:
-            for block in file.read_blocks(start, stop):
+            for block in file.read_blocks(self._start, self._stop):
                 # Unlike a memoryview, NumPy releases the GIL during the copy and its page faults.
-                self._buffer[self._position - start :][: len(block)] = np.frombuffer(block, np.uint8)
+                self._buffer[self._position - self._start :][: len(block)] = np.frombuffer(block, np.uint8)
                 with self._condition:
                     self._position += len(block)
-                    self._condition.notify_all()
-            if self._position < stop:
-                raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+                    if self._position >= self._awaited_position:
+                        self._awaited_position = self._stop
+                        self._condition.notify_all()
         except Exception as error:
-            with self._condition:
-                self.failure = str(error)
-                self._condition.notify_all()
-
-
-_downloads: WeakValueDictionary[tuple[RemoteFile, int, int], _Download] = WeakValueDictionary()
-_downloads_lock = threading.Lock()
-
-
-def _start_download(file: RemoteFile, start: int, stop: int) -> _Download:
-    """Concurrent readers of one range, such as the splits of one file that read its footer, share a request."""
-    with _downloads_lock:
-        download = _downloads.get((file, start, stop))
-        if download is None or download.failure is not None:
-            download = _downloads[file, start, stop] = _Download(file, start, stop)
-        return download
+            failure = str(error)
+        with self._condition:
+            self._failure = failure
+            self._condition.notify_all()
 
 
 def download_range(file: RemoteFile, start: int, stop: int) -> bytes:
-    return bytes(_start_download(file, start, stop).read_range(start, stop)) if start < stop else b""
+    try:
+        content = b"".join(file.read_blocks(start, stop)) if start < stop else b""
+    except Exception as error:
+        raise DataUnavailableError(str(error)) from None
+    if len(content) < stop - start:
+        raise DataUnavailableError(FILE_CHANGED_MESSAGE)
+    return content
 
 
 def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
@@ -128,6 +128,7 @@ class ReadAhead:
         """By the request's index, with the stop offsets of its unread ranges."""
         self._held_byte_count = 0
         self._next_index = 0
+        self._memory: TileMemory | None = None
         self._started_indexes: set[int] = set()
 
     def count_buffer_bytes(self, start: int, stop: int) -> int:
@@ -136,32 +137,40 @@ class ReadAhead:
         needed_byte_count = sum(stop - start for start, stop in requests)
         return max(needed_byte_count, min(sum(stop - start for start, stop in self._requests), READ_AHEAD_BYTES))
 
-    def is_received(self, start: int, stop: int) -> bool:
-        """Return whether the ranges within `range(start, stop)` can be read without waiting for the store."""
-        responses = map(self._responses.get, self._find_requests(start, stop))
-        return all(response and response[0].is_complete for response in responses)
-
-    def open_input(self, start: int = 0, *, starts_requests: bool = False) -> pa.NativeFile:
-        """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
+    def start_requests(self, start: int, memory: TileMemory | None = None) -> None:
+        """The ranges before `start` are no longer expected to be read. `memory` serves all later responses."""
         with self._lock:
             first_index = bisect.bisect_right(self._request_stops, start)
-            self._next_index = max(self._next_index, first_index)
+            self._next_index, self._memory = max(self._next_index, first_index), memory or self._memory
             for index, (_, unread_stops) in self._responses.items():
                 if index < first_index:
                     unread_stops.clear()
-            if starts_requests:
-                self._prefetch_requests()
+            self._prefetch_requests()
+
+    def wait_for_responses(self, start: int, stop: int) -> bool:
+        """Wait for the ranges within `range(start, stop)`. Return False instead if some are not yet requested."""
+        responses = [(self._responses.get(index), self._requests[index]) for index in self._find_requests(start, stop)]
+        is_requested = all(response for response, _ in responses)
+        for response, (request_start, request_stop) in responses:
+            if response and is_requested:
+                response[0].read_range(request_start, min(request_stop, stop))
+        return is_requested
+
+    def open_input(self, start: int | None = None) -> pa.NativeFile:
+        """Return a file for one thread. With `start`, call `start_requests` first."""
+        if start is not None:
+            self.start_requests(start)
         return pa.PythonFile(_Input(self), "r")
 
-    def read_prefix(self, start: int, stop: int) -> tuple[memoryview, object]:
-        """Return a non-empty prefix of the range, and its response, which is not requested again while referenced."""
+    def read_prefix(self, start: int, stop: int) -> memoryview:
+        """Return a non-empty prefix of the range."""
         if start < len(self._head):
-            return self._head[start:stop], None
+            return self._head[start:stop]
         if start >= self._tail_start:
-            return self._tail[start - self._tail_start : stop - self._tail_start], None
+            return self._tail[start - self._tail_start : stop - self._tail_start]
         index = bisect.bisect_right(self._request_stops, start)
         if index == len(self._requests) or start < self._requests[index][0]:
-            return memoryview(download_range(self.file, start, stop)), None
+            return memoryview(download_range(self.file, start, stop))
         stop = min(stop, self._request_stops[index])
         with self._lock:
             if index not in self._responses:
@@ -171,8 +180,9 @@ class ReadAhead:
             unread_stops.add(stop)
             self._prefetch_requests()
         content = download.read_range(start, stop)
-        unread_stops.discard(stop)
-        return content, download
+        covered = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_right(self._range_stops, stop))
+        unread_stops.difference_update([stop], self._range_stops[covered])
+        return content
 
     def _find_requests(self, start: int, stop: int) -> range:
         first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
@@ -190,7 +200,7 @@ class ReadAhead:
         start, stop = self._requests[index]
         overlapping = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_left(self._range_starts, stop))
         unread_stops = {min(range_stop, stop) for range_stop in self._range_stops[overlapping]}
-        self._responses[index] = _start_download(self.file, start, stop), unread_stops
+        self._responses[index] = _Download(self.file, start, stop, self._memory), unread_stops
         self._held_byte_count += stop - start
         self._started_indexes.add(index)
 
@@ -225,14 +235,12 @@ class _Input(io.RawIOBase):
     def read(self, byte_count: int = -1) -> bytes:
         return bytes(self.read_buffer(self._size if byte_count < 0 else byte_count))
 
-    def read_buffer(self, byte_count: int) -> memoryview | bytearray:
+    def read_buffer(self, byte_count: int) -> memoryview:
         """Arrow prefers this method to `read`. It copies only a range that spans several responses."""
-        start, stop = self._position, min(self._position + byte_count, self._size)
-        joined = bytearray()
+        stop, parts = min(self._position + byte_count, self._size), []
         while self._position < stop:
-            content, self._response = self._read_ahead.read_prefix(self._position, stop)
-            self._position += len(content)
-            if len(content) == stop - start:
-                return content
-            joined += content
-        return joined
+            parts.append(self._read_ahead.read_prefix(self._position, stop))
+            self._position += len(parts[-1])
+        if len(parts) <= 1:
+            return parts[0] if parts else memoryview(b"")
+        return np.concatenate(parts, out=allocate_buffer(sum(map(len, parts)))).data

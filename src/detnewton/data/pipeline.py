@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 _SPARE_LOAD_COUNT = 1
 """Beyond the thread count, so that the threads decode while a load waits for storage."""
 _REMOTE_LOAD_COUNT = 16
+_REMOTE_FILE_COUNT = 128
+"""In all loads. One of many packed files overlaps their requests by itself."""
 _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
@@ -302,7 +304,7 @@ class SplitPipeline:
             int((self.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
         )
         useful_count = min(2 * local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
-        return min(fitting_count, max(useful_count, local_count))
+        return min(fitting_count, max(min(useful_count, _REMOTE_FILE_COUNT // len(source.files)), local_count))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
         cached, failure = load.cached, None
@@ -381,7 +383,7 @@ class SplitPipeline:
             report_progress = partial(self._record_progress, load, chunk.row_count)
             result = reader.load_chunk(chunk, self._cache.memory, thread_count, report_progress)
         finally:
-            if load.parser_byte_count or chunk.peak_byte_count > row_bytes:
+            if chunk.peak_byte_count > row_bytes or not all(segment.span.pages for segment in chunk.segments):
                 _trim_heap()
             with self._condition:
                 load.reserved_byte_count, load.cached.decoded_row_count = 0, 0.0

@@ -1,10 +1,12 @@
 """The byte ranges of a remote Parquet file that a reader needs: the footer, and the selected column chunks."""
 
 import itertools
+import threading
 from collections import deque
 from collections.abc import Callable, Collection
 from functools import lru_cache, partial
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import pyarrow as pa
 
@@ -12,6 +14,7 @@ from detnewton.data.data_file import DataFile
 from detnewton.data.downloads import ByteRange, ReadAhead, download_range
 from detnewton.data.parquet_pages import ParquetLayout
 from detnewton.numerics.parquet.fields import Job
+from detnewton.numerics.tile_memory import TileMemory
 
 _TRAILER_BYTES = 8
 """The footer's length and the magic number."""
@@ -20,19 +23,25 @@ _FIRST_TAIL_SHARE = 0.001
 _TAIL_MARGIN_BYTES = 2**13
 _footer_sizes: deque[int] = deque(maxlen=16)
 """Of the files that were opened last. They predict the next one, since a snapshot's files are alike."""
+_footer_locks: WeakValueDictionary[DataFile, threading.Lock] = WeakValueDictionary()
+"""The splits of a file wait for one request."""
 
 
 class SpanInput(NamedTuple):
-    """See `RowSpan` for the last two fields."""
+    """See `RowSpan` for the last three fields."""
 
     open_input: Callable[[], pa.NativeFile]
     buffer_byte_count: int = 0
-    is_received: Callable[[], bool] = bool
+    start_requests: Callable[[TileMemory], object] = id
+    wait_for_responses: Callable[[], bool] = bool
 
 
 def read_tail(file: DataFile) -> bytes:
     """Return the file's last bytes, which include the footer if it has a valid one."""
-    return download_range(file, 0, file.size) if file.size <= _SMALL_FILE_BYTES else _read_footer(file)
+    if file.tail or file.size <= _SMALL_FILE_BYTES:
+        return file.tail or download_range(file, 0, file.size)
+    with _footer_locks.setdefault(file, threading.Lock()):
+        return _read_footer(file)
 
 
 @lru_cache(maxsize=16)
@@ -58,13 +67,12 @@ def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list
     columns = [index for name in names for index in layout.leaf_indexes.get(name, [])]
     span_ranges = [_list_chunk_ranges(layout, row_groups, columns) if columns else [(0, 0)] for row_groups in spans]
     read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
-    # The files of a chunk are read concurrently only for their labels, which may be in `tail`.
-    open_input = partial(read_ahead.open_input, starts_requests=True)
     return [
         SpanInput(
-            partial(open_input, start),
+            partial(read_ahead.open_input, start),
             read_ahead.count_buffer_bytes(start, stop),
-            partial(read_ahead.is_received, start, stop),
+            partial(read_ahead.start_requests, start),
+            partial(read_ahead.wait_for_responses, start, stop),
         )
         for start, stop in ((ranges[0][0], ranges[-1][1]) for ranges in span_ranges)
     ]

@@ -147,6 +147,7 @@ class _S3Store(FileStore):
         client_options: ClientConfig = {
             "allow_http": True,
             "connect_timeout": _TIMEOUT,
+            "pool_idle_timeout": 3 * _TIMEOUT,  # Dead connections in the pool would use up a request's retries.
             "read_timeout": _TIMEOUT,
             "timeout": timedelta(hours=1),
             "allow_invalid_certificates": options.get("tls_verify_certificates", "").lower() in ("false", "0"),
