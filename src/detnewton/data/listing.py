@@ -11,7 +11,7 @@ from urllib.parse import unquote
 import xxhash
 
 from detnewton.data import cells
-from detnewton.data.columns import check_columns
+from detnewton.data.columns import check_columns, get_role_columns, select_features
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.data.row_ranges import read_split_spans
@@ -28,6 +28,7 @@ from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize, sum_sizes
+from detnewton.vectors import is_vector
 
 EVERY_SITE = ""
 """The key of the files that are not restricted to one site."""
@@ -151,10 +152,18 @@ def measure_catalog_split(location: DataLocation, snapshot: str, split: Split, s
     return sum_sizes([measure_split(file, split, settings) for file in files])
 
 
-def measure_row_group(file: DataFile) -> int:
-    """Return the bytes of the largest run of rows that a Parquet file decodes together, or 0 if it is unreadable."""
+def measure_row_group(file: DataFile, settings: DataSettings) -> int:
+    """Return the bytes of the largest run of rows that a Parquet file decodes together, or 0 if it is unreadable.
+
+    With a few of a remote file's columns, a run has several row groups: each split adds requests and a footer.
+    """
     with suppress(DetnewtonError), translate_read_errors(f"file {file.path}"):
-        row_counts = [span.row_count for span in open_stored_table(file, DETECTED_DIALECT).read_spans([])]
+        table = open_stored_table(file, DETECTED_DIALECT)
+        row_counts = [span.row_count for span in table.read_spans([])]
+        if not file.is_local and not any(map(is_vector, table.schema.types)):
+            run_length = len(table.schema) // len([*select_features(table, settings), *get_role_columns(settings)])
+            if run_length > 1:
+                return math.ceil(file.size / max(len(row_counts) // run_length, 1))
         return math.ceil(file.size * max(row_counts, default=0) / max(sum(row_counts), 1))
     return 0
 

@@ -9,6 +9,7 @@ from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import xxhash
@@ -21,6 +22,7 @@ from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import measure_split
+from detnewton.data.remote_parquet import read_tail
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
@@ -41,8 +43,8 @@ _PARSER_BYTES = 160 * 2**20
 """The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
-_REMOTE_FILE_COUNT = 8
-"""The files of a packed split whose requests overlap."""
+_REMOTE_FILE_COUNT = 16
+"""The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
 _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
@@ -114,7 +116,6 @@ class SplitReader:
         self.source, self._settings, self._encoding = source, settings, encoding
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
-        self._request_thread_count = 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
         self.estimated_row_count = 1
         self.has_exact_features = True
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
@@ -150,7 +151,8 @@ class SplitReader:
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
-        tables = map_in_threads(self._open_table, self.source.files, self._request_thread_count)
+        thread_count = 1 if self.source.files[0].is_local else min(len(split.files), _REMOTE_FILE_COUNT)
+        tables = map(self._open_table, map_in_threads(_fetch_schema, self.source.files, thread_count))
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
                 plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
@@ -180,9 +182,11 @@ class SplitReader:
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        roles = list(map_in_threads(Segment.read_roles, chunk.segments, self._request_thread_count))
-        segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
-        with self._decode_semaphore if all(segment.span.is_received() for segment in chunk.segments) else nullcontext():
+        for segment in chunk.segments:
+            segment.span.start_requests(memory)
+        with self._decode_semaphore if all(map(Segment.wait_for_responses, chunk.segments)) else nullcontext():
+            roles = list(map(Segment.read_roles, chunk.segments))
+            segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
             loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
             return loader.load_rows(thread_count, report_progress)
 
@@ -203,6 +207,13 @@ class SplitReader:
 
     def measure_size(self) -> SplitSize:
         return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
+
+
+def _fetch_schema(file: DataFile) -> DataFile:
+    """Return an equivalent file that can be opened without a request."""
+    with translate_read_errors(f"file {file.path}"):
+        has_footer = file.is_splittable and not file.is_local
+        return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()
 
 
 class _Schema:

@@ -96,10 +96,8 @@ class SpanPages:
         order = offsets.argsort(axis=None)
         starts = offsets.ravel()[order]
         stops = np.maximum.accumulate(starts + jobs[:, :, Job.BYTE_COUNT].ravel()[order])
-        # A remote file merges its requests itself, and frees a response once each of its chunks has been read.
-        is_merged = (
-            starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], _MAX_GAP_BYTES)
-        ) & self.layout.file.is_local
+        max_gap = _MAX_GAP_BYTES * self.layout.file.is_local  # A remote file may not have requested a gap.
+        is_merged = starts[1:] - stops[:-1] <= np.minimum(2 * (stops - starts)[1:], max_gap)
         bounds = np.concatenate([[0], 1 + np.flatnonzero(~is_merged), [len(starts)]])
         starts, stops = starts[bounds[:-1]], stops[bounds[1:] - 1]
         with self.open_input() as source:

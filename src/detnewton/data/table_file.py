@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from detnewton.cell_text import fold_name
 from detnewton.data.parquet_pages import SpanPages
+from detnewton.numerics.tile_memory import TileMemory
 
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
@@ -41,8 +42,9 @@ class RowSpan:
     """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
-    is_received: Callable[[], bool] = bool
-    """Returns whether the span is remote and its responses are complete."""
+    start_requests: Callable[[TileMemory], object] = id
+    wait_for_responses: Callable[[], bool] = bool
+    """Returns False at once if the span is local or too large to be received whole."""
 
 
 @dataclass(frozen=True)

@@ -184,7 +184,8 @@ class FileWatcher:
             splittable = (entry for entry in entries if entry.is_splittable)
             if (largest := max(splittable, key=lambda entry: entry.byte_count, default=None)) is None:
                 return 0
-            return data_listing.measure_row_group(data_listing.locate_file(self._location, spec.snapshot, largest))
+            file = data_listing.locate_file(self._location, spec.snapshot, largest)
+            return data_listing.measure_row_group(file, spec.settings)
 
         names, byte_count = None, 0
         with suppress(Exception):  # The workers then read the files, and report the cause.

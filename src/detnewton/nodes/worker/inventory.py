@@ -97,7 +97,8 @@ class Storage:
             except DetnewtonError as error:
                 listing.schema_error = error
             if self.identity.shard is None and (splittable := [file for file in files if file.is_splittable]):
-                listing.row_group_byte_count = measure_row_group(max(splittable, key=lambda file: file.size))
+                largest = max(splittable, key=lambda file: file.size)
+                listing.row_group_byte_count = measure_row_group(largest, assignment.data_settings)
         return listing
 
     def _list_snapshot(self, name: str, site_digests: dict[str, str]) -> SnapshotListing:
