@@ -9,6 +9,7 @@ import pytest
 
 from detnewton.data import downloads
 from detnewton.data.downloads import ReadAhead
+from detnewton.numerics.tile_memory import TileMemory
 
 
 class RecordingFile:
@@ -66,11 +67,27 @@ def test_range_is_received_only_when_each_of_its_responses_is_complete():
             yield memoryview(self.content)[stop - 1 : stop]
 
     is_resumed, read_ahead = threading.Event(), ReadAhead(StalledFile(bytes(9000)), [(0, 9000)])
-    assert not read_ahead.wait_for_responses(0, 1000)
-    read_ahead.start_requests(0)
-    assert read_ahead.wait_for_responses(0, 1999) and not read_ahead.wait_for_responses(1000, 9000)
+    shares = read_ahead.receive_range(0, 2000, TileMemory())
+    assert next(shares) == 0.5 and not list(read_ahead.receive_range(0, 9000, TileMemory()))
     with ThreadPoolExecutor(1) as executor:
-        is_received = executor.submit(lambda: read_ahead.wait_for_responses(0, 2000) and is_resumed.is_set())
-        assert not wait([is_received], 0.05).done
+        remaining_shares = executor.submit(list, shares)
+        assert not wait([remaining_shares], 0.05).done
         is_resumed.set()
-        assert is_received.result()
+        assert remaining_shares.result() == [0.5]
+
+
+def test_request_ends_when_its_reader_is_dropped():
+    class StalledFile(RecordingFile):
+        def read_blocks(self, start, stop):
+            try:
+                assert is_resumed.wait(30)
+                for block in super().read_blocks(start, stop):
+                    blocks.append(block)
+                    yield block
+            finally:
+                is_closed.set()
+
+    blocks, is_resumed, is_closed = [], threading.Event(), threading.Event()
+    ReadAhead(StalledFile(bytes(900)), [(0, 900)]).receive_range(0, 900, TileMemory())
+    is_resumed.set()
+    assert is_closed.wait(30) and len(blocks) == 1

@@ -343,9 +343,9 @@ def test_large_responses_take_the_spare_pages_of_tiles_and_return_them(bucket, m
     monkeypatch.setattr(downloads, "_MAX_POOLED_BYTES", 0)
     _, file = bucket.write_copies("a.parquet", encode_table("a.parquet", 20_000))
     [span] = open_table(file, DETECTED_DIALECT).read_spans(["label", *FEATURES])
-    assert len(bucket.proxy.pop_requests()) == 1 and not span.wait_for_responses()
-    span.start_requests(memory := TileMemory())
-    assert span.wait_for_responses()
+    assert len(bucket.proxy.pop_requests()) == 1
+    memory = TileMemory()
+    assert sum(span.receive_bytes(memory)) == 1
     list(span.read_columns(["label", *FEATURES]))
     [request] = bucket.proxy.requests
     del span

@@ -79,10 +79,6 @@ class Segment:
     def peak_byte_count(self) -> int:
         return self.span.row_count * (self.plan.row_byte_count + self.plan.buffer_row_byte_count)
 
-    def wait_for_responses(self) -> bool:
-        with translate_read_errors(self.context):
-            return self.span.wait_for_responses()
-
     def read_roles(self) -> tuple[np.ndarray, ...]:
         """Return the labels, the weights, the offsets, and which rows are held out."""
         with translate_read_errors(self.context):

@@ -4,7 +4,8 @@ import bisect
 import io
 import itertools
 import threading
-from collections.abc import Iterator, Sequence
+import weakref
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
@@ -28,6 +29,7 @@ _SMALL_GAP_BYTES = 2**16
 """Such a gap is always received, since that takes 2% of a request's latency."""
 _MAX_POOLED_BYTES = 2**23
 """Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
+_PROGRESS_BYTES = 2**23
 _receivers = ThreadPoolExecutor(128, "download")
 
 
@@ -39,18 +41,18 @@ class RemoteFile(Protocol):
 
 
 class _Download:
-    """One request. Its first bytes can be read while the rest arrives."""
+    """One request. Its first bytes can be read while the rest arrives. It ends when its owner is dropped."""
 
-    def __init__(self, file: RemoteFile, start: int, stop: int, memory: TileMemory | None) -> None:
-        self._start = self._position = start
-        self._stop = self._awaited_position = stop
+    def __init__(self, owner: "ReadAhead", start: int, stop: int, memory: TileMemory | None) -> None:
+        self.start = self._position = start
+        self.stop = self._awaited_position = stop
         if memory and stop - start > _MAX_POOLED_BYTES:
             self._buffer = memory.allocate_tiles((1, 1, (stop - start) // 4 + 1)).ravel().view(np.uint8)
         else:
             self._buffer = allocate_buffer(stop - start)
         self._condition = threading.Condition()
         self._failure: str | None = None
-        _receivers.submit(self._receive_blocks, file)
+        _receivers.submit(self._receive_blocks, owner.file, weakref.ref(owner))
 
     def read_range(self, start: int, stop: int) -> memoryview:
         with self._condition:
@@ -59,24 +61,33 @@ class _Download:
                     raise DataUnavailableError(self._failure)
                 self._awaited_position = min(self._awaited_position, stop)
                 self._condition.wait()
-        return self._buffer.data[start - self._start : stop - self._start]
+        return self._buffer.data[start - self.start : stop - self.start]
 
-    def _receive_blocks(self, file: RemoteFile) -> None:
+    def _receive_blocks(self, file: RemoteFile, get_owner: Callable[[], object]) -> None:
         failure = FILE_CHANGED_MESSAGE
         try:
-            for block in file.read_blocks(self._start, self._stop):
+            for block in file.read_blocks(self.start, self.stop):
+                if get_owner() is None:
+                    break
                 # Unlike a memoryview, NumPy releases the GIL during the copy and its page faults.
-                self._buffer[self._position - self._start :][: len(block)] = np.frombuffer(block, np.uint8)
+                self._buffer[self._position - self.start :][: len(block)] = np.frombuffer(block, np.uint8)
                 with self._condition:
                     self._position += len(block)
                     if self._position >= self._awaited_position:
-                        self._awaited_position = self._stop
+                        self._awaited_position = self.stop
                         self._condition.notify_all()
         except Exception as error:
             failure = str(error)
         with self._condition:
             self._failure = failure
             self._condition.notify_all()
+
+
+def _follow_downloads(downloads: list[_Download], stop: int) -> Iterator[float]:
+    for download in downloads:
+        for position in reversed(positions := range(min(stop, download.stop), download.start, -_PROGRESS_BYTES)):
+            download.read_range(position, position)
+            yield 1 / len(positions) / len(downloads)
 
 
 def download_range(file: RemoteFile, start: int, stop: int) -> bytes:
@@ -137,29 +148,20 @@ class ReadAhead:
         needed_byte_count = sum(stop - start for start, stop in requests)
         return max(needed_byte_count, min(sum(stop - start for start, stop in self._requests), READ_AHEAD_BYTES))
 
-    def start_requests(self, start: int, memory: TileMemory | None = None) -> None:
-        """The ranges before `start` are no longer expected to be read. `memory` serves all later responses."""
-        with self._lock:
-            first_index = bisect.bisect_right(self._request_stops, start)
-            self._next_index, self._memory = max(self._next_index, first_index), memory or self._memory
-            for index, (_, unread_stops) in self._responses.items():
-                if index < first_index:
-                    unread_stops.clear()
-            self._prefetch_requests()
+    def receive_range(self, start: int, stop: int, memory: TileMemory) -> Iterator[float]:
+        """Start the requests for `range(start, stop)`. The iterator waits for them, and yields each share that arrives.
 
-    def wait_for_responses(self, start: int, stop: int) -> bool:
-        """Wait for the ranges within `range(start, stop)`. Return False instead if some are not yet requested."""
-        responses = [(self._responses.get(index), self._requests[index]) for index in self._find_requests(start, stop)]
-        is_requested = all(response for response, _ in responses)
-        for response, (request_start, request_stop) in responses:
-            if response and is_requested:
-                response[0].read_range(request_start, min(request_stop, stop))
-        return is_requested
+        It is empty if they are too many to be held at once.
+        """
+        self._memory = memory
+        self._start_requests(start)
+        responses = list(map(self._responses.get, self._find_requests(start, stop)))
+        return _follow_downloads([response[0] for response in responses if response] * all(responses), stop)
 
     def open_input(self, start: int | None = None) -> pa.NativeFile:
-        """Return a file for one thread. With `start`, call `start_requests` first."""
+        """Return a file for one thread. With `start`, the requests from there on start now."""
         if start is not None:
-            self.start_requests(start)
+            self._start_requests(start)
         return pa.PythonFile(_Input(self), "r")
 
     def read_prefix(self, start: int, stop: int) -> memoryview:
@@ -184,6 +186,16 @@ class ReadAhead:
         unread_stops.difference_update([stop], self._range_stops[covered])
         return content
 
+    def _start_requests(self, start: int) -> None:
+        """The ranges before `start` are no longer expected to be read."""
+        with self._lock:
+            first_index = bisect.bisect_right(self._request_stops, start)
+            self._next_index = max(self._next_index, first_index)
+            for index, (_, unread_stops) in self._responses.items():
+                if index < first_index:
+                    unread_stops.clear()
+            self._prefetch_requests()
+
     def _find_requests(self, start: int, stop: int) -> range:
         first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
         return range(first, min(last + 1, len(self._requests)))
@@ -200,7 +212,7 @@ class ReadAhead:
         start, stop = self._requests[index]
         overlapping = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_left(self._range_starts, stop))
         unread_stops = {min(range_stop, stop) for range_stop in self._range_stops[overlapping]}
-        self._responses[index] = _Download(self.file, start, stop, self._memory), unread_stops
+        self._responses[index] = _Download(self, start, stop, self._memory), unread_stops
         self._held_byte_count += stop - start
         self._started_indexes.add(index)
 

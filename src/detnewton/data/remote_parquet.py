@@ -3,7 +3,7 @@
 import itertools
 import threading
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import lru_cache, partial
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -28,12 +28,11 @@ _footer_locks: WeakValueDictionary[DataFile, threading.Lock] = WeakValueDictiona
 
 
 class SpanInput(NamedTuple):
-    """See `RowSpan` for the last three fields."""
+    """See `RowSpan` for the last two fields."""
 
     open_input: Callable[[], pa.NativeFile]
     buffer_byte_count: int = 0
-    start_requests: Callable[[TileMemory], object] = id
-    wait_for_responses: Callable[[], bool] = bool
+    receive_bytes: Callable[[TileMemory], Iterable[float]] = lambda _memory: ()
 
 
 def read_tail(file: DataFile) -> bytes:
@@ -71,8 +70,7 @@ def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list
         SpanInput(
             partial(read_ahead.open_input, start),
             read_ahead.count_buffer_bytes(start, stop),
-            partial(read_ahead.start_requests, start),
-            partial(read_ahead.wait_for_responses, start, stop),
+            partial(read_ahead.receive_range, start, stop),
         )
         for start, stop in ((ranges[0][0], ranges[-1][1]) for ranges in span_ranges)
     ]
