@@ -3,7 +3,7 @@
 import itertools
 import math
 import posixpath
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import lru_cache
@@ -45,6 +45,8 @@ _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
 """The text and the offsets of two spans: one is parsed while the previous one is still referenced."""
 _REMOTE_FILE_COUNT = 16
 """The files of a packed split whose first requests overlap. Parsing in those threads would contend for the GIL."""
+_RECEIVING_SHARE = 0.5
+"""Of a remote chunk's progress. The leader deals more splits as it rises, so the link does not wait for decoding."""
 _FACTORIZED_CELL_BYTES = 128
 """While a categorical column is decoded: its text, a hash table, and several arrays of indices."""
 _TEXT_CELL_BYTES = 4
@@ -182,13 +184,17 @@ class SplitReader:
         self, chunk: Chunk, memory: TileMemory, thread_count: int, report_progress: Callable[[float], None]
     ) -> tuple[SplitRows, ChunkSummary]:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
-        for segment in chunk.segments:
-            segment.span.start_requests(memory)
-        with self._decode_semaphore if all(map(Segment.wait_for_responses, chunk.segments)) else nullcontext():
+        received_share = 0.0
+        for context, shares in [(segment.context, segment.span.receive_bytes(memory)) for segment in chunk.segments]:
+            for share in _translate_errors(shares, context):
+                received_share += share / len(chunk.segments)
+                report_progress(_RECEIVING_SHARE * share / len(chunk.segments))
+        decoding_share = 1 - _RECEIVING_SHARE * received_share
+        with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
             segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
             loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
-            return loader.load_rows(thread_count, report_progress)
+            return loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
 
     def check_unchanged(self) -> None:
         """Raise `DataUnavailableError` if a file is no longer the one that was listed."""
@@ -207,6 +213,11 @@ class SplitReader:
 
     def measure_size(self) -> SplitSize:
         return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
+
+
+def _translate_errors(shares: Iterable[float], context: str) -> Iterator[float]:
+    with translate_read_errors(context):
+        yield from shares
 
 
 def _fetch_schema(file: DataFile) -> DataFile:

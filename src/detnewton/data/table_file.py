@@ -1,7 +1,7 @@
 """The interface of every table format: a schema, and spans of rows that are read column by column."""
 
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 
@@ -42,9 +42,8 @@ class RowSpan:
     """Frees the decoded vectors. Until the next call, only these rows of the file have valid elements."""
     buffer_byte_count: int = 0
     """A bound on the responses of an object store that are in memory while the span is read."""
-    start_requests: Callable[[TileMemory], object] = id
-    wait_for_responses: Callable[[], bool] = bool
-    """Returns False at once if the span is local or too large to be received whole."""
+    receive_bytes: Callable[[TileMemory], Iterable[float]] = lambda _memory: ()
+    """`ReadAhead.receive_range` of a remote span."""
 
 
 @dataclass(frozen=True)

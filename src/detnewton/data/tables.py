@@ -183,10 +183,10 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
             span: groups for span, groups in _merge_row_groups(metadata) if span.start in rows or rows.start in span
         }
         inputs = plan_inputs(layout, spans.values(), names)
-        for (span, row_groups), item in zip(spans.items(), inputs, strict=True):
-            read = partial(read_columns, item.open_input, row_groups, len(span))
-            pages = SpanPages(layout, row_groups, span.start, item.open_input)
-            yield RowSpan(span.start, len(span), read, None, pages, len, *item[1:])
+        for (span, row_groups), (open_input, byte_count, receive) in zip(spans.items(), inputs, strict=True):
+            read = partial(read_columns, open_input, row_groups, len(span))
+            pages = SpanPages(layout, row_groups, span.start, open_input)
+            yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=byte_count, receive_bytes=receive)
 
     def select_rows(rows: range) -> TableFile:
         return TableFile(file.path, schema, partial(read_spans, rows))
