@@ -154,7 +154,9 @@ class SplitReader:
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
         thread_count = 1 if self.source.files[0].is_local else min(len(split.files), _REMOTE_FILE_COUNT)
-        tables = map(self._open_table, map_in_threads(_fetch_schema, self.source.files, thread_count))
+        files = map_in_threads(_fetch_schema, self.source.files, thread_count)
+        has_vectors = any(name.endswith("]") for name in self._feature_names)  # Their lengths take another request.
+        tables = map_in_threads(self._open_table, files, thread_count if has_vectors else 1)
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
                 plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
@@ -221,7 +223,7 @@ def _translate_errors(shares: Iterable[float], context: str) -> Iterator[float]:
 
 
 def _fetch_schema(file: DataFile) -> DataFile:
-    """Return an equivalent file that can be opened without a request."""
+    """Return an equivalent file whose schema can be read without a request."""
     with translate_read_errors(f"file {file.path}"):
         has_footer = file.is_splittable and not file.is_local
         return msgspec.structs.replace(file, tail=read_tail(file)) if has_footer else file.buffer_ends()

@@ -25,6 +25,7 @@ _footer_sizes: deque[int] = deque(maxlen=16)
 """Of the files that were opened last. They predict the next one, since a snapshot's files are alike."""
 _footer_locks: WeakValueDictionary[DataFile, threading.Lock] = WeakValueDictionary()
 """The splits of a file wait for one request."""
+_footer_locks_lock = threading.Lock()
 
 
 class SpanInput(NamedTuple):
@@ -39,7 +40,9 @@ def read_tail(file: DataFile) -> bytes:
     """Return the file's last bytes, which include the footer if it has a valid one."""
     if file.tail or file.size <= _SMALL_FILE_BYTES:
         return file.tail or download_range(file, 0, file.size)
-    with _footer_locks.setdefault(file, threading.Lock()):
+    with _footer_locks_lock:
+        lock = _footer_locks.setdefault(file, threading.Lock())
+    with lock:
         return _read_footer(file)
 
 
