@@ -125,7 +125,7 @@ def count_needed_bytes(path, names):
 
 @contextmanager
 def run_cluster(root, layout, worker_count):
-    """Yield a function that retrains on a snapshot, and returns the model and the seconds until round 1 was saved."""
+    """Yield a function that retrains on a snapshot, and returns the model, round 1's duration and its end time."""
 
     def run_retrain(snapshot):
         start_time = time.time()
@@ -133,7 +133,8 @@ def run_cluster(root, layout, worker_count):
         assert status.state is RetrainState.PUBLISHED, status.reason
         lines = cluster.state.log_path.read_text().splitlines()
         record = json.loads(next(line for line in lines if '"round saved"' in line and status.id in line))
-        return client.get_model(), datetime.fromisoformat(record["time"]).timestamp() - start_time
+        end_time = datetime.fromisoformat(record["time"]).timestamp()
+        return client.get_model(), record["seconds"]["gather"], end_time - start_time
 
     settings = TrainingSettings(features=tuple(layout.list_features()))
     with open_local_cluster(Topology(pool_size=worker_count, training=settings), None) as cluster:
@@ -164,21 +165,24 @@ def compare_stores(name, directory, proxy, arguments):
         for root in str(directory / "data"), uri:
             with run_cluster(root, layout, worker_count) as run_retrain:
                 proxy.pop_requests()
-                model, round_seconds = run_retrain("hour")
+                model, *round_seconds = run_retrain("hour")
             seconds.append(round_seconds)
             assert model.row_count == layout.file_count * layout.row_count
+            assert compute_model_gap(model, [original]) <= 1e-8
         requests = proxy.pop_requests()
         reads = [request for request in requests if request.path.endswith(".parquet")]
         counts = Counter(request.path for request in reads).values()
+        loading, total = (
+            f"{local:.2f} s locally, {remote:.2f} s on S3, ratio {remote / max(local, link_seconds):.2f}"
+            for local, remote in zip(*seconds, strict=True)
+        )
         print(
-            f"  {worker_count} workers: round 1 after {seconds[0]:.2f} s locally, {seconds[1]:.2f} s on S3; "
-            f"the link takes {link_seconds:.2f} s; ratio {seconds[1] / max(seconds[0], link_seconds):.2f}; "
+            f"  {worker_count} workers: link {link_seconds:.2f} s; loading {loading}; from the submission {total}; "
             f"{sum(request.operation == 'LIST' for request in requests)} listings; "
             f"requests for a file: median {np.median(list(counts)):.0f}, most {max(counts)}; "
             f"{sum(request.byte_count for request in reads) / needed / layout.file_count:.3f}x the needed bytes",
             flush=True,
         )
-    assert compute_model_gap(model, [original]) <= 1e-8
 
 
 def measure_failures(directory, proxy):
@@ -186,7 +190,7 @@ def measure_failures(directory, proxy):
     original = write_snapshots(directory, proxy.upstream_port, layout, snapshots)
     with run_cluster(format_uri(proxy.server_port, "data"), layout, 2) as run_retrain:
         proxy.failure_share = 0.05
-        models, seconds = zip(*map(run_retrain, snapshots), strict=True)
+        models, _, seconds = zip(*map(run_retrain, snapshots), strict=True)
     print(
         f"failures: {sum(request.status == 503 for request in proxy.requests)} of {len(proxy.requests)} requests got "
         f"503; {sum(layout.file_count * layout.row_count - model.row_count for model in models)} rows missing in "
@@ -217,7 +221,7 @@ def main():
     arguments = parser.parse_args()
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     cores = sorted(os.sched_getaffinity(0))
-    for case in arguments.cases:
+    for case in (name for name in arguments.cases for _ in range(arguments.repeats if name in other_cases else 1)):
         with (
             tempfile.TemporaryDirectory() as directory,
             use_cores(cores[NODE_CORE_COUNT + 1 :: 2]),

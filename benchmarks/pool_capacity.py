@@ -1,19 +1,20 @@
 """A pool that shrinks and grows, Zipf-sized files, and data beyond the memory limit. Each worker has one core.
 
-Run from the repository root, on 7 cores or more: python -m benchmarks.pool_capacity
+Run from the repository root, on 6 cores or more: python -m benchmarks.pool_capacity
 The case `stream` runs one worker for each core, up to 4.
 """
 
 import argparse
 import itertools
 import mmap
-import signal
+import os
+import random
 import tempfile
 import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import numpy as np
@@ -51,27 +52,38 @@ def list_workers(cluster):
     return [psutil.Process(worker.pid) for worker in cluster.publish_description().workers]
 
 
+def pin_workers(workers):
+    """Give each worker one core of its own."""
+    for worker, core in zip(workers, sorted(os.sched_getaffinity(0))[: len(workers)], strict=True):
+        for thread in worker.threads():
+            with suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, {core})
+
+
 def measure_resizing(directory, repeat_count):
+    def run_hour(title, before_retrain=lambda: None):
+        hour_files = generator.choices(files, k=120)
+        snapshot = link_snapshot(directory / str(index) / "data" / f"hour-{next(hours):02}", hour_files)
+        before_retrain()
+        print(f"{title}: {run_retrain(client, snapshot, hour_files).describe()}", flush=True)
+
     def run_hours(worker_count):
         wait_until(lambda: len(client.get_status().workers) == worker_count)
-        seconds = []
-        for _ in range(3):
-            snapshot = link_snapshot(run_directory / "data" / f"hour-{next(hours):02}", hour_files)
-            seconds.append(run_retrain(client, snapshot, hour_files * window, window=window).seconds)
-        return f"{worker_count} workers " + " ".join(f"{value:.2f}" for value in seconds)
+        pids = [worker.pid for worker in cluster.publish_description().workers]
+        pin_workers([psutil.Process(pid) for pid in pids[-worker_count:]])
+        for _ in range(4):
+            run_hour(f"{worker_count} workers")
 
-    files = write_files(directory / "files", [ROW_COUNT // 96] * 96, FEATURE_COUNT)
-    for index, window in enumerate([1, 3] * repeat_count):
-        run_directory, hours, hour_files = directory / str(index), itertools.count(), files[::window]
-        for _ in range(window - 1):
-            link_snapshot(run_directory / "data" / f"hour-{next(hours):02}", hour_files)
-        with run_pool(build_topology(6), run_directory) as (cluster, client):
-            results = [run_hours(6)]
-            for worker in list_workers(cluster)[:2]:
-                worker.send_signal(signal.SIGKILL)
-            results.append(run_hours(4))
-            cluster.start_workers(cluster.topology.plan_pool(10, 10)[6:])
-            print(f"window {window}, seconds: {'; '.join([*results, run_hours(8)])}", flush=True)
+    files, generator = write_files(directory / "files", [100_000] * 40, FEATURE_COUNT), random.Random(0)
+    for index in range(repeat_count):
+        hours = itertools.count()
+        with run_pool(build_topology(3), directory / str(index)) as (cluster, client):
+            run_hours(3)
+            kill_timer = threading.Timer(1, list_workers(cluster)[0].kill)
+            run_hour("one killed after 1 s", kill_timer.start)
+            run_hours(2)
+            cluster.start_workers(cluster.topology.plan_pool(5, 5)[3:])
+            run_hours(4)
 
 
 def follow_allocations(client):
@@ -85,7 +97,7 @@ def measure_reads(title, directory, files, repeat_count):
     for index in range(repeat_count):
         snapshot = link_snapshot(directory / str(index) / "data" / "hour", files)
         with run_pool(build_topology(6), directory / str(index)) as (cluster, client):
-            workers = list_workers(cluster)
+            pin_workers(workers := list_workers(cluster))
             initial_counts = np.array([worker.io_counters().read_chars for worker in workers])
             with ThreadPoolExecutor() as executor:
                 allocations = executor.submit(follow_allocations, client)

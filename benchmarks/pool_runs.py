@@ -54,8 +54,8 @@ def write_files(directory, row_counts, feature_count, row_group_size=None):
 
 def link_snapshot(directory, files):
     directory.mkdir(parents=True)
-    for file in files:
-        (directory / file.path.name).hardlink_to(file.path)
+    for index, file in enumerate(files):
+        (directory / f"part-{index:05}.parquet").hardlink_to(file.path)
     (directory / "_SUCCESS").touch()
     return directory.name
 
