@@ -23,6 +23,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
+from botocore.exceptions import BotoCoreError, ClientError
 
 from benchmarks.pool_runs import evict_files
 from detnewton import Client
@@ -77,9 +78,9 @@ def use_cores(cores):
 def run_minio(directory):
     """Yield its port on loopback."""
 
-    def is_ready():
-        with suppress(OSError), socket.create_connection((HOST, port)):
-            return True
+    def create_bucket():
+        with suppress(BotoCoreError, ClientError):  # MinIO listens before it is initialised.
+            return create_client(port).create_bucket(Bucket=BUCKET)
 
     with socket.create_server((HOST, 0)) as server:
         port = server.getsockname()[1]
@@ -88,8 +89,7 @@ def run_minio(directory):
     command = ["minio", "server", "--quiet", f"--address={HOST}:{port}", f"--certs-dir={directory}/certificates"]
     with subprocess.Popen([*command, directory / "objects"], env=os.environ | environment) as process:
         try:
-            wait_until(is_ready)
-            create_client(port).create_bucket(Bucket=BUCKET)
+            wait_until(create_bucket)
             yield port
         finally:
             process.terminate()

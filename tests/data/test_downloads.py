@@ -42,7 +42,7 @@ def test_ordered_reads_receive_few_unneeded_bytes_and_stay_within_the_stated_buf
     for start, stop in ranges:
         with read_ahead.open_input(start) as source:
             assert source.read_at(stop - start, start) == file.content[start:stop]
-        assert read_ahead._held_byte_count <= min(read_ahead.count_buffer_bytes(start, stop), 4000)
+        assert read_ahead._count_held_bytes() <= min(read_ahead.count_buffer_bytes(start, stop), 4000)
     assert sum(stop - start for start, stop in file.requests) <= 1.1 * sum(stop - start for start, stop in ranges)
 
 

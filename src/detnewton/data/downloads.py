@@ -137,7 +137,6 @@ class ReadAhead:
         self._lock = threading.Lock()
         self._responses: dict[int, tuple[_Download, set[int]]] = {}
         """By the request's index, with the stop offsets of its unread ranges."""
-        self._held_byte_count = 0
         self._next_index = 0
         self._memory: TileMemory | None = None
         self._started_indexes: set[int] = set()
@@ -154,14 +153,15 @@ class ReadAhead:
         It is empty if they are too many to be held at once.
         """
         self._memory = memory
-        self._start_requests(start)
-        responses = list(map(self._responses.get, self._find_requests(start, stop)))
+        self._skip_requests(start)
+        with self._lock:
+            self._prefetch_requests()
+            responses = list(map(self._responses.get, self._find_requests(start, stop)))
         return _follow_downloads([response[0] for response in responses if response] * all(responses), stop)
 
-    def open_input(self, start: int | None = None) -> pa.NativeFile:
-        """Return a file for one thread. With `start`, the requests from there on start now."""
-        if start is not None:
-            self._start_requests(start)
+    def open_input(self, start: int = 0) -> pa.NativeFile:
+        """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
+        self._skip_requests(start)
         return pa.PythonFile(_Input(self), "r")
 
     def read_prefix(self, start: int, stop: int) -> memoryview:
@@ -186,15 +186,11 @@ class ReadAhead:
         unread_stops.difference_update([stop], self._range_stops[covered])
         return content
 
-    def _start_requests(self, start: int) -> None:
-        """The ranges before `start` are no longer expected to be read."""
+    def _skip_requests(self, start: int) -> None:
         with self._lock:
             first_index = bisect.bisect_right(self._request_stops, start)
             self._next_index = max(self._next_index, first_index)
-            for index, (_, unread_stops) in self._responses.items():
-                if index < first_index:
-                    unread_stops.clear()
-            self._prefetch_requests()
+            self._responses = {index: item for index, item in self._responses.items() if index >= first_index}
 
     def _find_requests(self, start: int, stop: int) -> range:
         first, last = bisect.bisect_right(self._request_stops, start), bisect.bisect_left(self._request_stops, stop)
@@ -213,20 +209,20 @@ class ReadAhead:
         overlapping = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_left(self._range_starts, stop))
         unread_stops = {min(range_stop, stop) for range_stop in self._range_stops[overlapping]}
         self._responses[index] = _Download(self, start, stop, self._memory), unread_stops
-        self._held_byte_count += stop - start
         self._started_indexes.add(index)
+
+    def _count_held_bytes(self) -> int:
+        return sum(download.stop - download.start for download, _ in self._responses.values())
 
     def _evict_to_fit(self, index: int) -> bool:
         """Return whether request `index` is within the limits after the eviction of responses that have been read."""
         start, stop = self._requests[index]
-        while (
-            self._held_byte_count + stop - start > READ_AHEAD_BYTES or len(self._responses) >= _READ_AHEAD_REQUEST_COUNT
-        ):
+        max_byte_count = READ_AHEAD_BYTES - (stop - start)
+        while self._count_held_bytes() > max_byte_count or len(self._responses) >= _READ_AHEAD_REQUEST_COUNT:
             evicted = next((other for other, (_, unread_stops) in self._responses.items() if not unread_stops), None)
             if evicted is None:
                 return False
             del self._responses[evicted]
-            self._held_byte_count -= self._requests[evicted][1] - self._requests[evicted][0]
         return True
 
 

@@ -3,7 +3,7 @@
 import itertools
 import math
 import posixpath
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
 from functools import lru_cache
@@ -188,9 +188,10 @@ class SplitReader:
         """`report_progress` receives each finished share of the chunk, in any thread. It may raise to abort."""
         received_share = 0.0
         for context, shares in [(segment.context, segment.span.receive_bytes(memory)) for segment in chunk.segments]:
-            for share in _translate_errors(shares, context):
-                received_share += share / len(chunk.segments)
-                report_progress(_RECEIVING_SHARE * share / len(chunk.segments))
+            with translate_read_errors(context):
+                for share in shares:
+                    received_share += share / len(chunk.segments)
+                    report_progress(_RECEIVING_SHARE * share / len(chunk.segments))
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
@@ -215,11 +216,6 @@ class SplitReader:
 
     def measure_size(self) -> SplitSize:
         return sum_sizes([measure_split(file, self.source.split, self._settings) for file in self.source.files])
-
-
-def _translate_errors(shares: Iterable[float], context: str) -> Iterator[float]:
-    with translate_read_errors(context):
-        yield from shares
 
 
 def _fetch_schema(file: DataFile) -> DataFile:
