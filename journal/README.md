@@ -33,6 +33,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Loading splits](split-loading.md)
 - [A cache of splits within a memory limit](split-cache.md)
 - [Scans, backups and the memory limit](memory-accounting.md)
+- [Memory after a takeover, and splits that have begun](memory-after-a-takeover.md)
 
 ## Snapshots and files
 
@@ -41,6 +42,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
 - [Reading files from an object store](object-store-reads.md)
+- [The CPU time of a remote load](object-store-cpu-time.md)
 - [Reading tables as other programs write them](table-reading.md)
 - [CSV dialects](csv-dialects.md)
 - [A generator that 800 machines can run in place](synthetic-data.md)

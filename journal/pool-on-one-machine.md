@@ -77,6 +77,35 @@ these hours are still too short to show proportionality.
 With 2 GB at 5x the limit of four workers, a round took 1.16x, 1.19x and 1.06x a plain read from the disk (0.91, 0.91 and 1.07 s),
 and 1.38x, 1.59x and 1.85x one from the page cache. The peak was 133 to 160 MB above the limit.
 
+## Pinned workers and longer hours
+
+Each worker had one core, and each hour 12M x 100 rows, drawn anew from 40 files. One of three workers was killed 1 s into a
+retrain, and two joined later. All 52 hours were complete. The load average was about 34, and fell to 21 in the last run.
+
+| Warm hours with 3 workers, s | The kill | With 2 | With 4 |
+|---|---|---|---|
+| 2.86, 2.65, 2.47 | 4.51 | 3.55, 3.61, 3.12, 3.04 | 3.48, 2.84, 1.90, 1.94 |
+| 2.95, 2.33, 2.37 | 3.34 | 3.41, 3.63, 3.99, 2.99 | 3.49, 2.40, 2.06, 1.97 |
+| 2.73, 2.36, 2.09 | 4.08 | 3.42, 3.19, 3.08, 3.12 | 3.20, 2.77, 1.88, 1.98 |
+| 2.74, 2.26, 2.41 | 4.41 | 4.20, 3.78, 3.57, 3.69 | 3.05, 2.15, 1.79, 1.84 |
+
+Doubling gave 1.5x to 2.0x, from the third hour on: new workers first fault in their pages. With Zipf-sized files, the busiest of
+six workers held 1.03 to 1.09 times the mean. It read up to 1.50 times the mean where a row group was cut.
+
+## 20,000 files
+
+`benchmarks/file_count_growth.py`: 2M x 20 rows, four workers, three replicas. KB for a warm retrain, three runs each.
+
+| | 80 files | 20,000 files |
+|---|---|---|
+| Written to etcd | 4.6, 4.6, 4.6 | 8.3, 8.6, 8.6 |
+| To the workers before round 1 | 10.6 | 1,147 |
+| Round 1, both directions | 18, 18, 18 | 164, 140, 141 |
+| Round 2, both directions | 20.2, 20.2, 20.2 | 21.1, 20.7, 21.4 |
+
+The retrain took 11 to 12 s instead of 0.3 s, and an idle cluster writes 0.28 KB/s, which explains 3.2 KB of the 3.9. Each file is
+named once, in 57 bytes. Round 1 adds progress reports, and the names in 2 to 6 backups: without backups it took 80 KB.
+
 ## Not shown
 
 The longest run on the final lease had 15 warm hours, not 100: a median of 21 s, and a slowest hour of 32 s, which had no fault.
