@@ -3,12 +3,13 @@
 import itertools
 import random
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from detnewton.data import downloads
 from detnewton.data.downloads import ReadAhead
+from detnewton.numerics.tile_memory import TileMemory
 
 
 class RecordingFile:
@@ -41,7 +42,7 @@ def test_ordered_reads_receive_few_unneeded_bytes_and_stay_within_the_stated_buf
     for start, stop in ranges:
         with read_ahead.open_input(start) as source:
             assert source.read_at(stop - start, start) == file.content[start:stop]
-        assert read_ahead._held_byte_count <= min(read_ahead.count_buffer_bytes(start, stop), 4000)
+        assert read_ahead._count_held_bytes() <= min(read_ahead.count_buffer_bytes(start, stop), 4000)
     assert sum(stop - start for start, stop in file.requests) <= 1.1 * sum(stop - start for start, stop in ranges)
 
 
@@ -66,9 +67,27 @@ def test_range_is_received_only_when_each_of_its_responses_is_complete():
             yield memoryview(self.content)[stop - 1 : stop]
 
     is_resumed, read_ahead = threading.Event(), ReadAhead(StalledFile(bytes(9000)), [(0, 9000)])
-    assert not read_ahead.is_received(0, 1000)
-    read_ahead.read_prefix(0, 1000)
-    assert read_ahead.is_received(0, 1000) and not read_ahead.is_received(0, 2000)
+    shares = read_ahead.receive_range(0, 2000, TileMemory())
+    assert next(shares) == 0.5 and not list(read_ahead.receive_range(0, 9000, TileMemory()))
+    with ThreadPoolExecutor(1) as executor:
+        remaining_shares = executor.submit(list, shares)
+        assert not wait([remaining_shares], 0.05).done
+        is_resumed.set()
+        assert remaining_shares.result() == [0.5]
+
+
+def test_request_ends_when_its_reader_is_dropped():
+    class StalledFile(RecordingFile):
+        def read_blocks(self, start, stop):
+            try:
+                assert is_resumed.wait(30)
+                for block in super().read_blocks(start, stop):
+                    blocks.append(block)
+                    yield block
+            finally:
+                is_closed.set()
+
+    blocks, is_resumed, is_closed = [], threading.Event(), threading.Event()
+    ReadAhead(StalledFile(bytes(900)), [(0, 900)]).receive_range(0, 900, TileMemory())
     is_resumed.set()
-    read_ahead.read_prefix(1000, 2000)
-    assert read_ahead.is_received(1000, 2000) and not read_ahead.is_received(1000, 9000)
+    assert is_closed.wait(30) and len(blocks) == 1
