@@ -258,6 +258,16 @@ async def test_loading_continues_through_a_change_of_leader_and_a_storage_outage
     assert set(reads.counts.values()) == {1}
 
 
+async def test_resubmitted_retrain_never_gets_the_listing_of_its_previous_attempt(start_worker, paths):
+    leader = start_worker()
+    await leader.assign_window("hour-0", retrain_id="retrain")
+    write_columns(paths[0], build_columns(200))
+
+    inventory = await leader.assign_window("hour-0", retrain_id="retrain", attempt=2)
+
+    assert inventory.holdings[0].files[0].byte_count == paths[0].stat().st_size
+
+
 async def test_worker_survives_an_undecodable_request(start_worker, paths, caplog):
     leader = start_worker()
     await leader.assign_window("hour-0")

@@ -108,6 +108,7 @@ class RetrainMachine:
             data_settings=settings.get_data_settings(),
             half_life=settings.half_life,
             number=planner.start_retrain(),
+            attempt=start.attempt,
             site_digests=[c.site_digests if all(shard.files for shard in c.shards) else {} for c in catalogs],
             needs_feature_names=self._parent is None and start.window.feature_names is None,
             report_seconds=max(timing.suspicion_factor * PROGRESS_INTERVAL_SECONDS, worker_count / _REPORTS_PER_SECOND),

@@ -36,6 +36,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     half_life: float | None = None
     number: int = 0
     """Distinguishes the assignments of an epoch."""
+    attempt: int = 1
+    """Of the retrain. The workers' files may have been repaired since the previous one."""
     site_digests: list[dict[str, str]] = []
     """By age: `Catalog.site_digests`. A worker lists a snapshot for which they are empty."""
     needs_feature_names: bool = False

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import nullcontext, suppress
+from operator import attrgetter
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.data.pipeline import SplitPipeline
@@ -113,7 +114,8 @@ class WorkerService:
 
         self.handle_request(None, None)
         listing, old = Listing(self._storage.location), self._session.assignment if self._session else None
-        if self._host and old and (old.retrain_id, old.snapshots) == (assignment.retrain_id, assignment.snapshots):
+        get_listing_key = attrgetter("retrain_id", "attempt", "snapshots")
+        if self._host and old and get_listing_key(old) == get_listing_key(assignment):
             listing = self._host.listing  # A storage outage during a failover must not withdraw the cached splits.
         self._session = None
         self._host = SplitHost(self._storage.identity, assignment, listing, self._pipeline, finish_part, self._host)
