@@ -268,6 +268,25 @@ async def test_resubmitted_retrain_never_gets_the_listing_of_its_previous_attemp
     assert inventory.holdings[0].files[0].byte_count == paths[0].stat().st_size
 
 
+async def test_stalled_fingerprints_do_not_block_those_of_later_snapshots(start_worker, tmp_path, reads, monkeypatch):
+    leader, gate, stalled_paths = start_worker(), reads.stall_file("fingerprints"), []
+
+    def compute_stalled_fingerprint(file, _label):
+        if "hour-2" not in file.path:
+            stalled_paths.append(file.path)
+            gate.wait()
+        return f"{file.size}:content"
+
+    monkeypatch.setattr("detnewton.nodes.worker.fingerprints.compute_file_fingerprint", compute_stalled_fingerprint)
+    for hour in range(3):
+        await wait_until_async(lambda hour=hour: len(stalled_paths) == hour)
+        write_shards(tmp_path / f"hour-{hour}", shard_count=1)
+        await leader.assign_window(f"hour-{hour}")
+
+    reports = await wait_until_async(lambda: leader.get_messages(FingerprintReport))
+    assert list(reports[0].snapshots) == ["hour-2"]
+
+
 async def test_worker_survives_an_undecodable_request(start_worker, paths, caplog):
     leader = start_worker()
     await leader.assign_window("hour-0")

@@ -87,7 +87,7 @@ class SplitPipeline:
         self._reserve_byte_count = min(round(_RESERVE_SHARE * memory_limit), _MAX_RESERVE_BYTES)
         self._row_capacity = memory_limit - self._reserve_byte_count
         self._on_change = on_change
-        self.decode_semaphore = threading.Semaphore(thread_count)
+        self._decode_semaphore = threading.Semaphore(thread_count)
         self._cache = SplitCache(memory_limit)
         self._condition = self._cache.condition
         self._splits: dict[int, PipelineSplit] = {}
@@ -315,7 +315,7 @@ class SplitPipeline:
             *cached.key.columns,
             is_direct=is_direct,
             count_bytes=self._count_read_bytes,
-            decode_semaphore=self.decode_semaphore,
+            decode_semaphore=self._decode_semaphore,
         )
         try:
             self._load_split(load, reader)
