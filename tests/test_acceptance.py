@@ -111,6 +111,7 @@ def generate_altered_records(original):
         ("outcomes_final", lambda r: alter_answers(r, [last_status], lambda _: {"state": "pending"})),
         ("outcomes_final", lambda r: alter_exchanges(r, [last_status], status=404)),
         ("submissions_idempotent", lambda r: alter_answers(r, [second_submission], lambda _: {"id": "other"})),
+        ("submissions_idempotent", lambda r: alter_models(r, partial, lambda _: {"missing_shards": []})),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(replace(window, is_enabled=False))),
         ("schedule_fires_once", lambda r: r.schedule_windows.append(window_without_retrain)),
     ]

@@ -60,13 +60,22 @@ def check_outcomes(history: History) -> Checks:
 
 
 def check_idempotency(history: History) -> Checks:
-    """Equal requests on unchanged files name one retrain, and different requests name different ones."""
+    """Equal requests on unchanged files name one retrain, and different requests name different ones.
+
+    The follow-up of a model with missing shards counts as that model's retrain.
+    """
+    partial_ids = {model["retrain_id"] for model in history.list_converged_models() if model["missing_shards"]}
+    original_ids = {
+        status.get("follow_up_id"): status["id"] for _, status in history.statuses if status["id"] in partial_ids
+    }
     final_ids = {exchange.path.rpartition("/")[2]: status["id"] for exchange, status in history.statuses}
     ids: dict[str, str] = {}
     requests: dict[str, str] = {}
     for exchange in history.submissions:
         request, retrain_id = json.dumps(exchange.body, sort_keys=True), exchange.answer["id"]
         retrain_id = final_ids.get(retrain_id, retrain_id)
+        for _ in original_ids:
+            retrain_id = original_ids.get(retrain_id, retrain_id)
         yield requests.setdefault(retrain_id, request) == request, exchange
         if not history.record.unusable_shards[exchange.body["snapshot"]]:
             yield ids.setdefault(request, retrain_id) == retrain_id, exchange

@@ -39,9 +39,10 @@ def run_short(session: Session) -> None:
         operator.wait_for_workers()
 
         with injector.pause_nodes(session.cluster.list_nodes("worker")[-1:]):
-            partial = operator.run_retrain(write_hour(2).build_request())
+            partial = operator.run_retrain(partial_request := write_hour(2).build_request())
         partial.expect("valid_hours_published", state="published")
         operator.wait_for_follow_up(partial.answer.get("id", "")).expect("valid_hours_published", state="published")
+        operator.submit_retrain(partial_request)
         publish_hour(write_hour(3), standard_errors=True)
         request = write_hour(3, name="hour-3b").build_request(curvature="determinantal", max_rounds=3, warm_start=False)
         operator.run_retrain(request).expect("unconverged_not_published", state="failed")
