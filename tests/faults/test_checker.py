@@ -3,6 +3,8 @@
 import pytest
 
 from tests.faults.harness import defects, scenarios
+from tests.faults.harness.checker import Findings, check_fencing
+from tests.faults.harness.history import History
 from tests.faults.harness.trial import run_trial
 
 BROKEN_BUILDS = [
@@ -39,3 +41,18 @@ def test_checker_catches_broken_build(tmp_path, install_defect, scenario, promis
     assert any(expected_text in message for message in findings.violations[promise]), findings.describe_violations()
     if install_defect in AUDITED_DEFECTS:
         assert promise in findings.violations["audit"][0]
+
+
+@pytest.mark.parametrize(("attempt", "coverage", "is_violation"), [(1, 0.95, True), (0, 0.95, False), (0, 1.0, True)])
+def test_only_a_probe_may_request_a_round_that_an_earlier_leader_commits(attempt, coverage, is_violation):
+    history, findings, entries = History(), Findings(), {}
+    for round_number, epoch, request_attempt in [(1, 1, 1), (2, 1, 1), (1, 2, attempt)]:
+        request = {"type": "RoundRequest", "tag": ["retrain", round_number, epoch, ""], "task": b"", "layout_id": ""}
+        history.record_received("worker", request, request_attempt)
+    for version in (1, 2):
+        summary = {"retrain_id": "retrain", "round_number": version, "epoch": 1, "coverage": coverage}
+        entries[version] = [{"summary": summary, "outcome": version == 2}]
+
+    check_fencing(history, entries, findings)
+
+    assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation

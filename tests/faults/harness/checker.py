@@ -46,7 +46,7 @@ def check_history(cluster, final_models, findings):
     _check_read_order(history, entries, findings)
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
-    _check_fencing(history, entries, findings)
+    check_fencing(history, entries, findings)
     previous = None
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
@@ -129,19 +129,17 @@ def _check_log(path, findings):
         findings.require("Traceback" not in line, "log", f"a node logged an unexpected exception: {line[:2000]}")
 
 
-def _check_fencing(history, entries, findings):
+def check_fencing(history, entries, findings):
     """A leader opens a round only if it is uncommitted after the election. From then on, no predecessor commits it.
 
-    After a partial model is published, its round 1 is requested again as a probe for the missing data.
+    A probe for the data that a partial model lacks also requests round 1, but opens no round.
     """
-    newest_epochs, probed_rounds = Counter(), set()
     summaries = [entry["summary"] for entry, *_ in entries.values() if entry["outcome"]]
-    partial_rounds = {(s["retrain_id"], s["round_number"], s["epoch"]) for s in summaries if s["coverage"] < 1}
-    for _, (retrain_id, round_number, epoch, _) in history.requests:  # In the order of arrival.
-        if (retrain_id, round_number) not in probed_rounds:
-            newest_epochs[retrain_id, round_number] = max(newest_epochs[retrain_id, round_number], epoch)
-        if (retrain_id, round_number, epoch) in partial_rounds:
-            probed_rounds.add((retrain_id, 1))
+    probed_rounds = {(summary["retrain_id"], 1) for summary in summaries if summary["coverage"] < 1}
+    newest_epochs = Counter()
+    for _, tag in history.requests:
+        if tag in history.training_tags or tag[:2] not in probed_rounds:
+            newest_epochs[tag[:2]] = max(newest_epochs[tag[:2]], tag[2])
     for version, (entry, *_) in entries.items():
         if summary := entry["summary"]:
             is_current = summary["epoch"] >= newest_epochs[summary["retrain_id"], summary["round_number"]]

@@ -54,6 +54,8 @@ class History:
     """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
+    training_tags: set[tuple] = field(default_factory=set)
+    """Of all requests but the probes for missing data, whose assignment has attempt 0."""
     layout_ids: dict[tuple, str] = field(default_factory=dict)
     """By tag."""
     allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
@@ -91,8 +93,11 @@ class History:
         [(worker, part_number, *_)] = submission["contributions"]
         return self.replies[worker, tuple(submission["tag"]), part_number]
 
-    def record_received(self, node_name, message):
+    def record_received(self, node_name, message, attempt):
+        """`attempt` is that of the last assignment on the message's connection."""
         if message["type"] == "RoundRequest":
+            if attempt != 0:
+                self.training_tags.add(tuple(message["tag"]))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
             self.layout_ids[tuple(message["tag"])] = message["layout_id"]
         elif message["type"] == "Allocation" and message["worker"] == node_name:
