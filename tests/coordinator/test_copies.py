@@ -64,6 +64,19 @@ def test_window_on_the_disks_of_a_pool_omits_the_stale_copies_of_an_older_hour(t
             assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
+def test_corrupt_copy_of_a_valid_file_delays_the_retrain_until_it_is_repaired(tmp_path):
+    paths, copies = (write_hour(tmp_path / disk, 1) for disk in ("data", "disk"))
+    copies[0].write_bytes(bytes(copies[0].stat().st_size))
+    worker_options = [["--name", "pool-default", "--data-directory", tmp_path / "disk"]]
+    with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
+        wait_until(lambda: client.get_status().workers)
+        retrain_id = client.submit_retrain("hour-1")
+        wait_until(lambda: "differs from the leader's" in client.get_retrain(retrain_id).reason)
+        os.replace(shutil.copyfile(paths[0], tmp_path / "repaired"), copies[0])
+        assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
+        assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
 def test_stale_copy_that_was_loaded_first_is_replaced_when_the_other_holder_returns(tmp_path, start_cluster):
     paths = write_hour(tmp_path / "data", 1)
     write_hour(tmp_path / "stale", 1, [0, 1], stale_indices=[0, 1])

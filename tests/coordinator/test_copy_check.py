@@ -3,6 +3,7 @@
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import TimingSettings, TrainingSettings
@@ -84,9 +85,12 @@ def test_conflict_without_a_reference_ends_when_a_holder_is_removed():
     assert retrain.check.update_verdicts() and not retrain.check.find_split_errors(retrain.readers.table)
 
 
-@pytest.mark.parametrize(("worker_names", "counted_worker"), [("ab", "a"), ("b", "b")], ids=["uncounted", "sole"])
-def test_slow_holder_is_awaited_for_the_minor_timeout(worker_names, counted_worker):
+@pytest.mark.parametrize(
+    ("worker_names", "counted_worker", "shard"), [("ab", "a", None), ("b", "b", FILE.shard)], ids=["uncounted", "shard"]
+)
+def test_slow_holder_is_awaited_for_the_minor_timeout(worker_names, counted_worker, shard):
     retrain = start_retrain(worker_names)
+    retrain.workers["b"].shard = shard
     for name in set(worker_names) - {"b"}:
         send_report(retrain, name, VALID)
     retrain.check.update_verdicts()
@@ -110,7 +114,7 @@ def test_copy_whose_other_holder_is_frozen_is_compared_with_the_leaders():
     assert retrain.check.update_verdicts() and FILE in retrain.workers["a"].rejected_copies[0]
 
 
-@pytest.mark.parametrize(("worker_names", "manifest"), [("ab", None), ("b", {FILE.path: VALID})])
+@pytest.mark.parametrize(("worker_names", "manifest"), [("ab", None), ("b", None), ("b", {FILE.path: VALID})])
 def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(worker_names, manifest):
     retrain = start_retrain(worker_names, manifest)
     retrain.check.counted_splits[retrain.workers["b"]].append(0)
@@ -120,6 +124,36 @@ def test_counted_copy_with_something_to_compare_is_never_committed_unchecked(wor
     assert not is_pending(retrain, STRAGGLER_TIMEOUT_SECONDS)
     assert retrain.check.discard_unverified_parts(retrain.readers, STRAGGLER_TIMEOUT_SECONDS)
     assert not retrain.workers["b"].is_usable
+
+    send_report(retrain, "b", VALID)
+    assert retrain.workers["b"].is_usable
+    assert not retrain.check.discard_unverified_parts(retrain.readers, STRAGGLER_TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("manifest", [None, {FILE.path: VALID}])
+def test_counted_copy_whose_fingerprint_could_not_be_read_awaits_the_next_report(manifest):
+    retrain = start_retrain("a", manifest)
+    send_report(retrain, "a", "")
+    assert not retrain.check.update_verdicts() and not is_pending(retrain, 0.0)
+    retrain.check.counted_splits[retrain.workers["a"]].append(0)
+    assert is_pending(retrain, 0.0) and is_pending(retrain, 30.0)
+    assert retrain.check.discard_unverified_parts(retrain.readers, 30.0) == [0]
+    send_report(retrain, "a", VALID)
+    assert not retrain.check.discard_unverified_parts(retrain.readers, 30.0)
+
+
+@pytest.mark.parametrize("new_files", [[replace(FILE, version="repaired")], []], ids=["replaced", "deleted"])
+@pytest.mark.parametrize(
+    ("fingerprint", "primaries", "expected"), [("", {0: 1}, {"hour"}), ("", {}, set()), (VALID, {0: 1}, set())]
+)
+def test_copy_that_changes_between_its_load_and_its_fingerprint_outdates_the_table(
+    new_files, fingerprint, primaries, expected
+):
+    retrain = start_retrain("a")
+    send_report(retrain, "a", fingerprint)
+    worker, holdings = retrain.workers["a"], [Holding(new_files, True, "new")]
+    worker.primaries = primaries
+    assert retrain.check.find_replaced_snapshots(worker, holdings, retrain.readers.table) == expected
 
 
 def test_sole_copy_in_a_pool_is_compared_with_the_leaders():

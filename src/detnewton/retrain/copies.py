@@ -52,6 +52,9 @@ class CopyCheck:
                         return False
                     comparison.set_report(worker.name, item)
                     self._report_count += 1
+                    if worker.error == _describe_timeout(worker):
+                        worker.error = ""
+                        self.wait_start_times.pop(worker, None)
                 self._awaited_snapshots[worker].discard(snapshot)
         return True
 
@@ -83,13 +86,12 @@ class CopyCheck:
 
     def find_split_errors(self, table: SplitTable) -> dict[int, str]:
         """A file is invalid if its copies conflict, or if the one in the leader's storage contradicts the manifest."""
-        errors = {}
-        for comparison, item, offset in zip(self.comparisons.values(), table.tables, table.offsets, strict=False):
+        errors: dict[int, str] = {}
+        for age, comparison in enumerate(self.comparisons.values()):
+            item, offset = table.tables[age], table.offsets[age]
             for verdict in comparison.verdicts.values():
                 for (path, byte_count), cause in verdict.conflicts.items():
-                    for index in (offset + index for index in item.file_splits.get(path, ())):
-                        if any((f.path, f.byte_count) == (path, byte_count) for f in table.get_split(index).files):
-                            errors[index] = cause
+                    errors |= dict.fromkeys(_find_file_splits(table, age, path, byte_count), cause)
                 for name, causes in verdict.rejections.items():
                     if not comparison.reports[name].holding_digest:
                         errors |= {offset + i: c for path, c in causes.items() for i in item.file_splits.get(path, ())}
@@ -129,30 +131,44 @@ class CopyCheck:
             comparison.unpaired_files.clear()
         return is_pending or any(comparison.is_pending for comparison in self.comparisons.values())
 
-    def discard_unverified_parts(self, readers: Readers, now: float) -> bool:
-        """Return whether the open request must be repeated, because a counted copy can no longer be compared."""
+    def discard_unverified_parts(self, readers: Readers, now: float) -> list[int]:
+        """Return the splits of the workers whose counted copies cannot be compared. The request must be repeated."""
         workers = [worker for worker in self.counted_splits if self._has_unverified_split(worker, readers)]
         for worker in workers:
             if now >= self.wait_start_times.get(worker, now) + self._straggler_timeout:
-                worker.error = f"worker {worker.name!r} has not reported the fingerprints of its files"
-        return bool(workers)
+                worker.error = _describe_timeout(worker)
+        return [index for worker in workers for index in self.counted_splits[worker]]
+
+    def find_replaced_snapshots(self, worker: Worker, holdings: list[Holding], table: SplitTable) -> set[str]:
+        """Return those in which `holdings` lack a copy that `worker` may have loaded, but has not fingerprinted."""
+        snapshots = set()
+        for age, (old, new) in enumerate(zip(self._holdings.get(worker, ()), holdings, strict=False)):
+            comparison = self.comparisons[snapshot := table.snapshots[age]]
+            files = set(old.files or ()).difference(new.files or ()) if old.digest != new.digest else ()
+            for file in (file for file in files if not comparison.has_fingerprint(worker.name, file)):
+                for index in _find_file_splits(table, age, file.path, file.byte_count):
+                    is_allocated = index in worker.primaries or index in worker.attempted_backups
+                    if is_allocated or table.records[index].worker == worker.name:
+                        snapshots.add(snapshot)
+        return snapshots
 
     def _has_unverified_split(self, worker: Worker, readers: Readers) -> bool:
         """Return whether a counted copy lacks its fingerprint, although there is something to compare it with."""
-        table, verified, awaited = readers.table, self._verified_splits[worker], self._awaited_snapshots[worker]
-        if not awaited and not any(comparison.has_manifest for comparison in self.comparisons.values()):
+        table, verified, comparisons = readers.table, self._verified_splits[worker], self.comparisons.values()
+        awaited = self._awaited_snapshots[worker]
+        if not awaited and not any(item.has_manifest or worker.name in item.unread_paths for item in comparisons):
             return False
         for index in set(self.counted_splits.get(worker, ())) - verified:
-            snapshot = table.snapshots[age := table.get_age(index)]
-            comparison = self.comparisons[snapshot]
-            if snapshot in awaited:
-                if comparison.has_manifest or sum(bool(volume.workers) for volume in readers.get_volumes(index)) > 1:
+            snapshot, files = table.snapshots[age := table.get_age(index)], table.get_split(index).files
+            comparison, is_shared = self.comparisons[snapshot], self._holdings[worker][age].files is None
+            if is_shared:
+                if comparison.has_manifest and not all(comparison.has_fingerprint(worker.name, f) for f in files):
+                    return True
+            elif snapshot in awaited or any(f.path in comparison.unread_paths.get(worker.name, ()) for f in files):
+                has_reference = comparison.has_manifest or (worker.shard is None and comparison.is_listed(files[0]))
+                if has_reference or sum(bool(volume.workers) for volume in readers.get_volumes(index)) > 1:
                     return True
                 continue
-            if comparison.has_manifest and self._holdings[worker][age].files is None:
-                shards = ((report := comparison.reports.get(worker.name)) and report.shards) or {}
-                if not all(f.shard in shards and f.path in shards[f.shard].files for f in table.get_split(index).files):
-                    return True
             verified.add(index)
         return False
 
@@ -169,3 +185,12 @@ class CopyCheck:
                     offset, file_splits = table.offsets[age], table.tables[age].file_splits
                     indices = [offset + index for path in causes for index in file_splits.get(path, ())]
                     worker.cached_keys.difference_update(table.get_keys(indices).tolist())
+
+
+def _find_file_splits(table: SplitTable, age: int, path: str, byte_count: int) -> list[int]:
+    indices = (table.offsets[age] + index for index in table.tables[age].file_splits.get(path, ()))
+    return [i for i in indices if any((f.path, f.byte_count) == (path, byte_count) for f in table.get_split(i).files)]
+
+
+def _describe_timeout(worker: Worker) -> str:
+    return f"worker {worker.name!r} has not reported the fingerprints of its files"

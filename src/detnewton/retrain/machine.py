@@ -191,7 +191,8 @@ class RetrainMachine:
         self._round, self._closed, self.members.is_urgent = None, None, True
 
     def get_progress(self, now: float) -> Progress:
-        return self.members.reporter.build_progress(self.members.supervisor, self._assessment, now)
+        members = self.members
+        return members.reporter.build_progress(members.supervisor, self._assessment, self._copies.wait_start_times, now)
 
     def _advance_retrain(self, now: float) -> None:
         members = self.members
@@ -223,8 +224,8 @@ class RetrainMachine:
         if self._discard_tables(supervisor):
             self._plan_splits(now)
             return
-        if supervisor.exclusion.split_errors and self._copies.is_pending(supervisor.scheduler.readers, now):
-            return  # A fingerprint may yet show which of two different copies is the stale one.
+        if supervisor.exclusion.invalid_splits and self._copies.is_pending(supervisor.scheduler.readers, now):
+            return  # A fingerprint may yet show that only one worker's copy is stale or corrupt.
         self._assessment = supervisor.assess_request(now)
         if members.profiles and (encoding := members.profiles.collect_encoding(self._assessment, self._timing, now)):
             self._parent = self._create_parent(encoding.list_feature_names(), encoding)
@@ -356,7 +357,8 @@ class RetrainMachine:
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
             if not may_close or self._copies.is_pending(supervisor.scheduler.readers, now, awaits_slow=not is_start):
                 return
-            if self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
+            if splits := self._copies.discard_unverified_parts(supervisor.scheduler.readers, now):
+                supervisor.is_counted[splits] = False  # Their summaries may be those of stale copies.
                 self._open_round(supervisor, now)
             else:
                 self._close_round(supervisor, current, now)

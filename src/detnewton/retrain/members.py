@@ -95,6 +95,8 @@ class Members:
         names = list_shard_names(worker)
         if names and any(item.files is None or any(f.shard not in names for f in item.files) for item in holdings):
             return RejectionReason.UNAUTHORIZED
+        if supervisor := self.supervisor:
+            supervisor.outdated_snapshots |= self.copies.find_replaced_snapshots(worker, holdings, supervisor.table)
         worker.set_inventory(inventory, holdings)
         self.copies.add_inventory(worker, self.supervisor.table if self.supervisor else None)
         self.is_urgent |= self.inventory_wait.record_inventory(worker, now)

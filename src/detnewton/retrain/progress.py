@@ -3,6 +3,7 @@
 import heapq
 import math
 from collections import Counter, defaultdict, deque
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -65,7 +66,13 @@ class ProgressReporter:
         supervisor.scheduler.backup_log.clear()
         return fields
 
-    def build_progress(self, supervisor: Supervisor | None, assessment: Assessment | None, now: float) -> Progress:
+    def build_progress(
+        self,
+        supervisor: Supervisor | None,
+        assessment: Assessment | None,
+        unverified_workers: Iterable[Worker],
+        now: float,
+    ) -> Progress:
         """`assessment` is None before the first request, and between rounds."""
         collector = supervisor.collector if supervisor else None
         number = collector.request.tag.round_number if collector else 0
@@ -82,7 +89,10 @@ class ProgressReporter:
             action = ("show their categories and missing cells", "load", "report")[min(number, 2)]
             action = action if collector else "be listed by a worker"
             subject = f"{table.name_counts[is_awaited].sum()} shards to {action}"
-            reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
+            if awaited_shards:
+                reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"]
+            elif names := sorted(worker.name for worker in unverified_workers):
+                reasons = [f"waiting for {len(names)} workers to fingerprint their files ({list_names(names)})"]
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             failures = supervisor.scheduler.readers.failures.values()

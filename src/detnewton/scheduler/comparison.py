@@ -31,6 +31,8 @@ class SnapshotComparison:
         """By path: those that await `set_leader_fingerprint`."""
         self.unpaired_files: dict[FileEntry, str] = {}
         """By listed file, until the caller clears it: the worker whose copy has nothing to be compared with, if any."""
+        self.unread_paths: dict[str, set[str]] = {}
+        """By worker, if it has any: the files whose reported fingerprint is empty."""
         self.has_manifest = any(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
         self.needs_shard_fingerprints = any(s.fingerprint and not s.file_fingerprints for s in catalog.shards)
         self._shards = {shard.shard: shard for shard in catalog.shards}
@@ -47,6 +49,7 @@ class SnapshotComparison:
 
     def set_report(self, worker: str, report: SnapshotFingerprints | None) -> None:
         previous = self.reports.pop(worker, None)
+        self.unread_paths.pop(worker, None)
         for name in (previous and previous.shards) or ():
             del self._copies[name][worker]
             self._changed_shards.add(name)
@@ -55,6 +58,16 @@ class SnapshotComparison:
             for name, copy in (report.shards or {}).items():
                 self._copies[name][worker] = copy
                 self._changed_shards.add(name)
+                if not all(copy.files.values()):
+                    self.unread_paths.setdefault(worker, set()).update(p for p in copy.files if not copy.files[p])
+
+    def has_fingerprint(self, worker: str, file: FileEntry) -> bool:
+        copy = self._copies.get(file.shard, {}).get(worker)
+        return bool(copy and copy.files.get(file.path))
+
+    def is_listed(self, file: FileEntry) -> bool:
+        """Return whether the leader has listed its own copy of the file's shard."""
+        return file.shard in self._shards and bool(self._shards[file.shard].files)
 
     def set_leader_fingerprint(self, path: str, fingerprint: str) -> None:
         """`fingerprint` is empty if the leader cannot read its copy."""
