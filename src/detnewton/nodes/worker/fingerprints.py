@@ -6,12 +6,7 @@ from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from detnewton.data.fingerprint import (
-    FULL_PARQUET_HASH_BYTES,
-    compute_file_fingerprint,
-    compute_fingerprint,
-    read_inode_version,
-)
+from detnewton.data.fingerprint import compute_file_fingerprint, compute_fingerprint, read_inode_version
 from detnewton.data.listing import list_snapshot_files, locate_file
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError
@@ -22,8 +17,8 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.retrain.messages import Assignment
 from detnewton.scheduler.messages import ShardFingerprints, SnapshotFingerprints
 
-_THREAD_COUNT = 8
-"""Sampling a file mostly waits for the storage. Small local files are read by one thread, because of the GIL."""
+_REMOTE_THREAD_COUNT = 8
+"""Local files are read by one thread: more would only contend for the GIL."""
 _RETAINED_SNAPSHOT_COUNT = 64
 """Beyond the window, for the retrains of other models."""
 
@@ -102,8 +97,7 @@ class FingerprintCache:
         if is_shared and snapshot not in assignment.manifest_digests:
             state.inode_versions |= {f: read_inode_version(f) for f in files.values() if f not in state.inode_versions}
             return None
-        is_small = all(file.is_local and file.size <= FULL_PARQUET_HASH_BYTES for file in files.values())
-        thread_count = 1 if is_small else _THREAD_COUNT
+        thread_count = 1 if listing.location.is_local else _REMOTE_THREAD_COUNT
         fingerprints = map_in_threads(lambda file: state.get_fingerprint(file, label), files.values(), thread_count)
         groups: dict[str, dict[FileEntry, str]] = defaultdict(dict)
         for entry, fingerprint in zip(files, fingerprints, strict=True):

@@ -6,11 +6,12 @@ import logging
 import math
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 from detnewton.concurrency.tasks import run_in_daemon_thread, run_until_first_exit, wait_for_event
 from detnewton.data.pipeline import SplitPipeline
 from detnewton.errors import InputError
+from detnewton.formats.splits import FileEntry
 from detnewton.nodes.transport.backoff import Backoff
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.uplink import Link, Uplink
@@ -22,7 +23,7 @@ from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.nodes.worker.session import Session, SessionMemory
 from detnewton.numerics.split_rows import warm_up_kernels
 from detnewton.retrain.messages import Acknowledgement, Assignment, Rejection, RoundRequest
-from detnewton.scheduler.messages import Allocation, Inventory
+from detnewton.scheduler.messages import Allocation, Inventory, SnapshotFingerprints
 
 logger = logging.getLogger(__name__)
 
@@ -183,11 +184,18 @@ class WorkerService:
             self._has_new_files.clear()
             files = {snapshot: list(host.allocated_files[snapshot]) for snapshot in host.changed_snapshots}
             host.changed_snapshots.clear()
-            reports = await run_in_daemon_thread(
-                self._fingerprints.build_reports, session.assignment, host.listing, files
-            )
+            reports = await run_in_daemon_thread(self._compute_fingerprints, session.assignment, host.listing, files)
             if session is self._session:
                 session.add_fingerprints(reports)
+
+    def _compute_fingerprints(
+        self, assignment: Assignment, listing: Listing, files: dict[str, list[FileEntry]]
+    ) -> dict[str, SnapshotFingerprints]:
+        """A pool's own copies take a core from the loads: backups can replace a slow worker's loads, but not this."""
+        storage, pipeline = self._storage, self._pipeline
+        has_copies = storage.identity.shard is None and any(item.holding.files for item in listing.snapshots.values())
+        with pipeline.decode_semaphore if has_copies and pipeline.thread_count > 1 else nullcontext():
+            return self._fingerprints.build_reports(assignment, listing, files)
 
     def _find_cached_keys(self, host: SplitHost, is_new_session: bool) -> list[int]:
         memory, is_pooled, newest = (
