@@ -126,7 +126,6 @@ def _build_command(role: str, **options: object) -> list[str]:
 
 def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
-    _import_lapack()
     if not for_workers:
         _import_aiohttp()
         import_module("detnewton.nodes.coordinator.process")
@@ -146,16 +145,6 @@ def _import_store_client(config: DeploymentConfig) -> None:
     """The import would otherwise delay the node's first retrain by over 0.1 s."""
     if any(root.startswith("s3://") for root in (config.snapshots.root or "", *config.snapshots.site_roots.values())):
         import_module("detnewton.data.s3_store")
-
-
-def _import_lapack() -> None:
-    """SciPy copies NumPy's namespace, which would import these lazy submodules. No node uses them."""
-    namespace = vars(import_module("numpy"))
-    unused_names = {"char", "core", "ctypeslib", "f2py", "polynomial", "rec", "testing"} - namespace.keys()
-    namespace.update(dict.fromkeys(unused_names))
-    import_module("scipy.linalg")
-    for name in unused_names:
-        del namespace[name]
 
 
 def _import_aiohttp() -> None:

@@ -1,15 +1,19 @@
-"""Cholesky solves, log-determinants and eigenvalue bounds of symmetric matrices."""
+"""Cholesky solves, log-determinants and eigenvalue bounds of symmetric matrices.
 
+They use only NumPy, because importing `scipy.linalg` would take a fifth of a node's start-up time.
+"""
+
+import contextlib
 from functools import cache, cached_property
 
 import numpy as np
-from scipy.linalg import cho_solve, eigh, lapack
 
 from detnewton.numerics.summation import compute_residual
 
 MIN_DAMPING = 1e-14
 _MIN_DIAGONAL = 1e-200
 _MAX_REFINEMENT_COUNT = 8
+_MAX_BLOCK_DIMENSION = 48
 
 
 @cache
@@ -30,10 +34,33 @@ def unpack_symmetric(packed: np.ndarray, dimension: int) -> np.ndarray:
     return matrix
 
 
+def solve_upper(upper: np.ndarray, targets: np.ndarray) -> np.ndarray:
+    """Solve with an upper triangular matrix, for a vector or for each column of a matrix, by block substitution."""
+    if len(upper) <= _MAX_BLOCK_DIMENSION:
+        return np.linalg.solve(upper, targets)  # Its LU factorization leaves such a matrix unchanged.
+    half = len(upper) // 2
+    last = solve_upper(upper[half:, half:], targets[half:])
+    return np.concatenate([solve_upper(upper[:half, :half], targets[:half] - upper[:half, half:] @ last), last])
+
+
+def solve_lower(lower: np.ndarray, targets: np.ndarray) -> np.ndarray:
+    """The same with a lower triangular matrix."""
+    if len(lower) <= _MAX_BLOCK_DIMENSION:
+        return solve_upper(lower[::-1, ::-1], targets[::-1])[::-1].copy()
+    half = len(lower) // 2
+    first = solve_lower(lower[:half, :half], targets[:half])
+    return np.concatenate([first, solve_lower(lower[half:, half:], targets[half:] - lower[half:, :half] @ first)])
+
+
+def solve_factored(lower: np.ndarray, targets: np.ndarray) -> np.ndarray:
+    """Solve with `lower @ lower.T`."""
+    return solve_upper(lower.T, solve_lower(lower, targets))
+
+
 def _bound_smallest_eigenvalue(lower: np.ndarray) -> float:
     if not np.isfinite(lower).all():
         return 0.0
-    smallest = eigh(lower, eigvals_only=True, subset_by_index=(0, 0), check_finite=False)[0]
+    smallest = np.linalg.eigvalsh(lower)[0]
     # An eigenvalue is accurate only relative to the largest one.
     return float(smallest - 1e-14 * np.abs(np.diag(lower)).sum())
 
@@ -49,8 +76,8 @@ class CholeskySolver:
         self.matrix = matrix.copy()
         while True:
             np.fill_diagonal(self.matrix, diagonal * (1 + damping))
-            self.factor, status = lapack.dpotrf(self.matrix.T, lower=True)
-            if status == 0:
+            with contextlib.suppress(np.linalg.LinAlgError):
+                self.factor = np.linalg.cholesky(self.matrix.T)
                 break
             if not np.isfinite(self.matrix).all():
                 raise FloatingPointError("the Hessian has a non-finite entry")
@@ -63,7 +90,7 @@ class CholeskySolver:
     @cached_property
     def inverse_factor(self) -> np.ndarray:
         """The lower triangular T for which `T @ matrix @ T.T` is the identity."""
-        return np.asarray(lapack.dtrtri(self.factor, lower=True)[0])
+        return solve_upper(self.factor.T, np.eye(len(self.factor))).T
 
     def compute_inflations(self) -> np.ndarray:
         """Return each column's variance inflation factor: its curvature, over the part that no other column has."""
@@ -71,7 +98,7 @@ class CholeskySolver:
 
     def compute_floor(self, other: np.ndarray) -> float:
         """Return the largest c for which `other - c * matrix` is positive semidefinite."""
-        return _bound_smallest_eigenvalue(lapack.dsygst(other, self.factor, lower=True)[0])
+        return _bound_smallest_eigenvalue(solve_lower(self.factor, solve_lower(self.factor, other).T))
 
     def compute_diagonal_floor(self) -> float:
         """Return the largest c for which the matrix less c times its diagonal is positive semidefinite."""
@@ -80,8 +107,7 @@ class CholeskySolver:
 
     def solve(self, targets: np.ndarray) -> np.ndarray:
         """Solve for one vector, or for each row of a matrix."""
-        solutions: np.ndarray = cho_solve((self.factor, True), targets.T, check_finite=False).T
-        return solutions
+        return solve_factored(self.factor, targets.T).T
 
     def solve_refined(self, target: np.ndarray) -> np.ndarray:
         """Solve to nearly full precision whatever the condition number, so that every BLAS kernel agrees."""

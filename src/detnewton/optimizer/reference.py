@@ -4,10 +4,9 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
-from scipy.linalg import solve_triangular
 
 from detnewton.formats.codec import encode_value
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, solve_lower, solve_upper, unpack_symmetric
 from detnewton.objective.basis import Basis
 from detnewton.optimizer.task import Frame
 
@@ -97,12 +96,12 @@ class CurvatureModel:
 
     def convert_step(self, step: np.ndarray) -> np.ndarray:
         """Return `step` in the basis. `transform.T` takes it back."""
-        return np.asarray(solve_triangular(self.transform, step, trans="T", check_finite=False))
+        return solve_lower(self.transform.T, step)
 
     def restore_gradient(self, gradient: np.ndarray) -> np.ndarray:
         """Take `gradient`, or each column of a matrix, back from the basis."""
         if self.is_precise:
-            return np.asarray(solve_triangular(self.transform, gradient, check_finite=False))
+            return solve_upper(self.transform, gradient)
         last_column = np.append(self.transform[:-1, -1], 0.0)
         return np.asarray((gradient.T - np.multiply.outer(gradient[-1], last_column)) / np.diag(self.transform)).T
 

@@ -7,10 +7,9 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from scipy.linalg import cho_solve
 
 from detnewton.numerics.lasso import solve_lasso
-from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver
+from detnewton.numerics.linear_solver import MIN_DAMPING, CholeskySolver, solve_factored
 from detnewton.numerics.quasi_newton import apply_inverse_bfgs, update_bfgs
 from detnewton.numerics.summation import average_rows, compute_dot
 from detnewton.numerics.weights import compute_weights
@@ -88,7 +87,7 @@ class QuadraticModel:
 
         def solve_subset(mask: np.ndarray, target: np.ndarray) -> np.ndarray:
             if self._is_ill_conditioned:  # The condition number of `matrix` is the square of `root`'s.
-                return np.asarray(cho_solve((np.linalg.qr(root[mask].T, mode="r"), False), target, check_finite=False))
+                return solve_factored(np.linalg.qr(root[mask].T, mode="r").T, target)
             return CholeskySolver(matrix[np.ix_(mask, mask)], 0.0).solve_refined(target)
 
         return solve_lasso(multiply, solve_subset, smooth_gradient, point, self.model.frame.penalty.l1)
