@@ -224,8 +224,7 @@ def blocked_training(tmp_path, output_path):
         parent = psutil.Process(process.pid)
 
         def find_workers():
-            launchers = [child for child in parent.children() if '"runs_workers":true' in " ".join(child.cmdline())]
-            return launchers and len(launchers[0].children()) == 2 and launchers[0].children()
+            return next((nodes for launcher in parent.children() if len(nodes := launcher.children()) == 2), None)
 
         try:
             workers = wait_until(find_workers, timeout_seconds=180)

@@ -71,6 +71,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     # A shell starts background jobs with SIGINT ignored, so its handler is installed explicitly too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, _raise_interrupt)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # If it is inherited as ignored, children leave no exit status.
     try:
         arguments = build_parser(command).parse_args(argv)
         arguments.run(arguments)

@@ -22,19 +22,38 @@ from typing import NoReturn
 import msgspec
 
 from detnewton import files
-from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
 from detnewton.cluster.nodes import Node, get_node_name, preload_libraries
 from detnewton.config.deployment import DeploymentConfig, load_config
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.transport.runtime import raise_descriptor_limit
 from detnewton.observability.logs import configure_logging
 
+LAUNCHER_NAME = "(launcher)"
+"""Its name in the log, which no node can have."""
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
 STDIN, STDOUT = 0, 1
 
 logger = logging.getLogger(__name__)
 _prctl = ctypes.CDLL(None).prctl
+
+
+class LauncherSettings(msgspec.Struct, frozen=True, kw_only=True):
+    config_path: str
+    """Read at each request, so the file need not exist when the launcher starts."""
+    is_state_temporary: bool = False
+    runs_workers: bool
+    """Otherwise it runs replicas and relays."""
+    grace_seconds: float = 0.0
+    """The time between SIGTERM and SIGKILL when the nodes are stopped."""
+    cleanup_path: str | None = None
+    """Removed after the nodes have stopped, even if the parent was killed."""
+
+
+class NodeEvent(msgspec.Struct, frozen=True):
+    name: str
+    pid: int
+    exit_code: int | None = None
+    """None when the node has started; negative if a signal ended it."""
 
 
 class Launcher:
@@ -145,8 +164,9 @@ def _remove_path(path: Path) -> None:
         path.unlink(missing_ok=True)
 
 
-def main() -> NoReturn:
-    settings = msgspec.json.decode(sys.argv[1], type=LauncherSettings)
+def run_launcher(settings: LauncherSettings) -> NoReturn:
+    from detnewton.nodes.transport.runtime import raise_descriptor_limit
+
     gc.disable()  # Imports allocate many objects and free few.
     files.is_sync_enabled = not settings.is_state_temporary
     raise_descriptor_limit()
@@ -166,4 +186,4 @@ def main() -> NoReturn:
 
 
 if __name__ == "__main__":
-    main()
+    run_launcher(msgspec.json.decode(sys.argv[1], type=LauncherSettings))

@@ -1,19 +1,19 @@
 """The parent's side of the launchers: starting nodes, learning of their exits and stopping them."""
 
 import contextlib
+import fcntl
 import functools
 import math
 import os
 import signal
-import subprocess
 import sys
 import threading
 from collections.abc import Iterator, Sequence
-from typing import IO
+from typing import IO, NoReturn
 
 import msgspec
 
-from detnewton.cluster.launcher_messages import LAUNCHER_NAME, LauncherSettings, NodeEvent
+from detnewton.cluster.launcher import LAUNCHER_NAME, LauncherSettings, NodeEvent, run_launcher
 from detnewton.cluster.nodes import Node
 from detnewton.cluster.state import StateDirectory
 from detnewton.concurrency.resources import count_cores
@@ -40,23 +40,17 @@ class _LogRecord(msgspec.Struct):
 
 
 class _LauncherProcess:
-    def __init__(
-        self, settings: LauncherSettings, log_file: IO[bytes], lock_descriptor: int, events: dict[str, NodeEvent]
-    ) -> None:
+    def __init__(self, settings: LauncherSettings, log_file: IO[bytes], lock_descriptor: int) -> None:
         """The launcher and its nodes inherit `lock_descriptor`, so the lock is held until the last one has exited."""
-        self.process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "detnewton.cluster.launcher", msgspec.json.encode(settings)],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            stderr=log_file,
-            pass_fds=[lock_descriptor],
-            env=os.environ | NODE_ENVIRONMENT,
-            process_group=0,  # Ctrl-C reaches only the parent, which stops the nodes in order.
-        )
-        assert self.process.stdin and self.process.stdout
-        self._requests = self.process.stdin
+        (request_reader, request_writer), (event_reader, event_writer) = os.pipe(), os.pipe()
+        self._pid = os.fork()
+        if self._pid == 0:
+            _become_launcher(settings, [request_reader, event_writer, log_file.fileno(), lock_descriptor])
+        os.close(request_reader)
+        os.close(event_writer)
+        os.set_blocking(event_reader, False)
+        self._requests, self._events = os.fdopen(request_writer, "wb"), os.fdopen(event_reader, "rb", buffering=0)
         self._has_nodes = False
-        threading.Thread(target=_read_events, args=[self.process.stdout, events], daemon=True).start()
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
         self._has_nodes = True
@@ -64,27 +58,47 @@ class _LauncherProcess:
             self._requests.write(msgspec.json.encode(nodes) + b"\n")
             self._requests.flush()
 
+    def read_events(self) -> list[NodeEvent]:
+        """Return the new events without blocking. Each is short enough to be written atomically."""
+        return [msgspec.json.decode(line, type=NodeEvent) for line in (self._events.read() or b"").splitlines()]
+
+    def get_exit_code(self) -> int | None:
+        status = os.waitid(os.P_PID, self._pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return None if status is None else status.si_status * (1 if status.si_code == os.CLD_EXITED else -1)
+
     def request_stop(self) -> None:
         if not self._has_nodes:
-            self.process.kill()  # It may still be importing.
+            os.kill(self._pid, signal.SIGKILL)  # It may still be importing.
+        self._events.close()
         with contextlib.suppress(BrokenPipeError):
             self._requests.close()
 
     def wait_until_stopped(self) -> None:
-        # `wait` with a timeout polls, and would notice the exit up to 50 ms late.
-        timer = threading.Timer(EXIT_TIMEOUT_SECONDS, self.process.kill)
+        timer = threading.Timer(EXIT_TIMEOUT_SECONDS, os.kill, [self._pid, signal.SIGKILL])
         timer.start()
         try:
-            self.process.wait()
+            os.waitpid(self._pid, 0)
         finally:
             timer.cancel()
 
 
-def _read_events(stream: IO[bytes], events: dict[str, NodeEvent]) -> None:
-    with stream:
-        for line in stream:
-            event = msgspec.json.decode(line, type=NodeEvent)
-            events[event.name] = event
+def _become_launcher(settings: LauncherSettings, descriptors: list[int]) -> NoReturn:
+    """Run in a forked process, in which only `descriptors` stay open, numbered from 0."""
+    try:
+        os.setpgid(0, 0)  # Ctrl-C reaches only the parent, which stops the nodes in order.
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            signal.signal(signal_number, signal.SIG_DFL)
+        copies = [fcntl.fcntl(descriptor, fcntl.F_DUPFD, len(descriptors)) for descriptor in descriptors]
+        for number, copy in enumerate(copies):
+            os.dup2(copy, number)
+        os.closerange(len(descriptors), max(map(int, os.listdir("/proc/self/fd"))) + 1)
+        os.environ.update(NODE_ENVIRONMENT)
+        # A loaded library ignores `NODE_ENVIRONMENT`, and has lost its threads. Otherwise the imports so far are kept.
+        if "numpy" in sys.modules:
+            os.execl(sys.executable, sys.executable, "-P", "-m", run_launcher.__module__, msgspec.json.encode(settings))
+        run_launcher(settings)
+    finally:
+        os._exit(1)
 
 
 class NodeGroup:
@@ -96,7 +110,7 @@ class NodeGroup:
         self._node_count = 0
         self._events: dict[str, NodeEvent] = {}
         self._exit_messages: dict[str, str] = {}
-        self._start_launcher = functools.partial(_LauncherProcess, settings, log_file, lock_descriptor, self._events)
+        self._start_launcher = functools.partial(_LauncherProcess, settings, log_file, lock_descriptor)
         self.launchers = [self._start_launcher()]
 
     def start_nodes(self, nodes: Sequence[Node]) -> None:
@@ -108,20 +122,24 @@ class NodeGroup:
             launcher.start_nodes(nodes[index :: len(self.launchers)])
 
     def has_started_all(self) -> bool:
-        return len(self._events) == self._node_count
+        return len(self._update_events()) == self._node_count
+
+    def _update_events(self) -> dict[str, NodeEvent]:
+        self._events.update((event.name, event) for launcher in self.launchers for event in launcher.read_events())
+        return self._events
 
     def get_pid(self, name: str) -> int:
-        return self._events[name].pid
+        return self._update_events()[name].pid
 
     def describe_exits(self) -> list[str]:
         """Return a sentence for each node that has exited. Raise `DetnewtonError` if a launcher has."""
         for launcher in self.launchers:
-            if (exit_code := launcher.process.poll()) is not None:
+            if (exit_code := launcher.get_exit_code()) is not None:
                 cause = self._read_fatal_errors().get(LAUNCHER_NAME, "")
                 raise DetnewtonError(f"the process that starts the nodes {_describe_exit_code(exit_code)}{cause}")
         exit_codes = {
             name: event.exit_code
-            for name, event in self._events.copy().items()
+            for name, event in self._update_events().items()
             if event.exit_code is not None and name not in self._exit_messages
         }
         causes = self._read_fatal_errors() if exit_codes else {}
