@@ -6,7 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from detnewton.numerics import native
+from detnewton.numerics import compilation, native
 
 PROGRAM = """
 import sys, numpy as np
@@ -52,7 +52,7 @@ def test_only_an_intact_private_cache_file_replaces_compilation(tmp_path):
 
 def test_file_in_the_package_replaces_compilation(tmp_path, monkeypatch):
     native.load_kernels()
-    path = native._get_cache_path(f"{native.create_target_machine().triple} {native.describe_processor()}")
+    path = native._get_cache_path(f"{compilation.create_target_machine().triple} {compilation.describe_processor()}")
     package = shutil.copytree(Path(native.__file__).parents[1], tmp_path / "detnewton")
     shutil.copyfile(path, package / "numerics" / path.name).chmod(0o666)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))

@@ -2,7 +2,6 @@
 
 import os
 import sys
-from concurrent.futures import ThreadPoolExecutor
 from importlib import import_module
 from pathlib import Path
 
@@ -11,6 +10,8 @@ import msgspec
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
+
+_WORKER_MODULES = ["detnewton.nodes.worker.process", "numpy.random", "pyarrow.compute"]
 
 
 class CoordinatorNode(msgspec.Struct, frozen=True, tag=True):
@@ -126,19 +127,13 @@ def _build_command(role: str, **options: object) -> list[str]:
 
 def preload_libraries(*, for_workers: bool) -> None:
     """Do the work that forked nodes would otherwise each repeat."""
-    if not for_workers:
-        _import_aiohttp()
-        import_module("detnewton.nodes.coordinator.process")
-        return
-    from detnewton.numerics.split_rows import limit_blas_threads, warm_up_kernels
+    _import_aiohttp()
+    for name in _WORKER_MODULES if for_workers else ["detnewton.nodes.coordinator.process"]:
+        import_module(name)
+    if for_workers:
+        from detnewton.numerics.split_rows import warm_up_kernels
 
-    # This walks the loaded libraries under the loader's lock, which can deadlock with an import in another thread.
-    limit_blas_threads()
-    with ThreadPoolExecutor(1) as executor:
-        compilation = executor.submit(warm_up_kernels)  # It mostly releases the GIL.
-        _import_aiohttp()
-        import_module("detnewton.nodes.worker.process")
-        compilation.result()
+        warm_up_kernels()
 
 
 def _import_store_client(config: DeploymentConfig) -> None:

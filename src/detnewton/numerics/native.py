@@ -16,11 +16,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from llvmlite import binding
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
 _SOURCE_MODULES = (
@@ -61,7 +59,11 @@ def load_kernels() -> dict[tuple[str, str], Any]:
 
 @cache
 def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
-    """Return the engine, which owns the machine code, and the functions."""
+    """Return the engine, which owns the machine code, and the functions. A replica never needs these imports."""
+    from llvmlite import binding
+
+    from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
+
     machine = create_target_machine()
     path = _get_cache_path(f"{machine.triple} {describe_processor()}")
     if (content := _read_cache(path)) is not None:
