@@ -5,7 +5,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from detnewton.errors import InputError
 
@@ -37,7 +36,7 @@ def is_vector(data_type: pa.DataType) -> bool:
 
 def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
     """Return the length of the first vector that is not null."""
-    index = pc.index(column.is_valid(), True).as_py()
+    index = column.is_valid().index(True).as_py()
     if index < 0:
         return None
     vector = column[index].as_py()
@@ -146,7 +145,7 @@ def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
 
 
 def _count_elements(lists: pa.Array) -> np.ndarray:
-    return _to_numpy(pc.list_value_length(lists), 0)
+    return _to_numpy(lists.value_lengths(), 0)
 
 
 def _convert_to_floats(values: pa.Array) -> np.ndarray:

@@ -7,7 +7,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from detnewton.arrow_arrays import convert_to_numpy, factorize_column
 from detnewton.cell_text import (
@@ -130,6 +129,8 @@ def _cast_to_float(column: pa.ChunkedArray) -> pa.ChunkedArray:
 
 def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missing: bool) -> np.ndarray:
     """Return `parse_number` of every cell. Arrow converts the plain numbers, and Python each distinct other cell."""
+    import pyarrow.compute as pc
+
     source = span.text_source
     evidence = source.get_evidence(name) if source else frozenset()
 
@@ -170,6 +171,8 @@ def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missin
 
 
 def _cast_plain_numbers(column: pa.ChunkedArray, decimal: str | None) -> np.ndarray:
+    import pyarrow.compute as pc
+
     text = pc.replace_substring(column, ",", ".") if decimal == "," else column
     chunks = filter(len, text.cast(pa.float64()).chunks)
     return np.concatenate([np.empty(0), *(convert_to_numpy(chunk, np.dtype(float), np.nan) for chunk in chunks)])

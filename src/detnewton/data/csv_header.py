@@ -16,6 +16,8 @@ from detnewton.data.snapshots import DataFile
 from detnewton.errors import InputError
 from detnewton.formats.settings import CsvDialect
 
+LINE_COLUMN = "\0line"
+"""The number of the line on which each row starts. No header has this name."""
 BLANK_CHARACTERS = ' \t\r\n"\x1a'
 ENCODING_ADVICE = "state the file's encoding, such as --encoding cp1252"
 

@@ -21,11 +21,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 
 from detnewton.cell_text import NUMBER, is_missing_number
-from detnewton.data.csv_header import BLANK_CHARACTERS, CsvHeader
+from detnewton.data.csv_header import BLANK_CHARACTERS, LINE_COLUMN, CsvHeader
 from detnewton.errors import InputError
 
-LINE_COLUMN = "\0line"
-"""The number of the line on which each row starts. No header has this name."""
 
 _PARSER_THREAD_COUNT = 3
 """They parse blocks ahead, on the assumption that each starts with a row."""

@@ -8,8 +8,7 @@ import msgspec
 import pyarrow as pa
 
 from detnewton.cell_text import collect_evidence
-from detnewton.data.csv_header import open_text, read_header
-from detnewton.data.csv_rows import LINE_COLUMN, read_batches
+from detnewton.data.csv_header import LINE_COLUMN, open_text, read_header
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import RowSpan, TableFile, TextSource, merge_batches
 from detnewton.formats.settings import CsvDialect
@@ -34,6 +33,8 @@ def open_csv(file: DataFile, dialect: CsvDialect, keep_empty_rows: bool) -> Tabl
     fields = [*((name, pa.string()) for name in header.names), (LINE_COLUMN, pa.int64())]
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
+        from detnewton.data.csv_rows import read_batches  # It imports `pyarrow.compute`, which takes 40 ms.
+
         stored_names = [name for name in names if name != LINE_COLUMN]
         with open_text(file, dialect) as source:
             yield from merge_batches(read_batches(source, header, stored_names, keep_empty_rows), 0)

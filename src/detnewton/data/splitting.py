@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from detnewton.data.csv_rows import LINE_COLUMN
+from detnewton.data.csv_header import LINE_COLUMN
 from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import DataFile
 from detnewton.data.tables import SOURCE_PATH_KEY, SOURCE_ROW_KEY, TableFile, open_stored_table
