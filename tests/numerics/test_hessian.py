@@ -28,7 +28,7 @@ def test_sum_and_leverages_match_numpy_at_every_block_boundary(row_count, featur
     design = np.column_stack([(features - centers) / scales, np.ones(row_count)])
     expected = design.T @ (design * weights[:, None] / 4)
     norms = np.sqrt(np.diag(expected))
-    assert np.abs((result.matrix - expected) / np.outer(norms, norms)).max() < 1e-6
+    assert np.abs(np.tril(result.matrix - expected) / np.outer(norms, norms)).max() < 1e-6
     leverages = np.square(design).sum(axis=1)
     is_high = (leverages > limit) & (weights > 0)
     np.testing.assert_allclose(result.leverages, leverages[is_high], rtol=1e-12)

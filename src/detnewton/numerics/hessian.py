@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
+from detnewton.numerics.linear_solver import solve_lower, solve_upper
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
@@ -15,12 +16,13 @@ from detnewton.numerics.row_block import RowBlock, allocate_aligned, round_up
 _BLAS_PANEL_ROW_COUNT = 4112
 _KERNEL_PANEL_ROW_COUNT = 512
 """Their products are accumulated in float32, and panels in float64."""
-_MAX_KERNEL_DIMENSION = 768
-"""Beyond this, the cost of BLAS's packing is small, and its use of the caches is better."""
 _MIN_FLOAT32_FACTOR = 1e-50
 """Relative to the slice's largest. The square root of a smaller one would put subnormal values in a float32 panel."""
 _RARE_ROW_COUNT = 200
 """A row that holds more than one part in this many of a column's variance on its worker is always in the sample."""
+_THINNED_CURVATURE_SHARE = 0.2
+_THINNING_RATE = 0.25
+"""Thinning samples the rows of the lowest curvature, which are most rows if one label is rare, at this rate."""
 _SKETCH_ROW_COUNT = 32
 _SKETCH_SLACK = 20.0
 """A Gaussian sketch of 32 rows underestimates a squared norm by this factor with a probability below 1e-14."""
@@ -28,9 +30,11 @@ _SKETCH_SLACK = 20.0
 
 class SliceHessian(NamedTuple):
     matrix: np.ndarray
-    """The sum over the rows, or an estimate of it."""
+    """The sum over the rows, or an estimate of it. Only its lower triangle is valid."""
+    surplus: np.ndarray | float
+    """What thinning has added to `matrix` by increasing weights."""
     inflation: float
-    """The largest factor by which the sample increased a row's weight."""
+    """The largest factor by which `matrix - surplus` increases a row's weight."""
     leverages: np.ndarray
     """Those above the limit."""
     factors: np.ndarray
@@ -39,13 +43,17 @@ class SliceHessian(NamedTuple):
 
 @cache
 def _draw_sketch(dimension: int) -> np.ndarray:
-    return np.random.default_rng(0).normal(size=(_SKETCH_ROW_COUNT, dimension)) / math.sqrt(_SKETCH_ROW_COUNT)
+    if dimension <= _SKETCH_ROW_COUNT:
+        return np.eye(dimension)
+    scale = math.sqrt(_SKETCH_SLACK / _SKETCH_ROW_COUNT)
+    return np.random.default_rng(0).normal(scale=scale, size=(_SKETCH_ROW_COUNT, dimension))
 
 
 class HessianBuilder:
     """Rows are centred and scaled, with a final 1. With `transform`, they are then multiplied by it, in float64.
 
-    A row's leverage is the squared norm of `whitening` times it. Threads may call `compute_hessian` at once.
+    A row's leverage is the squared norm of its solution for the lower triangular `factor`.
+    Threads may call `compute_hessian` at once.
     """
 
     @np.errstate(over="ignore")
@@ -54,17 +62,18 @@ class HessianBuilder:
         centers: np.ndarray,
         scales: np.ndarray,
         transform: np.ndarray | None,
-        whitening: np.ndarray,
+        factor: np.ndarray,
         leverage_limit: float,
         sampling_rate: float,
         worker_row_count: int,
+        is_thinned: bool = False,
     ) -> None:
+        """`is_thinned` replaces `sampling_rate`."""
         self._centers, self._scales, self._transform = centers, scales, transform
-        self._whitening, self._leverage_limit = whitening, leverage_limit
-        self._sampling_rate, self._worker_row_count = sampling_rate, worker_row_count
-        is_sketched = len(whitening) > _SKETCH_ROW_COUNT
-        sketch = math.sqrt(_SKETCH_SLACK) * _draw_sketch(len(whitening)) @ whitening if is_sketched else whitening
-        shape = round_up(len(sketch), SKETCH_GROUP_SIZE), len(whitening)
+        self._factor, self._leverage_limit, self._worker_row_count = factor, leverage_limit, worker_row_count
+        self._is_thinned, self._sampling_rate = is_thinned, _THINNING_RATE if is_thinned else sampling_rate
+        sketch = solve_upper(factor.T, _draw_sketch(len(factor)).T).T
+        shape = round_up(len(sketch), SKETCH_GROUP_SIZE), len(factor)
         self._sketch = np.zeros(shape, np.float32 if transform is None else np.float64)
         self._sketch[: len(sketch)] = sketch
 
@@ -73,20 +82,35 @@ class HessianBuilder:
         """`moments` are those of the block's split."""
         magnitudes = np.abs(margins, dtype=np.float64)
         exponentials = np.exp(-magnitudes) * (magnitudes < MAX_MARGIN)
-        factors = block.weights * exponentials / (1 + exponentials) ** 2
+        curvatures = block.weights * exponentials / (1 + exponentials) ** 2
+        factors = curvatures.copy()
         inflation = self._sample_rows(block, factors, moments) if self._sampling_rate < 1 else 1.0
         unit = float(factors.max())
-        all_rows = np.flatnonzero(factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None))
-        shares = factors[all_rows] / unit
-        fits_kernel = self._transform is None and len(self._whitening) <= _MAX_KERNEL_DIMENSION
-        sum_products = self._sum_products_in_kernel if fits_kernel else self._sum_products_in_blas
-        matrix, bounds = sum_products(block, all_rows, np.sqrt(shares))
-        candidate_rows = all_rows[~(bounds <= self._leverage_limit * shares)]
+        is_used = factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None)
+        is_candidate = np.zeros_like(is_used)
+
+        def sum_rows(mask: np.ndarray) -> np.ndarray:
+            rows = np.flatnonzero(mask)
+            shares = factors[rows] / unit
+            sum_products = self._sum_products_in_kernel if self._transform is None else self._sum_products_in_blas
+            matrix, bounds = sum_products(block, rows, np.sqrt(shares))
+            is_candidate[rows] = ~(bounds <= self._leverage_limit * shares)
+            matrix *= unit
+            return matrix
+
+        surplus: np.ndarray | float = 0.0
+        if self._is_thinned and inflation > 1:
+            matrix, surplus = sum_rows(is_used & (factors == curvatures)), sum_rows(is_used & (factors > curvatures))
+            matrix += surplus
+            surplus *= 1 - 1 / inflation
+            inflation = 1.0
+        else:
+            matrix = sum_rows(is_used)
+        candidate_rows = np.flatnonzero(is_candidate)
         panels = self._gather_panels(block, candidate_rows, np.ones(len(candidate_rows)))
-        leverages = np.hstack([np.zeros(0), *(np.square(self._whitening @ panel).sum(axis=0) for panel in panels)])
+        leverages = np.hstack([[], *(np.square(solve_lower(self._factor, panel)).sum(axis=0) for panel in panels)])
         is_high = leverages > self._leverage_limit
-        matrix *= unit
-        return SliceHessian(matrix, inflation, leverages[is_high], factors[candidate_rows[is_high]])
+        return SliceHessian(matrix, surplus, inflation, leverages[is_high], factors[candidate_rows[is_high]])
 
     def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> float:
         """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest. Return their inflation.
@@ -95,6 +119,9 @@ class HessianBuilder:
         whose noise would otherwise be multiplied by the dimension in the log-determinant.
         """
         is_kept = factors > 4 * factors.mean() / self._sampling_rate
+        if self._is_thinned:
+            ordered = np.sort(factors)
+            is_kept = factors >= ordered[ordered.cumsum().searchsorted(_THINNED_CURVATURE_SHARE * ordered.sum())]
         limits = np.sqrt(moments.variances * (self._worker_row_count / _RARE_ROW_COUNT))
         for column in np.flatnonzero(
             np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits
@@ -115,7 +142,7 @@ class HessianBuilder:
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
         """Return the sum of the outer products of `rows` times `factors`, and the squared norms of their sketches."""
-        dimension = len(self._whitening)
+        dimension = len(self._factor)
         column_count = round_up(dimension, COLUMN_GROUP_SIZE)
         # An odd number of cache lines in a column spreads the columns over the cache's sets.
         row_count = round_up(min(len(rows) + 1, _KERNEL_PANEL_ROW_COUNT), ROW_GROUP_SIZE) + CACHE_LINE_BYTES // 4
@@ -123,17 +150,15 @@ class HessianBuilder:
         lower, bounds = allocate_aligned((column_count, column_count), np.float64), np.empty(len(rows))
         basis_map = block.compute_basis_map(self._centers, self._scales)
         call_kernel("accumulate_hessian", block.tiles, rows, factors, *basis_map, self._sketch, *scratch, lower, bounds)
-        lower = lower[:dimension, :dimension]
-        return np.where(np.tri(dimension, dtype=bool), lower, lower.T), bounds
+        return lower[:dimension, :dimension], bounds
 
     def _sum_products_in_blas(
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray
     ) -> tuple[np.ndarray, np.ndarray]:
-        matrix, bounds = np.zeros(self._whitening.shape), [np.zeros(0)]
+        matrix, bounds = np.zeros(self._factor.shape), [np.zeros(0)]
         for panel in self._gather_panels(block, rows, factors):
-            panel = panel.astype(self._sketch.dtype, copy=False)
             matrix += panel @ panel.T  # NumPy calls syrk for this form, and releases the GIL.
-            bounds.append(np.square(self._sketch @ panel, dtype=np.float64).sum(axis=0))
+            bounds.append(np.square(self._sketch @ panel).sum(axis=0))
         return matrix, np.hstack(bounds)
 
     def _gather_panels(self, block: RowBlock, rows: np.ndarray, factors: np.ndarray) -> Iterator[np.ndarray]:
@@ -141,7 +166,7 @@ class HessianBuilder:
         multipliers, addends = block.compute_basis_map(self._centers, self._scales)
         for start in range(0, len(rows), _BLAS_PANEL_ROW_COUNT):
             selection = rows[start : start + _BLAS_PANEL_ROW_COUNT], factors[start : start + _BLAS_PANEL_ROW_COUNT]
-            panel = np.empty((len(self._whitening), len(selection[0])))
+            panel = np.empty((len(self._factor), len(selection[0])))
             call_kernel("gather_rows", block.tiles, *selection, multipliers, addends, panel)
             panel[-1] = selection[1]
             if self._transform is not None and len(columns := block.error_columns):

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.formats.reports import RoundKind
 from detnewton.numerics.hessian import HessianBuilder, SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver
 from detnewton.optimizer.reference import CurvatureModel
@@ -19,6 +20,8 @@ _MIN_SAMPLE_SHARE = 0.4
 """More workers average out more noise, so their samples shrink, to no less than this share."""
 _MIN_COARSE_SAMPLE_SIZE = 20_000
 _COARSE_ROWS_PER_FEATURE = 80
+_MIN_THINNED_DIMENSION = 200
+"""Below this, multiplying a row costs little more than gathering it."""
 _ORDINARY_LEVERAGE = 1e5
 """Over the mean curvature. Rows up to this leverage do not limit the convergence check, and need no exact figure."""
 _MAX_LOST_LEVERAGE = 0.01
@@ -27,8 +30,9 @@ _MAX_ENTRY = 1e18
 
 class LocalHessian(NamedTuple):
     mean: np.ndarray
+    surplus: np.ndarray | float
     sampling_factor: float
-    """`mean` times this gives no row more than its own weight."""
+    """`mean - surplus` times this gives no row more than its own weight."""
     leverage: float
     lost_leverage: float
 
@@ -37,7 +41,7 @@ class LocalHessian(NamedTuple):
         floor = self.sampling_factor
         if group is not None:
             shared = model.penalty + SHARED_CURVATURE * model.solver.matrix
-            lower_bound = self.sampling_factor * model.subtract_rounding(self.mean)
+            lower_bound = self.sampling_factor * (model.subtract_rounding(self.mean) - self.surplus)
             floor = min(
                 1.0, max(0.0, CholeskySolver(model.hessians[group] + shared).compute_floor(lower_bound + shared))
             )
@@ -60,40 +64,51 @@ def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
 class LocalHessianSum:
     """Adds the results of `builder` over a worker's slices."""
 
-    def __init__(self, model: CurvatureModel, sampling_rate: float, row_count: int) -> None:
-        basis = model.frame.basis
+    def __init__(self, model: CurvatureModel, task: RoundTask, row_count: int) -> None:
+        basis, sampling_rate = model.frame.basis, choose_sampling_rate(task, row_count)
+        # Thinning adds little to the error of a worker's own Hessian, but a pooled one would otherwise be exact.
+        may_thin = task.is_sampled and not task.is_coarse and task.kind is RoundKind.DETERMINANTAL
+        is_expensive = task.dimension > _MIN_THINNED_DIMENSION and row_count > _MIN_COARSE_SAMPLE_SIZE
         self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
         self.builder = HessianBuilder(
             basis.origins if model.is_precise else basis.centers,
             np.ones_like(basis.scales) if model.is_precise else basis.scales,
             model.transform if model.is_precise else None,
-            model.solver.inverse_factor,
+            model.solver.factor,
             self._leverage_limit,
             sampling_rate,
             row_count,
+            is_thinned=may_thin and is_expensive and sampling_rate > 1 / 2,
         )
         self._max_entry = np.inf if model.is_precise else _MAX_ENTRY
         self._matrix = np.zeros((model.dimension, model.dimension))
+        self._surplus: np.ndarray | float = 0.0
         self._inflation = 1.0
         self._leverages = [np.zeros(0)]
         self._factors = [np.zeros(0)]
 
     def add_slice(self, part: SliceHessian, decay: float) -> None:
         self._matrix += part.matrix if decay == 1 else decay * part.matrix
+        self._surplus += part.surplus if decay == 1 else decay * part.surplus
         self._inflation = max(self._inflation, part.inflation)
         self._leverages.append(part.leverages)
         self._factors.append(decay * part.factors)
 
     def finish(self, weight_sum: float) -> LocalHessian:
         """The rows of the highest leverage are left out of the bound, for as long as they hold little curvature."""
-        mean = self._matrix / (weight_sum or 1.0)
+        mean = _mirror_lower(self._matrix) / (weight_sum or 1.0)
+        surplus = _mirror_lower(self._surplus) / (weight_sum or 1.0) if isinstance(self._surplus, np.ndarray) else 0.0
         if not np.abs(mean).max() < self._max_entry:
             # The basis was chosen without these rows. The leader sees the diagonal, and changes to float64.
             diagonal = np.fmin(np.diag(mean), _MAX_ENTRY)
-            return LocalHessian(np.diag(diagonal), 0.0, self._leverage_limit, 0.0)
+            return LocalHessian(np.diag(diagonal), 0.0, 0.0, self._leverage_limit, 0.0)
         leverages = np.hstack(self._leverages)
         order = np.argsort(-leverages)
         lost = np.append(0.0, np.cumsum((leverages * np.hstack(self._factors))[order]) / (weight_sum or 1.0))
         lost_count = np.count_nonzero(lost[1:] <= _MAX_LOST_LEVERAGE)
         leverage = np.append(leverages[order], self._leverage_limit)[lost_count]
-        return LocalHessian(mean, 1 / self._inflation, min(leverage, 1e200), lost[lost_count])
+        return LocalHessian(mean, surplus, 1 / self._inflation, min(leverage, 1e200), lost[lost_count])
+
+
+def _mirror_lower(matrix: np.ndarray) -> np.ndarray:
+    return np.where(np.tri(len(matrix), dtype=bool), matrix, matrix.T)

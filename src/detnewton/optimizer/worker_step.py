@@ -13,6 +13,7 @@ from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
+from xxhash import xxh3_128_digest
 
 from detnewton.formats.codec import decode_value
 from detnewton.formats.reports import RoundKind
@@ -22,11 +23,11 @@ from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
-from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, choose_sampling_rate
+from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum
 from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
-from detnewton.optimizer.task import Contribution, CurvatureField, RoundTask, Term, encode_moments
+from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import ValidationRows, compute_scores, select_validation_rows
 
 
@@ -61,6 +62,10 @@ class WorkerStep:
         self._hessian_row_count = 0
         self._hessian_key: tuple[object, ...] = ()
         self._hessian_source: tuple[object, ...] = ()
+        self._model: CurvatureModel | None = None
+        self._reference_blob: bytes | None = None
+        self._solvers: dict[int, CholeskySolver] = {}
+        """Of the estimate from `_model` and `_hessian`, for the last row count."""
 
     def evaluate(
         self,
@@ -78,20 +83,20 @@ class WorkerStep:
         model = hessian_sum = None
         has_hessian = task.kind is not RoundKind.GRADIENT or task.is_hessian_new
         if task.frame and has_hessian and task.needs_curvature(is_supplement):
-            model = CurvatureModel(task.frame, decode_value(reference_blob, Reference) if reference_blob else None)
+            model = self._update_model(task.frame, reference_blob)
             assert task.hessian_point is not None
-            key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, model.transform.tobytes())
+            key = (task.hessian_point.tobytes(), task.is_sampled, task.is_coarse, xxh3_128_digest(model.transform.data))
             # Any recent Hessian serves as an estimate, but a bound must come from exactly these splits.
             source = (source_id, reference_blob, task.kind, task.frame.penalty.l2.tobytes())
             is_usable = key == self._hessian_key and row_count <= 2 * self._hessian_row_count
             if not is_usable or (task.is_hessian_new and source != self._hessian_source):
-                hessian_sum = LocalHessianSum(model, choose_sampling_rate(task, row_count), row_count)
+                hessian_sum = LocalHessianSum(model, task, row_count)
         window_row_count = row_count * (task.frame.worker_count if task.frame else 1)
         snapshots = SnapshotAccumulator(task.snapshot_query or None, window_row_count)
         terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
-            self._hessian_key, self._hessian_source = key, source
+            self._hessian_key, self._hessian_source, self._solvers = key, source, {}
         curvature = steps = np.zeros(0)
         if model is not None and self._hessian is not None:
             if task.kind is RoundKind.DETERMINANTAL:
@@ -116,6 +121,15 @@ class WorkerStep:
         if model is None or not task.expects_hessian(self._worker):
             return contribution, None
         return contribution, self._pack_hessian(model, terms[0, Term.WEIGHT])
+
+    def _update_model(self, frame: Frame, reference_blob: bytes | None) -> CurvatureModel:
+        if self._model is not None and reference_blob == self._reference_blob:
+            model = self._model.change_frame(frame)
+        else:
+            model = CurvatureModel(frame, decode_value(reference_blob, Reference) if reference_blob else None)
+        if model is not self._model:
+            self._model, self._reference_blob, self._solvers = model, reference_blob, {}
+        return model
 
     def _sum_splits(
         self,
@@ -167,8 +181,10 @@ class WorkerStep:
         """Return the step at each candidate, in the basis, then the log-determinant of the estimate."""
         assert self._hessian is not None and task.base is not None
         group, count = model.frame.get_group(self._site), len(task.candidates)
-        damping = model.build_damping(choose_raw_damping(model, max(1, row_count * model.frame.worker_count)))
-        solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}, damping))
+        if (solver := self._solvers.get(row_count)) is None:
+            damping = model.build_damping(choose_raw_damping(model, max(1, row_count * model.frame.worker_count)))
+            solver = CholeskySolver(model.sum_hessians({group: self._hessian.mean}, damping))
+            self._solvers = {row_count: solver}
         changes = (terms[:count, Term.GRADIENT :] - terms[count, Term.GRADIENT :]) / (terms[0, Term.WEIGHT] or 1.0)
         steps = solver.solve((task.targets[group] + model.frame.group_shares[group] * changes) @ model.transform.T)
         if task.corrects_bias:
