@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterable
 from itertools import islice
+from statistics import median
 
 import numpy as np
 
@@ -34,7 +35,7 @@ class WorkQueue:
             return
         byte_counts = self._readers.table.byte_counts[indices]
         self.queued_splits.update(indices)
-        large_byte_count = min(2 * np.median(byte_counts), byte_counts.sum() / max(4 * len(self._workers), 1))
+        large_byte_count = min(2 * median(byte_counts.tolist()), byte_counts.sum() / max(4 * len(self._workers), 1))
         volumes = list(map(self._readers.get_volumes, indices))
         for position in np.lexsort([np.maximum(byte_counts, large_byte_count), [len(v) < 2 for v in volumes]]).tolist():
             for volume in volumes[position]:
