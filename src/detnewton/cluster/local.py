@@ -29,7 +29,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.binary import find_etcd
 
 START_TIMEOUT_SECONDS = 180.0
-POLL_INTERVAL_SECONDS = 0.01
+POLL_INTERVAL_SECONDS = 0.002
 _WEIGHT_RATIO_PER_NICENESS = 1.25
 
 
@@ -88,8 +88,8 @@ class LocalCluster:
             pools={worker.name: worker.site for worker in workers if worker.shard is None and worker.site},
         )
         niceness = _choose_niceness(len(self._workers) + len(workers))
-        self.worker_group.start_nodes([replace(worker, niceness=niceness) for worker in workers])
         self._wait_until_forked(self.server_group)  # A worker that finds no replica backs off.
+        self.worker_group.start_nodes([replace(worker, niceness=niceness) for worker in workers])
         self._workers += workers
 
     def _wait_until_forked(self, group: NodeGroup) -> None:
@@ -109,7 +109,7 @@ class LocalCluster:
                 raise DetnewtonError(f"the cluster did not start: {exits[0]}")
             if time.monotonic() > deadline:
                 raise DetnewtonError(f"the cluster is not ready after {START_TIMEOUT_SECONDS:g} s: {problem}")
-            time.sleep(POLL_INTERVAL_SECONDS * (1 + len(self._workers) / 100))  # The status lists every worker.
+            time.sleep(POLL_INTERVAL_SECONDS * (1 + len(self._workers) / 20))  # The status lists every worker.
 
     def _find_start_problem(self) -> str | None:
         if not (self.worker_group.has_started_all() and self.server_group.has_started_all()):

@@ -68,11 +68,11 @@ class HessianBuilder:
         worker_row_count: int,
         is_thinned: bool = False,
     ) -> None:
-        """`is_thinned` replaces `sampling_rate`."""
+        """`is_thinned` replaces `sampling_rate`. With an infinite `leverage_limit`, only `factor`'s shape matters."""
         self._centers, self._scales, self._transform = centers, scales, transform
         self._factor, self._leverage_limit, self._worker_row_count = factor, leverage_limit, worker_row_count
         self._is_thinned, self._sampling_rate = is_thinned, _THINNING_RATE if is_thinned else sampling_rate
-        sketch = solve_upper(factor.T, _draw_sketch(len(factor)).T).T
+        sketch = solve_upper(factor.T, _draw_sketch(len(factor)).T).T if leverage_limit < math.inf else factor[:0]
         shape = round_up(len(sketch), SKETCH_GROUP_SIZE), len(factor)
         self._sketch = np.zeros(shape, np.float32 if transform is None else np.float64)
         self._sketch[: len(sketch)] = sketch

@@ -57,6 +57,18 @@ def solve_factored(lower: np.ndarray, targets: np.ndarray) -> np.ndarray:
     return solve_upper(lower.T, solve_lower(lower, targets))
 
 
+def _invert_lower(lower: np.ndarray, inverse: np.ndarray) -> np.ndarray:
+    """Fill and return `inverse`, which must hold zeros."""
+    if len(lower) <= _MAX_BLOCK_DIMENSION:
+        inverse[:] = solve_upper(lower.T, np.eye(len(lower))).T
+        return inverse
+    half = len(lower) // 2
+    _invert_lower(lower[:half, :half], inverse[:half, :half])
+    products = _invert_lower(lower[half:, half:], inverse[half:, half:]) @ lower[half:, :half]
+    inverse[half:, :half] = -solve_upper(lower[:half, :half].T, products.T).T
+    return inverse
+
+
 def _bound_smallest_eigenvalue(lower: np.ndarray) -> float:
     if not np.isfinite(lower).all():
         return 0.0
@@ -90,7 +102,7 @@ class CholeskySolver:
     @cached_property
     def inverse_factor(self) -> np.ndarray:
         """The lower triangular T for which `T @ matrix @ T.T` is the identity."""
-        return solve_upper(self.factor.T, np.eye(len(self.factor))).T
+        return _invert_lower(self.factor, np.zeros_like(self.factor))
 
     def compute_inflations(self) -> np.ndarray:
         """Return each column's variance inflation factor: its curvature, over the part that no other column has."""

@@ -48,13 +48,24 @@ class LocalHessian(NamedTuple):
         return np.array([floor, self.leverage, self.sampling_factor * self.lost_leverage])
 
 
+def needs_bound(task: RoundTask) -> bool:
+    """Return False for a coarse Hessian whose floor the next round replaces."""
+    return task.kind is RoundKind.POOLED or not task.is_coarse
+
+
+def _is_intercept_only(task: RoundTask) -> bool:
+    return not task.candidates[0][:-1].any()
+
+
 def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
     """Return the share of a worker's `row_count` rows that its Hessian needs; 1 or more for all of them."""
     assert task.frame is not None
     if not task.is_sampled or row_count == 0:
         return 1.0
     if task.is_coarse:
-        return max(_MIN_COARSE_SAMPLE_SIZE, min(_COARSE_ROWS_PER_FEATURE * task.dimension, row_count / 2)) / row_count
+        # A sample of rows with equal curvatures is as accurate as several times as many unequal ones.
+        sample_size = _COARSE_ROWS_PER_FEATURE * task.dimension / (4 if _is_intercept_only(task) else 1)
+        return max(_MIN_COARSE_SAMPLE_SIZE, min(sample_size, row_count / 2)) / row_count
     # Determinant weights stay usable with a few times dimension squared rows in each estimate.
     sample_size = max(_MIN_SAMPLE_SIZE, 4 * task.dimension**2)
     sample_share = min(1.0, max(_MIN_SAMPLE_SHARE, _FULL_SAMPLE_WORKER_COUNT / task.frame.worker_count))
@@ -67,18 +78,18 @@ class LocalHessianSum:
     def __init__(self, model: CurvatureModel, task: RoundTask, row_count: int) -> None:
         basis, sampling_rate = model.frame.basis, choose_sampling_rate(task, row_count)
         # Thinning adds little to the error of a worker's own Hessian, but a pooled one would otherwise be exact.
-        may_thin = task.is_sampled and not task.is_coarse and task.kind is RoundKind.DETERMINANTAL
+        may_thin = task.is_sampled and task.kind is RoundKind.DETERMINANTAL and not _is_intercept_only(task)
         is_expensive = task.dimension > _MIN_THINNED_DIMENSION and row_count > _MIN_COARSE_SAMPLE_SIZE
         self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
         self.builder = HessianBuilder(
             basis.origins if model.is_precise else basis.centers,
             np.ones_like(basis.scales) if model.is_precise else basis.scales,
             model.transform if model.is_precise else None,
-            model.solver.factor,
-            self._leverage_limit,
+            model.solver.factor if needs_bound(task) else model.transform,
+            self._leverage_limit if needs_bound(task) else np.inf,
             sampling_rate,
             row_count,
-            is_thinned=may_thin and is_expensive and sampling_rate > 1 / 2,
+            is_thinned=may_thin and is_expensive and sampling_rate >= 1 / 2,
         )
         self._max_entry = np.inf if model.is_precise else _MAX_ENTRY
         self._matrix = np.zeros((model.dimension, model.dimension))

@@ -96,7 +96,10 @@ class CurvatureModel:
 
     def convert_step(self, step: np.ndarray) -> np.ndarray:
         """Return `step` in the basis. `transform.T` takes it back."""
-        return solve_lower(self.transform.T, step)
+        if self.is_precise:
+            return solve_lower(self.transform.T, step)
+        scaled = step[:-1] / np.diag(self.transform)[:-1]
+        return np.append(scaled, step[-1] - self.transform[:-1, -1] @ scaled)
 
     def restore_gradient(self, gradient: np.ndarray) -> np.ndarray:
         """Take `gradient`, or each column of a matrix, back from the basis."""

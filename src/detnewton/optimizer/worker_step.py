@@ -23,7 +23,7 @@ from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
-from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum
+from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
@@ -103,10 +103,9 @@ class WorkerStep:
                 steps = self._solve_locally(task, model, terms, row_count)
             if task.is_hessian_new:
                 group = None if task.kind is RoundKind.POOLED else model.frame.get_group(self._site)
-                is_needed = group is None or not task.is_coarse  # The next round replaces a coarse Hessian's floor.
-                curvature = (
-                    self._hessian.describe_curvature(model, group) if is_needed else np.zeros(len(CurvatureField))
-                )
+                curvature = np.zeros(len(CurvatureField))
+                if needs_bound(task):
+                    curvature = self._hessian.describe_curvature(model, group)
         contribution = Contribution(
             self._worker,
             source_id,
