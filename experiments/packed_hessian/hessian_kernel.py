@@ -7,9 +7,9 @@ from detnewton.numerics.intrinsics import cast_address, prefetch_line
 from detnewton.numerics.kernels import compile_kernel
 from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE
 from experiments.packed_hessian.matrix_intrinsics import (
-    SKETCH_SIZE,
     BLOCK_HEIGHT,
     SKETCH_BLOCK_WIDTH,
+    SKETCH_SIZE,
     STRIP_WIDTH,
     add_product_block,
     add_sketch_block,

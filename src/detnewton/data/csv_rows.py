@@ -24,7 +24,6 @@ from detnewton.cell_text import NUMBER, is_missing_number
 from detnewton.data.csv_header import BLANK_CHARACTERS, LINE_COLUMN, CsvHeader
 from detnewton.errors import InputError
 
-
 _PARSER_THREAD_COUNT = 3
 """They parse blocks ahead, on the assumption that each starts with a row."""
 _BLOCK_BYTES = 4 * 2**20

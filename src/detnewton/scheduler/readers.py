@@ -1,30 +1,31 @@
 """Which workers can read each split of a table, and which have failed to."""
 
-from collections import Counter
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+
+import numpy as np
 
 from detnewton.scheduler.messages import SplitFailure
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
 _CONFIRMING_FAILURE_COUNT = 3
-"""A split is unreadable once this many workers that read others have failed it. It is still offered to every reader."""
+"""A split is suspected once this many workers that read others have failed it. It is still offered to every reader."""
 
 
 @dataclass(eq=False, slots=True)
 class Volume:
     """Splits of one snapshot with their readers: a site's files in the leader's storage, or one worker's copies."""
 
-    offset: int
-    table_indices: list[int]
+    indices: np.ndarray
     workers: list[Worker]
     is_shared: bool
     queue: dict[int, None] = field(default_factory=dict)
     """Its splits that have no primary. The last is dealt first."""
 
-    def list_splits(self) -> Iterable[int]:
-        return map(self.offset.__add__, self.table_indices)
+    def list_splits(self) -> list[int]:
+        return list(self.indices.tolist())
 
 
 @dataclass(slots=True)
@@ -66,12 +67,20 @@ class Readers:
             found += [volumes[key] for key in dict.fromkeys(keys) if key in volumes and volumes[key].queue]
         return found
 
-    def list_readers(self, index: int) -> list[Worker]:
-        """Return the usable workers with a copy of the split that has not proved invalid."""
+    def list_unloaded_copies(self, worker: Worker) -> list[int]:
+        """Return the splits of the newest snapshot on the worker's own disk that no worker has loaded yet."""
+        volume = self._volumes.get(0, {}).get(worker)
+        return volume.indices[np.isnan(self.table.training_weights[volume.indices])].tolist() if volume else []
+
+    def list_queued_volumes(self) -> list[Volume]:
+        return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
+
+    def iterate_readers(self, index: int) -> Iterator[Worker]:
+        """Yield the usable workers with a copy of the split that has not proved invalid."""
         causes = self.failures[index].causes if index in self.failures else {}
         refusing = [worker for worker, cause in causes.items() if cause.is_input_error]
         volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
-        return [worker for volume in volumes for worker in volume.workers if worker.is_usable]
+        return (worker for volume in volumes for worker in volume.workers if worker.is_usable)
 
     def count_failures(self, worker: Worker, index: int) -> int:
         return self.failures[index].counts[worker] if index in self.failures else 0
@@ -87,10 +96,13 @@ class Readers:
             for worker, cause in self.failures.pop(index).causes.items():
                 worker.read_error = cause.message
 
-    def is_unreadable(self, index: int) -> bool:
+    def iterate_untried_readers(self, index: int) -> Iterator[Worker]:
+        return (worker for worker in self.iterate_readers(index) if not self.count_failures(worker, index))
+
+    def is_suspected(self, index: int) -> bool:
         causes = self.failures[index].causes if index in self.failures else {}
         confirming_count = sum(worker.has_read and not cause.is_input_error for worker, cause in causes.items())
-        return confirming_count >= _CONFIRMING_FAILURE_COUNT or causes.keys() >= set(self.list_readers(index))
+        return confirming_count >= _CONFIRMING_FAILURE_COUNT or not any(self.iterate_untried_readers(index))
 
     def find_invalid_splits(self) -> dict[int, str]:
         """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
@@ -100,7 +112,7 @@ class Readers:
             record, volumes = self.table.records[index], self.get_volumes(index)
             # Another copy was valid when it was loaded, and its worker may return.
             has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
-            if refusals and not has_valid_copy and not self.list_readers(index):
+            if refusals and not has_valid_copy and not any(self.iterate_readers(index)):
                 errors[index] = next(iter(refusals.values()))
         return errors
 
@@ -129,15 +141,17 @@ class Readers:
 
     def has_shared_files(self) -> bool:
         """Return whether several sites can read one file of the newest snapshot."""
-        sites = {volume: {worker.site for worker in volume.workers} for volume in self._get_age_volumes(0).values()}
-        groups = {self._split_volumes[index] for index in range(self.table.offsets[1])}
-        return any(len(set().union(*map(sites.__getitem__, volumes))) > 1 for volumes in groups)
+        masks: dict[str, np.ndarray] = defaultdict(lambda: np.zeros(self.table.offsets[1], bool))
+        for volume in self._get_age_volumes(0).values():
+            for site in {worker.site for worker in volume.workers}:
+                masks[site][volume.indices] = True
+        return bool(np.any(sum(masks.values()) > 1))
 
     def _get_age_volumes(self, age: int) -> dict[Worker | str, Volume]:
         if age not in self._volumes:
             self._volumes[age] = {}
             for site, indices in self.table.tables[age].site_splits.items():
-                self._add_volume(age, site, Volume(self.table.offsets[age], indices, [], is_shared=True))
+                self._add_volume(age, site, indices, [])
             for worker in self._workers.values():
                 if worker.inventory is not None:
                     self._add_worker(worker, age)
@@ -155,10 +169,11 @@ class Readers:
             return None
         indices, _, partial_indices = self.table.tables[age].match_holding(holding)
         self.partly_held_splits.update(self.table.offsets[age] + index for index in partial_indices)
-        return self._add_volume(age, worker, Volume(self.table.offsets[age], indices, [worker], is_shared=False))
+        return self._add_volume(age, worker, indices, [worker])
 
-    def _add_volume(self, age: int, key: Worker | str, volume: Volume) -> Volume:
-        self._volumes[age][key] = volume
+    def _add_volume(self, age: int, key: Worker | str, table_indices: list[int], workers: list[Worker]) -> Volume:
+        indices = np.array(table_indices, np.intp) + self.table.offsets[age]
+        volume = self._volumes[age][key] = Volume(indices, workers, is_shared=isinstance(key, str))
         split_volumes, added = self._split_volumes, (volume,)
         for index in volume.list_splits():
             split_volumes[index] += added
