@@ -36,10 +36,9 @@ def is_vector(data_type: pa.DataType) -> bool:
 
 def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
     """Return the length of the first vector that is not null."""
-    index = column.is_valid().index(True).as_py()
-    if index < 0:
+    if column.null_count == len(column):
         return None
-    vector = column[index].as_py()
+    vector = column.drop_null()[0].as_py()
     if not isinstance(vector, dict):
         return len(vector)
     return (vector["size"] or 0) if vector["type"] == _SPARK_SPARSE_TYPE else len(vector["values"] or [])
@@ -153,8 +152,9 @@ def _convert_to_floats(values: pa.Array) -> np.ndarray:
 
 
 def _to_numpy(values: pa.Array, null_value: float) -> np.ndarray:
-    """DLPack is used because `Array.to_numpy` imports pandas."""
-    return np.from_dlpack(values.fill_null(null_value) if values.null_count else values)
+    """`Array.to_numpy`, and any conversion of a Python scalar, would import pandas, which takes 0.4 s."""
+    filler = pa.Array.from_buffers(pa.float64(), 1, [None, pa.py_buffer(np.array([null_value], float))])
+    return np.from_dlpack(values.fill_null(filler.cast(values.type)[0]) if values.null_count else values)
 
 
 def _transpose(matrix: np.ndarray) -> np.ndarray:
