@@ -33,8 +33,8 @@ COMMANDS = {
     "replica": "Prepare a new machine to replace a replica",
 }
 
-# These import NumPy but need no BLAS threads, which spin for a while after they start.
-SINGLE_THREADED_BLAS_COMMANDS = ("train", "sweep", "evaluate", "cluster", "worker", "relay", "manifest", "init")
+# The others need no BLAS threads, which spin for a while after they start.
+MULTI_THREADED_BLAS_COMMANDS = ("coordinator", "audit", "generate")
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
@@ -66,7 +66,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     """Run a command and return its exit status. A command reports failure by raising `DetnewtonError`."""
     argv = sys.argv[1:] if argv is None else argv
     command = argv[0] if argv else None
-    if command in SINGLE_THREADED_BLAS_COMMANDS:
+    if command not in MULTI_THREADED_BLAS_COMMANDS:
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     # A shell starts background jobs with SIGINT ignored, so its handler is installed explicitly too.
     for signal_number in (signal.SIGINT, signal.SIGTERM):

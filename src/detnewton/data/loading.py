@@ -3,6 +3,7 @@
 import itertools
 import math
 import posixpath
+import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import replace
@@ -49,6 +50,8 @@ _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
 _FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
+_PLAN_LOCK = threading.Lock()
+"""Loads start together, and each would otherwise miss the cache of `_plan_columns`."""
 
 
 class SplitSource(NamedTuple):
@@ -153,7 +156,8 @@ class SplitReader:
         tables = map_in_threads(self._open_table, self.source.files, self._request_thread_count)
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
-                plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
+                with _PLAN_LOCK:
+                    plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
                 # A file that was cut from another one holds out the rows that its source would.
                 name = entry.path if table.path == file.path else posixpath.basename(table.path)
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())

@@ -30,7 +30,15 @@ def pack_symmetric(matrix: np.ndarray) -> np.ndarray:
 def unpack_symmetric(packed: np.ndarray, dimension: int) -> np.ndarray:
     matrix = np.empty((dimension, dimension))
     matrix[_get_upper_mask(dimension)] = packed
-    matrix.T[_get_upper_mask(dimension)] = packed
+    return mirror_upper(matrix)
+
+
+def mirror_upper(matrix: np.ndarray) -> np.ndarray:
+    """Copy the upper triangle to the lower one, in strips that fit the cache, and return `matrix`."""
+    is_lower = ~_get_upper_mask(len(matrix))
+    for start in range(0, len(matrix), _MAX_BLOCK_DIMENSION):
+        strip = slice(start, None), slice(start, start + _MAX_BLOCK_DIMENSION)
+        np.copyto(matrix[strip], matrix.T[strip], where=is_lower[strip])
     return matrix
 
 
@@ -106,7 +114,7 @@ class CholeskySolver:
 
     def compute_inflations(self) -> np.ndarray:
         """Return each column's variance inflation factor: its curvature, over the part that no other column has."""
-        return np.asarray(np.square(self.inverse_factor).sum(axis=0) * np.diag(self.matrix))
+        return np.asarray(np.einsum("ij,ij->j", self.inverse_factor, self.inverse_factor) * np.diag(self.matrix))
 
     def compute_floor(self, other: np.ndarray) -> float:
         """Return the largest c for which `other - c * matrix` is positive semidefinite."""

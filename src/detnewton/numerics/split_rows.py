@@ -19,6 +19,8 @@ from detnewton.numerics.tile_memory import TileMemory, round_to_pages
 
 _SLICE_ROW_COUNT = 32_768
 _CACHE_BYTES_PER_ROW = 32
+_COPIED_ROW_COUNT, _COPIED_COLUMN_COUNT = 1024, 32
+"""A block of this shape stays in the L2 cache while it is transposed."""
 
 
 class SliceSums(NamedTuple):
@@ -111,8 +113,12 @@ def build_split_rows(
         memory=TileMemory(),
     )
     dtype = np.float32 if features.dtype == np.float32 else np.float64
-    for column in range(feature_count):
-        builder.store_columns([column], [np.ascontiguousarray(features[:, column], dtype)])
+    for start in range(0, feature_count, _COPIED_COLUMN_COUNT):
+        source = features[:, start : start + _COPIED_COLUMN_COUNT]
+        columns = np.empty(source.shape, dtype, "F")
+        for row in range(0, row_count, _COPIED_ROW_COUNT):
+            columns[row : row + _COPIED_ROW_COUNT] = source[row : row + _COPIED_ROW_COUNT]
+        builder.store_columns(range(start, start + source.shape[1]), list(columns.T))
     return SplitRows([builder], feature_count)
 
 

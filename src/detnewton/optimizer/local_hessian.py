@@ -6,7 +6,7 @@ import numpy as np
 
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.hessian import HessianBuilder, SliceHessian
-from detnewton.numerics.linear_solver import CholeskySolver
+from detnewton.numerics.linear_solver import CholeskySolver, mirror_upper
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.task import RoundTask
 
@@ -107,8 +107,10 @@ class LocalHessianSum:
 
     def finish(self, weight_sum: float) -> LocalHessian:
         """The rows of the highest leverage are left out of the bound, for as long as they hold little curvature."""
-        mean = _mirror_lower(self._matrix) / (weight_sum or 1.0)
-        surplus = _mirror_lower(self._surplus) / (weight_sum or 1.0) if isinstance(self._surplus, np.ndarray) else 0.0
+        mean = mirror_upper(self._matrix.T).T / (weight_sum or 1.0)
+        surplus = self._surplus / (weight_sum or 1.0)
+        if isinstance(surplus, np.ndarray):
+            mirror_upper(surplus.T)
         if not np.abs(mean).max() < self._max_entry:
             # The basis was chosen without these rows. The leader sees the diagonal, and changes to float64.
             diagonal = np.fmin(np.diag(mean), _MAX_ENTRY)
@@ -119,7 +121,3 @@ class LocalHessianSum:
         lost_count = np.count_nonzero(lost[1:] <= _MAX_LOST_LEVERAGE)
         leverage = np.append(leverages[order], self._leverage_limit)[lost_count]
         return LocalHessian(mean, surplus, 1 / self._inflation, min(leverage, 1e200), lost[lost_count])
-
-
-def _mirror_lower(matrix: np.ndarray) -> np.ndarray:
-    return np.where(np.tri(len(matrix), dtype=bool), matrix, matrix.T)

@@ -74,7 +74,11 @@ class CurvatureModel:
     @cached_property
     def raw_diagonal(self) -> np.ndarray:
         """Of `loss_hessian`, for the columns less their origins."""
-        return np.asarray(np.abs(np.diag(self.restore_gradient(self.restore_gradient(self.loss_hessian).T))))
+        hessian, offsets = self.loss_hessian, np.append(self.transform[:-1, -1], 0.0)
+        if self.is_precise:
+            return np.asarray(np.abs(np.diag(self.restore_gradient(self.restore_gradient(hessian).T))))
+        centered = np.diag(hessian) - offsets * (2 * hessian[-1] - offsets * hessian[-1, -1])
+        return np.asarray(np.abs(centered) / np.diag(self.transform) ** 2)
 
     def sum_hessians(self, replacements: dict[str, np.ndarray], damping: np.ndarray | float = 0.0) -> np.ndarray:
         """Return the penalized Hessian of all groups, with `replacements` in place of those groups' own."""
