@@ -15,7 +15,7 @@ from llvmlite import binding
 from numba import types
 from numba.extending import intrinsic
 
-from detnewton.numerics import hessian_kernel, kernels, store_kernel
+from detnewton.numerics import hessian_kernel, kernels, row_kernels, store_kernel
 from detnewton.numerics.compilation import create_target_machine
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 from detnewton.numerics.parquet import pages, thrift
@@ -27,6 +27,9 @@ _KERNELS: dict[str, tuple[Any, tuple[int, ...]]] = {
     "gather_rows": (kernels.gather_rows, (3, 1, 1, 1, 1, 2)),
     "decode_chunks": (pages.decode_chunks, (2, 1, 2)),
     "read_footer": (thrift.read_footer, (1, 0, 1, 2, 2, 1)),
+    "compute_curvatures": (row_kernels.compute_curvatures, (1, 1, 1)),
+    "mark_extreme_rows": (row_kernels.mark_extreme_rows, (3, 1, 2, 1)),
+    "measure_movement": (row_kernels.measure_movement, (1, 1, 1, 1)),
 }
 """Each kernel, and the axis count of each of its arguments."""
 
@@ -81,7 +84,7 @@ def _define_unpacking(tuple_type: Any) -> Any:
                 arguments.append(builder.load(data))
                 continue
             shape = [load_item(values[1], index * MAX_AXIS_COUNT + axis) for axis in range(argument_type.ndim)]
-            item_size = context.get_constant(types.intp, cell_type.bitwidth // 8)
+            item_size = context.get_constant(types.intp, context.get_abi_sizeof(context.get_data_type(cell_type)))
             strides = list(itertools.accumulate(shape[:0:-1], builder.mul, initial=item_size))[::-1]
             array = context.make_array(argument_type)(context, builder)
             context.populate_array(array, data=data, shape=shape, strides=strides, itemsize=item_size, meminfo=None)

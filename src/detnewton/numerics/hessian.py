@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, MAX_MARGIN, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
+from detnewton.numerics.layout import CACHE_LINE_BYTES, COLUMN_GROUP_SIZE, ROW_GROUP_SIZE, SKETCH_GROUP_SIZE
 from detnewton.numerics.linear_solver import solve_lower, solve_upper
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.native import call_kernel
@@ -80,11 +80,9 @@ class HessianBuilder:
     @np.errstate(over="ignore", invalid="ignore")
     def compute_hessian(self, block: RowBlock, margins: np.ndarray, moments: ColumnMoments) -> SliceHessian:
         """`moments` are those of the block's split."""
-        magnitudes = np.abs(margins, dtype=np.float64)
-        exponentials = np.exp(-magnitudes) * (magnitudes < MAX_MARGIN)
-        curvatures = block.weights * exponentials / (1 + exponentials) ** 2
-        factors = curvatures.copy()
-        inflation = self._sample_rows(block, factors, moments) if self._sampling_rate < 1 else 1.0
+        curvatures = np.empty(len(block.weights))
+        call_kernel("compute_curvatures", margins, block.weights, curvatures)
+        factors, inflation = self._sample_rows(block, curvatures, moments)
         unit = float(factors.max())
         is_used = factors > unit * _MIN_FLOAT32_FACTOR * (self._transform is None)
         is_candidate = np.zeros_like(is_used)
@@ -112,31 +110,33 @@ class HessianBuilder:
         is_high = leverages > self._leverage_limit
         return SliceHessian(matrix, surplus, inflation, leverages[is_high], factors[candidate_rows[is_high]])
 
-    def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> float:
-        """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest. Return their inflation.
+    def _sample_rows(self, block: RowBlock, factors: np.ndarray, moments: ColumnMoments) -> tuple[np.ndarray, float]:
+        """Keep the rows of high curvature or leverage, and evenly spaced tiles of the rest.
 
+        Return the new factors, and the inflation of those tiles.
         Whole tiles keep the memory traffic in proportion to the sample. The inflation preserves the total curvature,
         whose noise would otherwise be multiplied by the dimension in the log-determinant.
         """
+        if self._sampling_rate >= 1:
+            return factors, 1.0
         is_kept = factors > 4 * factors.mean() / self._sampling_rate
         if self._is_thinned:
             ordered = np.sort(factors)
             is_kept = factors >= ordered[ordered.cumsum().searchsorted(_THINNED_CURVATURE_SHARE * ordered.sum())]
         limits = np.sqrt(moments.variances * (self._worker_row_count / _RARE_ROW_COUNT))
-        for column in np.flatnonzero(
-            np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits
-        ):
-            deviations = block.tiles[:, column].ravel() * block.units[column]
-            is_kept |= np.abs(deviations + (block.shifts[column] - moments.means[column])) > limits[column]
+        columns = np.flatnonzero(np.maximum(moments.maxima - moments.means, moments.means - moments.minima) > limits)
+        bounds = (moments.means - block.shifts + [-limits, limits]) / block.units
+        call_kernel("mark_extreme_rows", block.tiles, columns, bounds, is_kept)
         tile_count, _, tile_row_count = block.tiles.shape
         is_tile_sampled = np.diff(np.ceil(np.arange(tile_count + 1) * self._sampling_rate)) > 0
-        is_sampled = np.repeat(is_tile_sampled, tile_row_count) & ~is_kept
-        total, sampled_total = factors.sum(where=~is_kept), factors.sum(where=is_sampled)
+        others = (factors * ~is_kept).reshape(tile_count, tile_row_count)
+        tile_totals = others.sum(axis=1)
+        total, sampled_total = tile_totals.sum(), tile_totals.sum(where=is_tile_sampled)
         if total >= 2 * sampled_total / self._sampling_rate:
-            return 1.0  # The sample misses the curvature, so the block is used whole.
+            return factors, 1.0  # The sample misses the curvature, so the block is used whole.
         inflation = float(total / sampled_total)
-        factors *= is_kept + inflation * is_sampled
-        return inflation
+        others *= inflation * is_tile_sampled[:, None]
+        return np.where(is_kept, factors, others.ravel()), inflation
 
     def _sum_products_in_kernel(
         self, block: RowBlock, rows: np.ndarray, factors: np.ndarray

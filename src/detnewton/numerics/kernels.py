@@ -122,7 +122,7 @@ def _replace_margins_by_residuals(
     residual_sum = loss_sum = 0.0
     for i in range(len(margins)):
         row = np.uint64(first_row + i)
-        residual, loss = _evaluate_row(margins[i], labels[row])
+        residual, loss = evaluate_row(margins[i], labels[row])
         margins[i] = weights[row] * residual
         residual_sum += margins[i]
         loss_sum += weights[row] * loss
@@ -131,7 +131,7 @@ def _replace_margins_by_residuals(
 
 
 @compile_kernel()
-def _evaluate_row(margin: float, label: float) -> tuple[float, float]:
+def evaluate_row(margin: float, label: float) -> tuple[float, float]:
     """Return the residual and the loss. Nothing overflows or cancels. `math.exp` would prevent vectorisation."""
     sign = 1.0 - 2.0 * label
     margin *= sign

@@ -23,6 +23,9 @@ KERNEL_SIGNATURES = (
     ("accumulate_hessian", "fldddffddd"),
     ("gather_rows", "fldddd"),
     ("read_footer", "Blllll"),
+    ("compute_curvatures", "fdd"),
+    ("mark_extreme_rows", "fld?"),
+    ("measure_movement", "ffdi"),
 )
 """Each kernel's name, and the NumPy type code of each of its arguments. The slowest to compile come first."""
 

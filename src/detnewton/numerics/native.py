@@ -31,6 +31,7 @@ _SOURCE_MODULES = (
     "matrix_intrinsics",
     "native",
     *(f"parquet/{name}" for name in ("checksum", "fields", "memory_access", "pages", "snappy", "thrift")),
+    "row_kernels",
     "store_kernel",
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)

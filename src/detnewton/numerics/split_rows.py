@@ -18,6 +18,8 @@ from detnewton.numerics.summation import compute_exact_dot
 from detnewton.numerics.tile_memory import TileMemory, round_to_pages
 
 _SLICE_ROW_COUNT = 32_768
+_MAX_NARROW_FEATURE_COUNT = 128
+"""Up to this, slices are twice as long, because their time in the interpreter would be comparable to their kernels'."""
 _CACHE_BYTES_PER_ROW = 32
 _COPIED_ROW_COUNT, _COPIED_COLUMN_COUNT = 1024, 32
 """A block of this shape stays in the L2 cache while it is transposed."""
@@ -50,6 +52,13 @@ class RowSlice:
         self._evaluations = known
         return [known[key] for key in keys]
 
+    def measure_movement(self, sums: SliceSums, other: SliceSums) -> float:
+        """Return the largest difference between a training row's margins at two points."""
+        movement = np.zeros(1, np.float32)
+        if sums is not other:
+            call_kernel("measure_movement", sums.margins, other.margins, self.block.weights, movement.view(np.int32))
+        return float(movement[0])
+
 
 class SplitRows:
     absent_column: int | None = None
@@ -62,7 +71,8 @@ class SplitRows:
         self.training_row_count = self.row_count - sum(len(block.held_out_rows) for block in blocks)
         self.held_out_weight_sum = math.fsum(block.held_out_weights.sum() for block in blocks)
         self.squared_weight_sum = math.fsum(block.weights @ block.weights for block in blocks)
-        self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(_SLICE_ROW_COUNT)]
+        slice_row_count = _SLICE_ROW_COUNT * (2 if feature_count <= _MAX_NARROW_FEATURE_COUNT else 1)
+        self.slices = [RowSlice(part) for block in blocks for part in block.split_rows(slice_row_count)]
         tile_bytes = sum(round_to_pages(tiles.nbytes) for b in blocks for tiles in (b.tiles, b.error_tiles))
         row_bytes = sum(array.nbytes for b in blocks for array in (b.labels, b.weights, b.offsets))
         self.byte_count = tile_bytes + row_bytes + _CACHE_BYTES_PER_ROW * self.row_count

@@ -222,12 +222,9 @@ def _evaluate_slice(
     points = [point for pair in requests.values() for point in (*pair, task.current_point) if point is not None]
     evaluations = dict(zip(map(id, points), part.evaluate_points(points), strict=True))
     terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
-    is_training = part.block.weights > 0
     for row, (point, hessian_point) in requests.items():
-        evaluation, movement = evaluations[id(point)], 0.0
-        if hessian_point is not None:
-            changes = evaluation.margins - evaluations[id(hessian_point)].margins
-            movement = (np.abs(changes) * is_training).max()
+        evaluation = evaluations[id(point)]
+        movement = part.measure_movement(evaluation, evaluations.get(id(hessian_point), evaluation))
         terms[row, : Term.GRADIENT] = part.weight_sum, evaluation.loss, movement
         terms[row, Term.GRADIENT : -1], terms[row, -1] = evaluation.products, evaluation.residual
     hessian = validation = None
