@@ -1,17 +1,24 @@
 """Presents the input of `train` as a snapshot under a data root, which is what workers read."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
+from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import DataUnavailableError
+from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
-from detnewton.errors import InputError
+from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
 
+THREADS_PER_WORKER = 2
+MINIMUM_BYTES_PER_WORKER = 32 * 2**20
+MINIMUM_ROWS_PER_FEATURE = 100
+"""Of a worker, at 4 bytes for a cell. With fewer, its Hessian is so noisy that more rounds need one."""
 FALLBACK_SNAPSHOT_NAME = "data"
 _DATE_DIRECTORIES = re.compile(
     r"/((year=)?(19|20)\d\d|(\w+=)?(19|20)\d\d([-_]?[0-3]\d|/(\w+=)?[0-3]?\d){1,2})$", re.IGNORECASE
@@ -55,6 +62,15 @@ def prepare_source(
         return Source(os.path.dirname(path.removesuffix(snapshot)), snapshot, files)
     scratch_path.symlink_to(path)
     return Source(str(scratch_directory), scratch_name, files)
+
+
+def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> int:
+    """Threads start sooner than processes, but contend for the GIL while they load."""
+    feature_count = 0
+    with contextlib.suppress(DetnewtonError):  # The retrain reports an invalid file.
+        feature_count = len(read_feature_names(files[0], settings)[0])
+    minimum_bytes = max(MINIMUM_BYTES_PER_WORKER, 4 * MINIMUM_ROWS_PER_FEATURE * feature_count**2)
+    return max(1, min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes))
 
 
 def _is_valid_name(name: str) -> bool:

@@ -14,15 +14,12 @@ from detnewton.client import Client, UnavailableError
 from detnewton.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, open_local_cluster
 from detnewton.cluster.state import check_separation
 from detnewton.cluster.topology import Topology
-from detnewton.concurrency.resources import count_cores
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Evaluation, RetrainState
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
 
 HEALTH_CHECK_SECONDS = 0.5
-THREADS_PER_WORKER = 2
-MINIMUM_BYTES_PER_WORKER = 32 * 2**20
 
 Result = TypeVar("Result")
 
@@ -108,19 +105,14 @@ def open_trainer(
             raise extend_advice(error, str(location), settings) from None
 
 
-def _choose_worker_count(byte_count: int) -> int:
-    """Threads compute as fast as processes, and start sooner, but contend for the GIL while they load."""
-    return max(1, min(count_cores() // THREADS_PER_WORKER, byte_count // MINIMUM_BYTES_PER_WORKER))
-
-
 def _start_nodes(cluster: LocalCluster, location: str) -> str:
     """Return the name of the snapshot that `location` is."""
     # This module loads pyarrow. It is imported late, so that the launchers start meanwhile.
-    from detnewton.cluster.source import prepare_source
+    from detnewton.cluster.source import choose_worker_count, prepare_source
 
     pool_size = cluster.topology.pool_size
     source = prepare_source(location, pool_size, cluster.state.scratch_directory, cluster.topology.training)
-    worker_count = pool_size or _choose_worker_count(sum(file.size for file in source.files))
+    worker_count = pool_size or choose_worker_count(source.files, cluster.topology.training)
     is_divisible = any(file.is_splittable for file in source.files)
     busy_count = worker_count if is_divisible else min(worker_count, len(source.files))
     cluster.start_servers(source.root)
