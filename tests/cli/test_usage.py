@@ -24,6 +24,14 @@ def test_help_of_every_command_loads_no_heavy_library():
     assert not {"numpy", "numba", "pyarrow", "scipy", "aiohttp", "cryptography"} & set(modules)
 
 
+@pytest.mark.parametrize(
+    ("node", "unused_modules"), [("coordinator", {"scipy", "llvmlite", "pyarrow.compute"}), ("worker", {"scipy"})]
+)
+def test_a_node_imports_no_library_that_it_does_not_use(node, unused_modules):
+    script = f"import sys, detnewton.nodes.{node}.process; print(*sys.modules)"
+    assert unused_modules.isdisjoint(subprocess.check_output([sys.executable, "-c", script], text=True).split())
+
+
 @pytest.mark.parametrize("command", COMMANDS)
 def test_help_is_printed(command, capsys):
     with pytest.raises(SystemExit, match="0"):

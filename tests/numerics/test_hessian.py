@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy.linalg import eigvalsh
 
 from detnewton.numerics.hessian import HessianBuilder
 from detnewton.numerics.split_rows import build_split_rows
@@ -33,3 +34,19 @@ def test_sum_and_leverages_match_numpy_at_every_block_boundary(row_count, featur
     is_high = (leverages > limit) & (weights > 0)
     np.testing.assert_allclose(result.leverages, leverages[is_high], rtol=1e-12)
     np.testing.assert_array_equal(result.factors, weights[is_high] / 4)
+
+
+@pytest.mark.parametrize("margin_spread", [0.0, 0.3, 1.5])
+def test_thinning_keeps_most_of_the_curvature_and_its_lower_bound_holds(margin_spread):
+    generator = np.random.default_rng(0)
+    rows = build_split_rows(generator.standard_normal((2**15, 5), np.float32), np.zeros(2**15))
+    margins = margin_spread * generator.standard_normal(2**15, np.float32) - 4
+    exact, thinned = (
+        HessianBuilder(np.zeros(5), np.ones(5), None, np.eye(6), np.inf, 1.0, 2**15, is_thinned).compute_hessian(
+            rows.slices[0].block, margins, rows.moments
+        )
+        for is_thinned in (False, True)
+    )
+    assert eigvalsh(thinned.matrix, exact.matrix) == pytest.approx(1, abs=0.03)
+    shares = eigvalsh((thinned.matrix - thinned.surplus) / thinned.inflation, exact.matrix)
+    assert shares == pytest.approx(0.85 if margin_spread else 1, abs=0.03)

@@ -3,6 +3,7 @@ from fractions import Fraction
 
 import numpy as np
 import pytest
+from scipy.linalg import eigvalsh
 
 from detnewton.numerics.lasso import solve_lasso
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
@@ -61,3 +62,16 @@ def test_the_lasso_solution_meets_the_optimality_conditions(seed):
 def test_the_exact_dot_product_survives_cancellation():
     left, right = np.array([0.1, -4e14]), np.array([4e15, 1.0])
     assert compute_exact_dot(left, right) == float(Fraction(0.1) * Fraction(4e15) - Fraction(4e14)) != 0
+
+
+@pytest.mark.parametrize("dimension", [1, 48, 49, 211])
+def test_blocked_operations_match_lapack(dimension):
+    generator = np.random.default_rng(0)
+    matrix, other = (rows.T @ rows for rows in generator.normal(size=(2, 3 * dimension, dimension)))
+    solver, targets = CholeskySolver(matrix), generator.normal(size=(3, dimension))
+    np.testing.assert_allclose(solver.solve(targets) @ matrix, targets, atol=1e-11)
+    np.testing.assert_allclose(solver.solve(targets[0]) @ matrix, targets[0], atol=1e-11)
+    np.testing.assert_allclose(solver.inverse_factor @ solver.factor, np.eye(dimension), atol=1e-13)
+    assert not np.triu(solver.inverse_factor, 1).any()
+    assert solver.compute_floor(other) == pytest.approx(eigvalsh(other, matrix)[0], rel=1e-9)
+    np.testing.assert_array_equal(unpack_symmetric(pack_symmetric(matrix), dimension), matrix)

@@ -11,6 +11,7 @@ from scipy.special import expit
 from detnewton.formats.reports import RoundKind
 from detnewton.numerics.hessian import HessianBuilder
 from detnewton.numerics.split_rows import build_split_rows
+from detnewton.optimizer import local_hessian
 from detnewton.optimizer.convergence import bound_gap, compute_floor
 from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.task import Term
@@ -45,8 +46,9 @@ def train_shards(shards, driver=None, **options):
 
 
 @pytest.mark.parametrize("curvature", ["auto", "pooled"])
-def test_a_sample_counts_at_its_original_weight(curvature):
+def test_a_sample_counts_at_its_original_weight(curvature, monkeypatch):
     """Column 0 is nonzero only in the tiles that the sample takes, so the estimate overstates it fourfold."""
+    monkeypatch.setattr(local_hessian, "_MIN_COARSE_SAMPLE_SIZE", 2**14)  # Coarse samples take only such tiles too.
     features, labels = generate_rows(2**21, 2, strength=0.2)
     features[np.arange(2**21) // 256 % 4 > 0, 0] = 0
     shards = split_rows(features.astype(np.float32), labels, 1)
@@ -65,6 +67,20 @@ def test_the_curvature_of_rows_that_are_left_out_is_subtracted(curvature):
     lost = [entry.inputs.responses[0].contribution.curvature[-1:].sum() for entry in result.rounds]
     assert max(lost) > 1e-4
     check_certificates(result, shards)
+
+
+def test_a_thinned_hessian_counts_its_rows_at_their_original_weights(monkeypatch):
+    """Column 0 is nonzero only in the rows of low curvature that thinning takes, and has shrunk since the reference."""
+    monkeypatch.setattr(local_hessian, "_MIN_THINNED_DIMENSION", 0)
+    generator, driver = np.random.default_rng(0), Driver()
+    features = generator.standard_normal((2**16, 2), np.float32)
+    features[(np.arange(2**16) // 256 % 4 > 0) | (features[:, 1] > 0), 0] = 0
+    labels = generator.random(2**16) < expit(1.5 * features[:, 1] - 3)
+    train_shards([Shard(features, labels)], driver, curvature="determinantal")
+    shards = [Shard(features * [0.8, 1], labels)]
+    result = train_shards(shards, driver, curvature="determinantal")
+    assert result.updates[-1].state.accepted.certificate.floor_weight < 2**16 / 4
+    assert check_certificates(result, shards) > 0.8
 
 
 def test_a_carried_reference_counts_only_as_far_as_this_hours_rows_confirm_it():

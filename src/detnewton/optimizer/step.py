@@ -87,7 +87,7 @@ class QuadraticModel:
 
         def solve_subset(mask: np.ndarray, target: np.ndarray) -> np.ndarray:
             if self._is_ill_conditioned:  # The condition number of `matrix` is the square of `root`'s.
-                return solve_factored(np.linalg.qr(root[mask].T, mode="r").T, target)
+                return solve_factored(np.transpose(np.linalg.qr(root[mask].T, mode="r")), target)
             return CholeskySolver(matrix[np.ix_(mask, mask)], 0.0).solve_refined(target)
 
         return solve_lasso(multiply, solve_subset, smooth_gradient, point, self.model.frame.penalty.l1)
