@@ -90,7 +90,7 @@ class RequestClock:
             remaining_seconds = 0.0
         elif remaining_seconds is None:
             remaining_seconds = math.inf if now > max(median_time, progress_time) + delay else 0.0
-        elif now > progress_time + max(self.timeout, delay):
+        elif now > progress_time + max(self.timeout, delay) and (remaining_seconds or now > median_time + delay):
             remaining_seconds = math.inf
         worker.is_late, worker.is_far_behind = remaining_seconds > delay, remaining_seconds > _FAR_BEHIND_FACTOR * delay
         total_seconds = now + remaining_seconds - max(self.start_time, worker.connection_time)
