@@ -72,6 +72,7 @@ def test_the_curvature_of_rows_that_are_left_out_is_subtracted(curvature):
 def test_a_thinned_hessian_counts_its_rows_at_their_original_weights(monkeypatch):
     """Column 0 is nonzero only in the rows of low curvature that thinning takes, and has shrunk since the reference."""
     monkeypatch.setattr(local_hessian, "_MIN_THINNED_DIMENSION", 0)
+    monkeypatch.setattr(local_hessian, "_MIN_THINNED_COST", 0)
     generator, driver = np.random.default_rng(0), Driver()
     features = generator.standard_normal((2**16, 2), np.float32)
     features[(np.arange(2**16) // 256 % 4 > 0) | (features[:, 1] > 0), 0] = 0

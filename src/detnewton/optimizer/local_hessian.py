@@ -22,6 +22,8 @@ _MIN_COARSE_SAMPLE_SIZE = 20_000
 _COARSE_ROWS_PER_FEATURE = 80
 _MIN_THINNED_DIMENSION = 200
 """Below this, multiplying a row costs little more than gathering it."""
+_MIN_THINNED_COST = 3e10
+"""In operations. Thinning sometimes adds a round, which would cost more than half of a smaller Hessian."""
 _ORDINARY_LEVERAGE = 1e5
 """Over the mean curvature. Rows up to this leverage do not limit the convergence check, and need no exact figure."""
 _MAX_LOST_LEVERAGE = 0.01
@@ -63,8 +65,8 @@ def choose_sampling_rate(task: RoundTask, row_count: int) -> float:
     if not task.is_sampled or row_count == 0:
         return 1.0
     if task.is_coarse:
-        # A sample of rows with equal curvatures is as accurate as several times as many unequal ones.
-        sample_size = _COARSE_ROWS_PER_FEATURE * task.dimension / (4 if _is_intercept_only(task) else 1)
+        # A sample of rows with equal curvatures is more accurate than twice as many unequal ones.
+        sample_size = _COARSE_ROWS_PER_FEATURE * task.dimension / (2 if _is_intercept_only(task) else 1)
         return max(_MIN_COARSE_SAMPLE_SIZE, min(sample_size, row_count / 2)) / row_count
     # Determinant weights stay usable with a few times dimension squared rows in each estimate.
     sample_size = max(_MIN_SAMPLE_SIZE, 4 * task.dimension**2)
@@ -79,7 +81,7 @@ class LocalHessianSum:
         basis, sampling_rate = model.frame.basis, choose_sampling_rate(task, row_count)
         # Thinning adds little to the error of a worker's own Hessian, but a pooled one would otherwise be exact.
         may_thin = task.is_sampled and task.kind is RoundKind.DETERMINANTAL and not _is_intercept_only(task)
-        is_expensive = task.dimension > _MIN_THINNED_DIMENSION and row_count > _MIN_COARSE_SAMPLE_SIZE
+        is_expensive = task.dimension > _MIN_THINNED_DIMENSION and row_count * task.dimension**2 > _MIN_THINNED_COST
         self._leverage_limit = _ORDINARY_LEVERAGE / model.frame.mean_curvature
         self.builder = HessianBuilder(
             basis.origins if model.is_precise else basis.centers,
