@@ -100,7 +100,7 @@ def _choose_l1_slopes(model: CurvatureModel, l1: np.ndarray, point: np.ndarray, 
     Those of the negligible coefficients are fitted to cancel `gradient`, above all in directions without curvature.
     """
     is_free = (l1 > 0) & (l1 * np.abs(point) < GAP_TOLERANCE / 30)
-    slopes, whitening = l1 * np.sign(point) * ~is_free, model.solver.inverse_factor @ model.transform
+    slopes, whitening = l1 * np.sign(point) * ~is_free, model.compute_whitening()
     # The ridge keeps the slopes that hardly matter from being clipped, and costs at most its square for each.
     orthonormal, upper = np.linalg.qr(np.vstack([(whitening * l1)[:, is_free], 1e-6 * np.eye(is_free.sum())]))
     shares = np.linalg.solve(upper, whitening @ (gradient + slopes) @ orthonormal[: len(point)])

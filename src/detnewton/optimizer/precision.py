@@ -66,7 +66,7 @@ def assess_rounding(
     """
     if not model.is_precise or model.dimension == 1:
         return GradientRounding(), 0
-    diagonal, whitening = model.raw_diagonal, model.solver.inverse_factor @ model.transform
+    diagonal, whitening = model.raw_diagonal, model.compute_whitening()
     resolutions = np.maximum(np.spacing(np.abs(np.append(model.frame.basis.origins, 0.0))), 1.0)
     # Integers beyond 2**53 were rounded when they were read.
     read_errors = np.minimum(diagonal[-1] * (resolutions > 1) * resolutions**2 / 4, 1e-12 * diagonal)

@@ -112,9 +112,18 @@ class CurvatureModel:
         last_column = np.append(self.transform[:-1, -1], 0.0)
         return np.asarray((gradient.T - np.multiply.outer(gradient[-1], last_column)) / np.diag(self.transform)).T
 
+    def compute_whitening(self) -> np.ndarray:
+        """Return the matrix that takes a gradient to the coordinates in which the penalized Hessian is the identity."""
+        factor = self.solver.inverse_factor
+        if self.is_precise:
+            return np.asarray(factor @ self.transform)
+        whitening: np.ndarray = factor * np.diag(self.transform)
+        whitening[:, -1] = factor @ self.transform[:, -1]
+        return whitening
+
     def compute_variances(self) -> np.ndarray:
         """Return the diagonal of the inverse of the penalized Hessian, in the units of a step."""
-        return np.asarray(np.square(self.solver.inverse_factor @ self.transform).sum(axis=0))
+        return np.asarray(np.square(self.compute_whitening()).sum(axis=0))
 
     def subtract_rounding(self, hessian: np.ndarray) -> np.ndarray:
         return np.asarray(hessian - np.diag(self.rounding * np.diag(hessian)))

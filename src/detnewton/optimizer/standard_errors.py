@@ -30,7 +30,7 @@ def compute_standard_errors(model: CurvatureModel, moments: ColumnMoments, weigh
     )
     is_constant = np.append(moments.minima == moments.maxima, False)
     # The covariance of a step is `factor.T @ factor / weight_sum`.
-    factor = model.solver.inverse_factor @ model.transform * ~is_constant
+    factor = model.compute_whitening() * ~is_constant
     directions = _find_null_directions(model, np.flatnonzero(is_indicator))
     penalties = model.frame.penalty.l2
     if not penalties[~is_constant].any():
