@@ -88,6 +88,7 @@ class LocalCluster:
             pools={worker.name: worker.site for worker in workers if worker.shard is None and worker.site},
         )
         niceness = _choose_niceness(len(self._workers) + len(workers))
+        self.worker_group.add_launchers(len(self._workers) + len(workers))
         self._wait_until_forked(self.server_group)  # A worker that finds no replica backs off.
         self.worker_group.start_nodes([replace(worker, niceness=niceness) for worker in workers])
         self._workers += workers

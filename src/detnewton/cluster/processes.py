@@ -113,11 +113,13 @@ class NodeGroup:
         self._start_launcher = functools.partial(_LauncherProcess, settings, log_file, lock_descriptor)
         self.launchers = [self._start_launcher()]
 
-    def start_nodes(self, nodes: Sequence[Node]) -> None:
-        self._node_count += len(nodes)
-        launcher_count = min(math.ceil(self._node_count / NODES_PER_LAUNCHER), count_cores())
+    def add_launchers(self, node_count: int) -> None:
+        launcher_count = min(math.ceil(node_count / NODES_PER_LAUNCHER), count_cores())
         while len(self.launchers) < launcher_count:
             self.launchers.append(self._start_launcher())
+
+    def start_nodes(self, nodes: Sequence[Node]) -> None:
+        self._node_count += len(nodes)
         for index, launcher in enumerate(self.launchers):
             launcher.start_nodes(nodes[index :: len(self.launchers)])
 
