@@ -96,6 +96,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Background tasks that end unnoticed](background-tasks.md)
 - [How a local cluster starts and stops its processes](local-cluster.md)
 - [Start-up and shutdown of `train`](command-start-up.md)
+- [`train` against its roofline](train-roofline.md)
 
 ## Measurements and reviews
 
