@@ -4,10 +4,9 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
-from scipy.linalg import solve_triangular
 
 from detnewton.formats.codec import encode_value
-from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, unpack_symmetric
+from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric, solve_lower, solve_upper, unpack_symmetric
 from detnewton.objective.basis import Basis
 from detnewton.optimizer.task import Frame
 
@@ -75,7 +74,11 @@ class CurvatureModel:
     @cached_property
     def raw_diagonal(self) -> np.ndarray:
         """Of `loss_hessian`, for the columns less their origins."""
-        return np.asarray(np.abs(np.diag(self.restore_gradient(self.restore_gradient(self.loss_hessian).T))))
+        hessian, offsets = self.loss_hessian, np.append(self.transform[:-1, -1], 0.0)
+        if self.is_precise:
+            return np.asarray(np.abs(np.diag(self.restore_gradient(self.restore_gradient(hessian).T))))
+        centered = np.diag(hessian) - offsets * (2 * hessian[-1] - offsets * hessian[-1, -1])
+        return np.asarray(np.abs(centered) / np.diag(self.transform) ** 2)
 
     def sum_hessians(self, replacements: dict[str, np.ndarray], damping: np.ndarray | float = 0.0) -> np.ndarray:
         """Return the penalized Hessian of all groups, with `replacements` in place of those groups' own."""
@@ -97,18 +100,30 @@ class CurvatureModel:
 
     def convert_step(self, step: np.ndarray) -> np.ndarray:
         """Return `step` in the basis. `transform.T` takes it back."""
-        return np.asarray(solve_triangular(self.transform, step, trans="T", check_finite=False))
+        if self.is_precise:
+            return solve_lower(self.transform.T, step)
+        scaled = step[:-1] / np.diag(self.transform)[:-1]
+        return np.append(scaled, step[-1] - self.transform[:-1, -1] @ scaled)
 
     def restore_gradient(self, gradient: np.ndarray) -> np.ndarray:
         """Take `gradient`, or each column of a matrix, back from the basis."""
         if self.is_precise:
-            return np.asarray(solve_triangular(self.transform, gradient, check_finite=False))
+            return solve_upper(self.transform, gradient)
         last_column = np.append(self.transform[:-1, -1], 0.0)
         return np.asarray((gradient.T - np.multiply.outer(gradient[-1], last_column)) / np.diag(self.transform)).T
 
+    def compute_whitening(self) -> np.ndarray:
+        """Return the matrix that takes a gradient to the coordinates in which the penalized Hessian is the identity."""
+        factor = self.solver.inverse_factor
+        if self.is_precise:
+            return np.asarray(factor @ self.transform)
+        whitening: np.ndarray = factor * np.diag(self.transform)
+        whitening[:, -1] = factor @ self.transform[:, -1]
+        return whitening
+
     def compute_variances(self) -> np.ndarray:
         """Return the diagonal of the inverse of the penalized Hessian, in the units of a step."""
-        return np.asarray(np.square(self.solver.inverse_factor @ self.transform).sum(axis=0))
+        return np.asarray(np.square(self.compute_whitening()).sum(axis=0))
 
     def subtract_rounding(self, hessian: np.ndarray) -> np.ndarray:
         return np.asarray(hessian - np.diag(self.rounding * np.diag(hessian)))

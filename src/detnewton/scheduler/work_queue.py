@@ -5,6 +5,7 @@ import math
 from collections import deque
 from collections.abc import Collection, Iterable
 from itertools import islice
+from statistics import median
 
 import numpy as np
 
@@ -36,7 +37,7 @@ class WorkQueue:
         byte_counts = self._readers.table.byte_counts[indices]
         self.is_queued[indices] = True
         self.length = int(np.count_nonzero(self.is_queued))
-        large_byte_count = min(2 * np.median(byte_counts), byte_counts.sum() / max(4 * len(self._workers), 1))
+        large_byte_count = min(2 * median(byte_counts.tolist()), byte_counts.sum() / max(4 * len(self._workers), 1))
         volumes = list(map(self._readers.get_volumes, indices))
         for position in np.lexsort([np.maximum(byte_counts, large_byte_count), [len(v) < 2 for v in volumes]]).tolist():
             for volume in volumes[position]:
