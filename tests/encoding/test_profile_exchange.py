@@ -14,7 +14,7 @@ from detnewton.optimizer.task import Contribution
 from detnewton.retrain.instructions import Allocate, Broadcast, Measure
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import Columns, Part, Submission, WorkerIdentity
-from detnewton.scheduler.messages import Holding, Inventory, Role, SplitFailure, WorkerProgress
+from detnewton.scheduler.messages import Holding, Inventory, SplitFailure, TaskRole, WorkerProgress
 from detnewton.scheduler.planning import Planner
 
 FILES = [FileEntry(0, f"s{index:02d}", f"s{index:02d}.csv", 10**8, False) for index in range(20)]
@@ -62,8 +62,8 @@ class Exchange:
         return None
 
     def send_profiles(self, worker, tasks):
-        for task in (task for task in tasks if task.role in (Role.PRIMARY, Role.BACKUP)):
-            part = Part([task.index], task.role is Role.BACKUP, profiles={task.index: build_profile(task.split)})
+        for task in (task for task in tasks if task.role in (TaskRole.PRIMARY, TaskRole.BACKUP)):
+            part = Part([task.index], task.role is TaskRole.BACKUP, profiles={task.index: build_profile(task.split)})
             contribution = Contribution(worker, next(self._part_numbers), *[np.zeros(0)] * 5, is_supplement=True)
             submission = Submission(tag=self.request.tag, contributions=[contribution], parts=[part])
             self.machine.members.handle_message(submission, self.now)

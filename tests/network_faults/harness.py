@@ -25,7 +25,7 @@ from detnewton.nodes.worker.inventory import Storage
 from detnewton.nodes.worker.service import WorkerService
 from detnewton.optimizer.task import Contribution, RoundTask
 from detnewton.retrain.messages import Assignment, Part, RoundRequest, RoundTag, Submission
-from detnewton.scheduler.messages import Allocation, Holding, Inventory, Role, Task, WorkerProgress
+from detnewton.scheduler.messages import Allocation, Holding, Inventory, Task, TaskRole, WorkerProgress
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import load_replica_credentials, load_worker_credentials
 from detnewton.security.http import create_session
@@ -44,7 +44,7 @@ def build_allocation(worker, split_indices, number=1, epoch=1):
         )
         for index in split_indices
     }
-    tasks = [Task(index, number, Role.PRIMARY, 0, index, split) for index, split in splits.items()]
+    tasks = [Task(index, number, TaskRole.PRIMARY, 0, index, split) for index, split in splits.items()]
     return Allocation(worker=worker, number=number, layout_id=f"layout-{epoch}", request_digest="digest", tasks=tasks)
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from detnewton.retrain.instructions import Allocate, Broadcast
-from detnewton.scheduler.messages import Role
+from detnewton.scheduler.messages import TaskRole
 
 
 class InvariantChecker:
@@ -36,7 +36,7 @@ class InvariantChecker:
             old = self._allocations.get(allocation.worker)
             attempts = {(task.index, task.attempt) for task in allocation.tasks}
             for task in old.tasks if old else ():
-                if task.role is Role.BACKUP:
+                if task.role is TaskRole.BACKUP:
                     self._backup_workers[old.request_digest, task.index].remove(old.worker)
                     continue
                 del self._primaries[old.layout_id, task.index]
@@ -48,13 +48,13 @@ class InvariantChecker:
                     assert has_failed or is_settled, f"split {task.index} was taken from {old.worker} in a request"
         for allocation in allocations:
             self._allocations[name := allocation.worker] = allocation
-            backups = [task for task in allocation.tasks if task.role is Role.BACKUP]
+            backups = [task for task in allocation.tasks if task.role is TaskRole.BACKUP]
             assert len(backups) <= self._members.workers[name].thread_count, f"{name} has too many backups"
             if any(task.attempt == allocation.number for task in backups):
                 roles = {task.role for task in allocation.tasks}
-                assert roles.isdisjoint((Role.PRIMARY, Role.DEFERRED)), f"{name} is not idle"
+                assert roles.isdisjoint((TaskRole.PRIMARY, TaskRole.DEFERRED)), f"{name} is not idle"
             for task in allocation.tasks:
-                if task.role is Role.BACKUP:
+                if task.role is TaskRole.BACKUP:
                     self._backup_workers[digest, task.index].add(name)
                     assert len(self._backup_workers[digest, task.index]) <= 2, f"split {task.index} has 3 backups"
                 else:

@@ -22,7 +22,7 @@ from detnewton.retrain.messages import (
     Submission,
     WorkerMessage,
 )
-from detnewton.scheduler.messages import Allocation, Inventory, Role, Task, WorkerProgress, compute_split_key
+from detnewton.scheduler.messages import Allocation, Inventory, Task, TaskRole, WorkerProgress, compute_split_key
 from tests.support.waiting import wait_until_async
 
 
@@ -89,7 +89,7 @@ class ScriptedLeader:
         attempts = {task.index: task.attempt for task in self.tasks if task.index not in retried_splits}
         self.tasks = []
         for index, split in splits.items():
-            age, role = ages[index] if ages else 0, (roles or {}).get(index, Role.PRIMARY)
+            age, role = ages[index] if ages else 0, (roles or {}).get(index, TaskRole.PRIMARY)
             key = compute_split_key(self.assignment.snapshots[age], split)
             self.tasks.append(Task(index, attempts.get(index, number), role, age, key, split))
         digest = self.request.tag.request_digest if self.request else ""
@@ -132,7 +132,7 @@ class ScriptedLeader:
             margins = features @ self.point[:-1] + self.point[-1]
             expected += decay * np.array([len(table), (np.logaddexp(0, margins) - table["label"] * margins).sum()])
         assert sorted(part.is_supplement for part in parts) == [False] + [True] * (part_count - 1)
-        assert self.list_answered_splits() == sorted(task.index for task in self.tasks if task.role != Role.COVERED)
+        assert self.list_answered_splits() == sorted(task.index for task in self.tasks if task.role != TaskRole.COVERED)
         assert_allclose(sum(part.terms[[Term.WEIGHT, Term.LOSS]] for part in parts), expected, rtol=1e-11)
         summaries = {index for message in self.get_messages(Submission) for index in message.parts[0].summaries}
         assert summaries >= set(self.list_answered_splits())

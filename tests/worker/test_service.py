@@ -15,7 +15,7 @@ from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.session import Session
 from detnewton.retrain.messages import RejectionReason, Submission
-from detnewton.scheduler.messages import FingerprintReport, Inventory, Role, WorkerProgress
+from detnewton.scheduler.messages import FingerprintReport, Inventory, TaskRole, WorkerProgress
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
@@ -109,7 +109,7 @@ async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_i
     assert leader.get_completed_share() == pytest.approx(1 / 3, abs=0.02)
     assert not leader.get_answers()
 
-    leader.allocate_files([2, 0, 1, 3], roles=dict.fromkeys([0, 1], Role.COVERED))
+    leader.allocate_files([2, 0, 1, 3], roles=dict.fromkeys([0, 1], TaskRole.COVERED))
 
     await wait_until_async(lambda: leader.list_answered_splits() == [2, 3])
     await leader.check_answer(paths[2:], part_count=len(leader.get_answers()))
@@ -175,7 +175,7 @@ async def test_each_backup_is_a_part_of_its_own_and_ends_with_its_request(start_
     leader.allocate_files([0, 1])
     await leader.run_round(paths[:2])
 
-    leader.allocate_files(roles=dict.fromkeys([2, 3], Role.BACKUP))
+    leader.allocate_files(roles=dict.fromkeys([2, 3], TaskRole.BACKUP))
 
     await leader.check_answer(paths, part_count=3)
     assert all(answer.parts[0].is_backup and answer.parts[0].is_kept for answer in leader.get_answers()[1:])

@@ -67,7 +67,7 @@ class FingerprintReport(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     snapshots: dict[str, SnapshotFingerprints]
 
 
-class Role(enum.IntEnum):
+class TaskRole(enum.IntEnum):
     PRIMARY = 0
     COVERED = 1
     """A primary split for which a backup has answered. The worker omits it, unless it has begun to evaluate it."""
@@ -85,7 +85,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """In the retrain's split table."""
     attempt: int
     """The number of the allocation that first had it."""
-    role: Role
+    role: TaskRole
     age: int
     key: int
     split: Split | None

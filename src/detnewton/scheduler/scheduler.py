@@ -11,7 +11,7 @@ from statistics import median_low
 import numpy as np
 
 from detnewton.formats.reports import MoveCause
-from detnewton.scheduler.messages import Allocation, Role, Task, WorkerProgress
+from detnewton.scheduler.messages import Allocation, Task, TaskRole, WorkerProgress
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
@@ -213,13 +213,13 @@ class Scheduler:
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.backups
-        roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
+        roles = dict.fromkeys(attempts, TaskRole.PRIMARY) | dict.fromkeys(worker.backups, TaskRole.BACKUP)
         # Arrays are read instead of records, each of which would be a cache miss.
         indices = np.fromiter(attempts, np.intp)
         if worker.urgent_splits:
-            roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, Role.DEFERRED)
+            roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, TaskRole.DEFERRED)
         for index in indices[~self.is_uncovered[indices]].tolist():
-            roles[index] = Role.ANSWERED if self.is_answered[index] else Role.COVERED
+            roles[index] = TaskRole.ANSWERED if self.is_answered[index] else TaskRole.COVERED
         keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
         received_number, cached_keys = worker.received_number, worker.cached_keys
         splits = [

@@ -6,7 +6,7 @@ import signal
 
 from detnewton.nodes.coordinator.runner import RetrainRunner
 from detnewton.nodes.transport.hub import Hub
-from detnewton.scheduler.messages import Role
+from detnewton.scheduler.messages import TaskRole
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
 
@@ -81,7 +81,7 @@ def install_breakpoints(control):
     set_request, send_allocation = Hub.set_request, Hub.send_allocation
 
     def send_allocation_with_breakpoints(hub, allocation):
-        if any(task.role is Role.BACKUP for task in allocation.tasks):
+        if any(task.role is TaskRole.BACKUP for task in allocation.tasks):
             stop_at(BackupStage.BACKUP_DECIDED)
             stop_soon(BackupStage.BACKUP_SENT)
         send_allocation(hub, allocation)

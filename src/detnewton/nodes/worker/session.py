@@ -23,10 +23,10 @@ from detnewton.scheduler.messages import (
     FingerprintReport,
     Holding,
     Inventory,
-    Role,
     SnapshotFingerprints,
     SplitFailure,
     Task,
+    TaskRole,
     WorkerProgress,
 )
 
@@ -262,7 +262,9 @@ class Session:
         if allocation.request_digest == request.tag.request_digest:
             return tasks
         return {
-            attempt: replace(task, role=Role.PRIMARY) for attempt, task in tasks.items() if task.role != Role.BACKUP
+            attempt: replace(task, role=TaskRole.PRIMARY)
+            for attempt, task in tasks.items()
+            if task.role != TaskRole.BACKUP
         }
 
     def _collect_failures(self, tasks: dict[Attempt, Task]) -> None:
@@ -273,10 +275,10 @@ class Session:
                 self._failures[index, attempt], self._report_time = replace(failure, attempt=attempt), -math.inf
 
     def _update_parts(self, request: RoundRequest, tasks: dict[Attempt, Task], needs_step: bool) -> None:
-        optional = {attempt for attempt, task in tasks.items() if task.role in (Role.COVERED, Role.ANSWERED)}
+        optional = {attempt for attempt, task in tasks.items() if task.role in (TaskRole.COVERED, TaskRole.ANSWERED)}
         settled = set(self._failures).union(*(part.attempts for part in self._sent.values()))
-        has_urgent = any(task.role is Role.PRIMARY and attempt not in settled for attempt, task in tasks.items())
-        deferred = {attempt for attempt, task in tasks.items() if task.role is Role.DEFERRED and has_urgent}
+        has_urgent = any(task.role is TaskRole.PRIMARY and attempt not in settled for attempt, task in tasks.items())
+        deferred = {attempt for attempt, task in tasks.items() if task.role is TaskRole.DEFERRED and has_urgent}
         for number, attempts in list(self._running.items()):
             for attempt in sorted(attempts - (tasks.keys() - optional - deferred - self._failures.keys())):
                 if self._engine.shrink_part(number, attempt[0]):
@@ -289,7 +291,7 @@ class Session:
         unneeded = self._omitted.union(self._failures, deferred - started)
         needed = {attempt: task for attempt, task in tasks.items() if attempt not in unneeded}
         splits = {
-            task.index: AllocatedSplit(self._memory.splits[task.key][1], task.age, task.role is Role.BACKUP)
+            task.index: AllocatedSplit(self._memory.splits[task.key][1], task.age, task.role is TaskRole.BACKUP)
             for task in needed.values()
         }
         if splits != self._splits:
@@ -297,15 +299,15 @@ class Session:
             self._keys |= {task.index: task.key for task in needed.values()}
             self._engine.set_splits(request, splits)
         pending = [attempt for attempt in needed if attempt not in started]
-        if primaries := [attempt for attempt in pending if tasks[attempt].role is not Role.BACKUP]:
+        if primaries := [attempt for attempt in pending if tasks[attempt].role is not TaskRole.BACKUP]:
             if self._primary_number is None:
                 has_answered = any(not part.submission.parts[0].is_backup for part in self._sent.values())
-                has_answered |= any(task.role is Role.ANSWERED for task in tasks.values())
+                has_answered |= any(task.role is TaskRole.ANSWERED for task in tasks.values())
                 self._primary_number = self._start_part(request, primaries, has_answered or not needs_step)
             elif self._engine.extend_part(self._primary_number, [index for index, _ in primaries]):
                 self._running[self._primary_number].update(primaries)
         for attempt in pending:
-            if tasks[attempt].role is Role.BACKUP:
+            if tasks[attempt].role is TaskRole.BACKUP:
                 self._start_part(request, [attempt], is_supplement=True)
 
     def _start_part(self, request: RoundRequest, attempts: list[Attempt], is_supplement: bool) -> int:
@@ -320,7 +322,7 @@ class Session:
             share = (
                 progress.get(task.index, SplitProgress()).completed_share if attempt in running else attempt in finished
             )
-            byte_counts[task.role is Role.BACKUP] += share * max(self._memory.splits[task.key][1].byte_count, 1.0)
+            byte_counts[task.role is TaskRole.BACKUP] += share * max(self._memory.splits[task.key][1].byte_count, 1.0)
         read_byte_count, capacity = self._engine.get_usage()
         return WorkerProgress(
             retrain_id=self.assignment.retrain_id,
