@@ -49,7 +49,7 @@ class MoveCause(enum.StrEnum):
 
 
 class SplitMove(msgspec.Struct, frozen=True, kw_only=True):
-    """The backups of one worker's splits in one round."""
+    """The splits of one worker that others backed up or took over in one round."""
 
     round_number: int
     age_seconds: float

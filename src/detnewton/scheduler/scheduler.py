@@ -46,7 +46,9 @@ class Scheduler:
         self.is_answered = np.zeros(len(table), bool)
         """By split: it is in an accepted part of its primary."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
-        """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
+        """By suspected worker, until the caller clears it: the first cause and time, and who took each split."""
+        self._orphans: dict[int, tuple[Worker, MoveCause]] = {}
+        """By queued split: the primary that was unusable when a request started, and why."""
         self._queue = WorkQueue(self.readers, workers)
         self._prefetch_bytes = PREFETCH_BYTES * max(1.0, len(workers) / _PREFETCH_WORKER_COUNT)
         self._deal_limit = self._prefetch_bytes
@@ -103,6 +105,7 @@ class Scheduler:
                 self._remove_primary(index)
                 self._add_primaries(successor, [index], now)
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
+        self._orphans |= {i: (w, cause) for i in orphans if (cause := _find_cause(w := self._primaries[i]))}
         orphans += self._list_overflow()
         for index in orphans:
             self._remove_primary(index)
@@ -288,6 +291,10 @@ class Scheduler:
         self._primaries[indices] = worker
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
+        for index in self._orphans.keys() & indices if self._orphans else ():
+            previous, cause = self._orphans.pop(index)
+            if previous is not worker:
+                self.backup_log.setdefault(previous, (cause, now, {}))[2][index] = worker
 
     def _remove_primary(self, index: int) -> None:
         if worker := self.get_primary(index):
