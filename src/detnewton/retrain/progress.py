@@ -25,10 +25,10 @@ _STALL_SECONDS = 3.0
 _LISTED_NAME_COUNT = 5
 _LISTED_ITEM_COUNT = 100
 _STATUS_TEXTS = {
-    SplitStatus.UNAVAILABLE: "have no usable worker",
-    SplitStatus.SILENT: "have only silent workers",
-    SplitStatus.OVERDUE: "are overdue",
-    SplitStatus.SLOW: "have only slow workers",
+    SplitStatus.UNAVAILABLE: "no usable worker",
+    SplitStatus.SILENT: "only silent workers",
+    SplitStatus.OVERDUE: "only overdue workers",
+    SplitStatus.SLOW: "only slow workers",
 }
 
 
@@ -81,7 +81,7 @@ class ProgressReporter:
             awaited_shards = table.list_shard_names(is_awaited, MAX_LISTED_SHARD_COUNT)
             action = ("show their categories and missing cells", "load", "report")[min(number, 2)]
             action = action if collector else "be listed by a worker"
-            subject = f"{table.name_counts[is_awaited].sum()} shards to {action}"
+            subject = f"{_format_shard_count(table.name_counts[is_awaited].sum())} to {action}"
             reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"] if awaited_shards else reasons
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
@@ -125,14 +125,18 @@ def list_names(names: list[str]) -> str:
     return ", ".join(names[:_LISTED_NAME_COUNT]) + ", ..." * (len(names) > _LISTED_NAME_COUNT)
 
 
+def _format_shard_count(count: int) -> str:
+    return "1 shard" if count == 1 else f"{count} shards"
+
+
 def _explain_delay(supervisor: Supervisor, statuses: np.ndarray) -> list[str]:
     table = supervisor.table
     masks = {text: table.find_shards(statuses == status) for status, text in _STATUS_TEXTS.items()}
-    masks["have an unknown size and no upper bound"] = supervisor.get_coverage().find_unbounded_shards()
+    masks["an unknown size and no upper bound"] = supervisor.get_coverage().find_unbounded_shards()
     return [
-        f"{table.name_counts[mask].sum()} shards {text} ({list_names(names)})"
+        f"{_format_shard_count(count)} {'has' if count == 1 else 'have'} {text} ({list_names(names)})"
         for text, mask in masks.items()
-        if (names := table.list_shard_names(mask, _LISTED_ITEM_COUNT))
+        if (names := table.list_shard_names(mask, _LISTED_ITEM_COUNT)) and (count := table.name_counts[mask].sum())
     ]
 
 
