@@ -70,7 +70,7 @@ export class ViewReader {
     return versions;
   }
 
-  // Only the first round, which loads the data, the last, and those with backups have anything to show.
+  // Only the first round, which loads the data, the last, and those with moved splits have anything to show.
   async #readSummaries(rounds) {
     const selected = rounds.filter((round, index) => [0, rounds.length - 1].includes(index) || round.moved_split_count);
     return (await Promise.all(selected.map((round) => this.#fetchCached(`rounds/${round.version}`)))).filter(Boolean);

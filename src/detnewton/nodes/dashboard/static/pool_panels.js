@@ -100,8 +100,8 @@ export function renderMoves({ retrain, rounds, summaries }) {
   const columns = [
     ["Splits of", (move) => move.worker, "text"],
     ["Because", (move) => MOVE_CAUSES[move.cause]],
-    ["Backups", (move) => `${formatCount(move.split_count)} (${formatBytes(move.byte_count)})`, "number"],
-    ["Backed up by", (move) => formatQuantity(move.recipient_count, "worker"), "number"],
+    ["Moved", (move) => `${formatCount(move.split_count)} (${formatBytes(move.byte_count)})`, "number"],
+    ["Taken by", (move) => formatQuantity(move.recipient_count, "worker"), "number"],
     ["Round", (move) => move.round_number, "number"],
     ["After", (move) => formatDuration(move.age_seconds), "number"],
   ];

@@ -139,7 +139,7 @@ export function renderRounds({ rounds }) {
     ["Objective", (round) => formatFixed(round.loss, 9), "number"],
     ["Workers", (round) => formatCount(round.worker_count || round.shard_count), "number"],
     ["Absent shards", (round) => formatCount(round.absent_shard_count), "number"],
-    ["Backups", (round) => formatCount(round.moved_split_count), "number"],
+    ["Moved splits", (round) => formatCount(round.moved_split_count), "number"],
     ["Received", (round) => formatBytes(round.contribution_bytes), "number"],
     ["Gather", (round) => formatDuration(round.timings.gather), "number"],
     ["Slowest worker", (round) => round.slowest_worker ?? "–", "text"],
