@@ -9,8 +9,9 @@ import numpy as np
 import psutil
 import pytest
 
+from acceptance.processes import is_running
 from detnewton import Model
-from tests.support.commands import is_running, run_command
+from tests.support.commands import run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until

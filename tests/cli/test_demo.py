@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from tests.support.commands import is_running
+from acceptance.processes import is_running
 
 DEMO_COMMAND = [sys.executable, Path(__file__).parents[2] / "scripts" / "demo.py"]
 

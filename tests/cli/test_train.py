@@ -15,9 +15,10 @@ import pytest
 from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
+from acceptance.processes import is_running
 from detnewton import Model
 from detnewton.storage.archive.index import VersionIndex
-from tests.support.commands import COMMAND, is_running, run_command
+from tests.support.commands import COMMAND, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until

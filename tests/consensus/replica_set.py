@@ -15,11 +15,12 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from acceptance.processes import is_running
 from detnewton.cluster.ports import PortReservations
 from detnewton.config.consensus import LOCAL_TIMEOUTS, ConsensusConfig, ReplicaConfig
 from detnewton.security.authority import create_credentials
 from detnewton.storage.consensus.etcd.gateway import open_gateway
-from tests.support.commands import is_running, suspend_process
+from tests.support.commands import suspend_process
 from tests.support.waiting import wait_until
 
 PROCESS_SCRIPT = Path(__file__).with_name("replica_process.py")

@@ -6,8 +6,9 @@ import subprocess
 
 import psutil
 
+from acceptance.processes import is_running
 from detnewton import Client
-from tests.support.commands import COMMAND, is_running, suspend_process
+from tests.support.commands import COMMAND, suspend_process
 from tests.support.waiting import wait_until
 
 

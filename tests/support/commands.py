@@ -20,14 +20,6 @@ def run_command(*arguments, env=None, cwd=None):
     return result
 
 
-def is_running(process):
-    """Return whether a `psutil.Process` exists and is not a zombie."""
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
-
-
 def suspend_process(process):
     """Send SIGSTOP to a `psutil.Process`, and wait until all its threads have stopped.
 
