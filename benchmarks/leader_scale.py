@@ -38,7 +38,7 @@ from detnewton.cluster.state import open_state_directory
 from detnewton.cluster.topology import Topology, build_config
 from detnewton.concurrency.tasks import run_in_daemon_thread
 from detnewton.data.manifest import write_manifest
-from detnewton.data.synthetic import compute_true_model
+from detnewton.data.synthetic.rows import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal

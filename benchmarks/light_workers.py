@@ -15,8 +15,8 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.data.synthetic import generate_shard
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.rows import generate_shard
+from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.formats.codec import decode_value
 from detnewton.formats.fingerprints import format_fingerprint
 from detnewton.formats.splits import FileEntry, SplitSummary

@@ -25,8 +25,8 @@ from detnewton.cluster.shards import ShardWatcher
 from detnewton.cluster.topology import Topology
 from detnewton.config.history import HistoryConfig
 from detnewton.data.manifest import build_manifest
-from detnewton.data.synthetic_files import write_snapshot
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.files import write_snapshot
+from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.formats.settings import DataSettings, ManifestEntry
 
 DISTINCT_SNAPSHOT_COUNT = 24

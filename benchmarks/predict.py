@@ -14,8 +14,8 @@ from pathlib import Path
 import numpy as np
 import pandas as pd
 
-from detnewton.data.synthetic import compute_true_model
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.rows import compute_true_model
+from detnewton.data.synthetic.spec import SyntheticSpec
 from tests.support.commands import COMMAND
 from tests.support.models import build_model
 

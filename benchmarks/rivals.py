@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 from matplotlib.figure import Figure
 
-from detnewton.data.synthetic_files import write_snapshot
-from detnewton.data.synthetic_spec import Layout, SyntheticSpec
+from detnewton.data.synthetic.files import write_snapshot
+from detnewton.data.synthetic.spec import Layout, SyntheticSpec
 from detnewton.formats.settings import Curvature
 from tests.retrain.delayed_workers import replace_workers, set_reply_delays
 from tests.support.cluster import RunningCluster

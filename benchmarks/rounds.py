@@ -14,7 +14,7 @@ from functools import partial
 import numpy as np
 
 from benchmarks.verification import estimate_model_gap
-from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from experiments import estimator_0_1
 from tests.optimizer.driver import Driver, generate_shards
 

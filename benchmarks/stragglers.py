@@ -16,7 +16,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from detnewton.data.synthetic_spec import Layout, SyntheticSpec
+from detnewton.data.synthetic.spec import Layout, SyntheticSpec
 from tests.retrain.delayed_workers import replace_workers, set_reply_delays
 from tests.retrain.faults import make_unusual
 from tests.retrain.simulation import compute_model_gap, generate_shards

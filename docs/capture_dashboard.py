@@ -7,8 +7,8 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from detnewton.data.synthetic_files import write_snapshot
-from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.data.synthetic.files import write_snapshot
+from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from tests.support.browser import open_page
 from tests.support.cluster import RunningCluster
 from tests.support.waiting import wait_until

@@ -8,8 +8,8 @@ import argparse
 import numpy as np
 from scipy.special import expit
 
-from detnewton.data.synthetic import generate_shard
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.rows import generate_shard
+from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.numerics.weights import compute_weights
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from benchmarks.deployment.plan import parse_snapshot_name
 from benchmarks.deployment.snapshots import count_file_rows
 from benchmarks.verification import estimate_gap, sum_derivatives
-from detnewton.data.synthetic import compute_row_counts, generate_blocks
+from detnewton.data.synthetic.rows import compute_row_counts, generate_blocks
 
 HESSIAN_ROWS_PER_REGION = 100_000
 

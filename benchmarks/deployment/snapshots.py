@@ -25,7 +25,7 @@ def evict_other_hours(plan, host, snapshot):
 
 def write_files(plan, host, name):
     """Generate the files that `host` holds, and evict them from the page cache."""
-    from detnewton.data.synthetic_files import write_shard
+    from detnewton.data.synthetic.files import write_shard
 
     series = plan.series[name]
     files = [
@@ -64,7 +64,7 @@ def remove_series(plan, host, name):
 
 def count_file_rows(plan, name):
     """Return the rows of each file of one hour by its shard index. They are the same in every hour."""
-    from detnewton.data.synthetic import compute_row_counts
+    from detnewton.data.synthetic.rows import compute_row_counts
 
     row_counts = compute_row_counts(plan.build_spec(name))
     return {file.shard_index: row_counts[file.shard_index] for file in plan.list_files(name, 0)}

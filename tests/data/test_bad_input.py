@@ -11,8 +11,8 @@ import pytest
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.snapshots import find_files
 from detnewton.data.splitting import split_file
-from detnewton.data.synthetic_files import write_shard
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.files import write_shard
+from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, DataSettings
 from tests.support.loading import load_shard

@@ -10,9 +10,9 @@ import pytest
 from scipy.special import expit
 from scipy.stats import kurtosis
 
-from detnewton.data.synthetic import compute_row_counts, compute_true_model, generate_all_rows, generate_shard
-from detnewton.data.synthetic_files import write_snapshot
-from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.data.synthetic.files import write_snapshot
+from detnewton.data.synthetic.rows import compute_row_counts, compute_true_model, generate_all_rows, generate_shard
+from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.errors import InputError
 
 SPEC = SyntheticSpec(shard_count=20, rows_per_shard=5000, feature_count=100)
@@ -102,7 +102,7 @@ def test_seed_hour_and_shard_each_change_the_rows():
 
 def test_shard_is_identical_when_compiled_for_another_cpu(tmp_path):
     script = (
-        "import hashlib; from detnewton.data.synthetic import *;"
+        "import hashlib; from detnewton.data.synthetic.rows import *;"
         "rows = generate_shard(SyntheticSpec(layout='skewed'), 3);"
         "print(hashlib.sha256(rows.features.tobytes() + rows.labels.tobytes()).hexdigest())"
     )

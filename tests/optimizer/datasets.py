@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.spec import SyntheticSpec
 from tests.differential import plain_newton
 from tests.optimizer.driver import Driver, Shard, generate_shards
 from tests.retrain.datasets import generate_rows

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from detnewton.data.synthetic import generate_shard
+from detnewton.data.synthetic.rows import generate_shard
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings

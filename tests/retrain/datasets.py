@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.special import expit
 
-from detnewton.data.synthetic_spec import SyntheticSpec
+from detnewton.data.synthetic.spec import SyntheticSpec
 from detnewton.formats.reports import RetrainState
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES, WorkerSpec
 from tests.retrain.simulation import compute_model_gap, generate_shards

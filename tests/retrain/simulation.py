@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from detnewton.data.synthetic import generate_shard
+from detnewton.data.synthetic.rows import generate_shard
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.codec import decode_value, encode_value

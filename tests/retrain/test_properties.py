@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from detnewton.data.synthetic_spec import Layout, ShardSizes
+from detnewton.data.synthetic.spec import Layout, ShardSizes
 from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.records import Checkpoint, RoundRecord

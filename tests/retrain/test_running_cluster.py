@@ -1,7 +1,7 @@
 """Slow workers against real processes and sockets."""
 
-from detnewton.data.synthetic_files import write_snapshot
-from detnewton.data.synthetic_spec import Layout, SyntheticSpec
+from detnewton.data.synthetic.files import write_snapshot
+from detnewton.data.synthetic.spec import Layout, SyntheticSpec
 from tests.retrain.delayed_workers import replace_workers, set_reply_delays
 from tests.support.reference import compute_model_gap
 

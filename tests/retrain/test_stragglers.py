@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec import structs
 
-from detnewton.data.synthetic_spec import Layout
+from detnewton.data.synthetic.spec import Layout
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TimingSettings
 from detnewton.optimizer.worker_step import WorkerStep

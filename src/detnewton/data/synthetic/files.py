@@ -11,8 +11,8 @@ import pyarrow.parquet as pq
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.names import SUCCESS_MARKER
-from detnewton.data.synthetic import SyntheticRows, generate_blocks
-from detnewton.data.synthetic_spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
+from detnewton.data.synthetic.rows import SyntheticRows, generate_blocks
+from detnewton.data.synthetic.spec import LABEL_COLUMN, OFFSET_COLUMN, WEIGHT_COLUMN, SyntheticSpec
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 

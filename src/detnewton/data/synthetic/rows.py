@@ -8,14 +8,14 @@ from itertools import count
 
 import numpy as np
 
-from detnewton.data.synthetic_features import (
+from detnewton.data.synthetic.features import (
     RandomStream,
     build_column_chain,
     build_shard_profile,
     create_random_generator,
     generate_columns,
 )
-from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 
 MARGIN_DEVIATION = 1.2
 # Radians per hour by which the coefficients rotate. The previous hour's optimum then has a gap of about 1e-3.

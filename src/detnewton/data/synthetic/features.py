@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numba
 import numpy as np
 
-from detnewton.data.synthetic_spec import Layout, SyntheticSpec
+from detnewton.data.synthetic.spec import Layout, SyntheticSpec
 
 _NORMAL, _BINARY, _HEAVY_TAILED = 0, 1, 2
 _KIND_PATTERN = [_NORMAL, _NORMAL, _BINARY, _NORMAL, _NORMAL, _HEAVY_TAILED, _NORMAL, _BINARY, _NORMAL, _NORMAL]

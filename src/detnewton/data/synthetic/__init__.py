@@ -1,0 +1,1 @@
+"""The generator of seeded synthetic click data."""
