@@ -47,7 +47,7 @@ def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
 
 
 @dataclass(frozen=True)
-class _Chunk:
+class _VectorChunk:
     elements: Any
     """(length, row_count): a NumPy array, or a SciPy CSR array if some row is sparse or null."""
     validity: pa.Buffer | None
@@ -73,7 +73,7 @@ class VectorColumn:
         first_row = 0
         for chunk in filter(len, column.chunks):
             validity = chunk.is_valid().buffers()[1] if chunk.null_count else None
-            self._chunks.append(_Chunk(_decode_elements(chunk, length, first_row), validity))
+            self._chunks.append(_VectorChunk(_decode_elements(chunk, length, first_row), validity))
             first_row += len(chunk)
 
     def __getitem__(self, index: int) -> pa.ChunkedArray:

@@ -43,7 +43,7 @@ class _Record(NamedTuple):
     stop_line: int
 
 
-class _Candidate(NamedTuple):
+class _HeaderCandidate(NamedTuple):
     """The header that a file has if `delimiter` is its delimiter."""
 
     header: _Record
@@ -95,7 +95,7 @@ def read_header(file: DataFile, dialect: CsvDialect) -> CsvHeader:
     )
 
 
-def _find_header(lines: list[str], delimiters: str) -> _Candidate:
+def _find_header(lines: list[str], delimiters: str) -> _HeaderCandidate:
     """Choose the delimiter that makes a table of the most lines. One that occurs only inside cells lacks the header."""
     indexes = (index for index, line in enumerate(lines) if line.strip(BLANK_CHARACTERS + delimiters))
     start_lines = list(itertools.islice(indexes, _MAX_HEADER_LINE))
@@ -104,7 +104,7 @@ def _find_header(lines: list[str], delimiters: str) -> _Candidate:
     candidates = [_find_candidate(lines, start_lines, delimiter) for delimiter in delimiters]
     row_lines = set().union(*(candidate.row_lines for candidate in candidates))
 
-    def rank_candidate(candidate: _Candidate) -> tuple[bool, int, int]:
+    def rank_candidate(candidate: _HeaderCandidate) -> tuple[bool, int, int]:
         return candidate.header.start_line not in row_lines, len(candidate.row_lines), len(candidate.header.fields)
 
     best, *others = sorted(candidates, key=rank_candidate, reverse=True)
@@ -121,7 +121,7 @@ def _find_header(lines: list[str], delimiters: str) -> _Candidate:
     return best
 
 
-def _find_candidate(lines: list[str], start_lines: list[int], delimiter: str) -> _Candidate:
+def _find_candidate(lines: list[str], start_lines: list[int], delimiter: str) -> _HeaderCandidate:
     """Return the first record, unless a later one has more names, no number, and as many fields as a row below it."""
     records = [_parse_record(lines, index, delimiter) for index in start_lines]
     escaped_records = [_parse_record(lines, index, delimiter, escape_character="\\") for index in start_lines]
@@ -132,7 +132,7 @@ def _find_candidate(lines: list[str], start_lines: list[int], delimiter: str) ->
             later = records[index + 1 :] + escaped_records[index + 1 :]
             rows = (row for row in later if len(row.fields) == len(record.fields) > 1)
             row_lines = {line for row in rows for line in range(row.start_line, row.stop_line)}
-            candidates.append(_Candidate(record, delimiter, row_lines))
+            candidates.append(_HeaderCandidate(record, delimiter, row_lines))
     # The first name is not counted, because pandas leaves that of an index empty.
     tables = (candidate for candidate in candidates if candidate.row_lines)
     return max(tables, key=lambda candidate: sum(map(bool, candidate.header.fields[1:])), default=candidates[0])

@@ -27,7 +27,7 @@ TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 """In the name of a file that Databricks wrote."""
 
 
-class _Commit(msgspec.Struct):
+class _CommitMarker(msgspec.Struct):
     added: set[str]
     removed: set[str]
 
@@ -68,7 +68,7 @@ def find_uncommitted_names(directory: Directory) -> set[str]:
         added = added_names.setdefault(name.rpartition("_")[2], set())
         if name.startswith(_COMMITTED_PREFIX):
             with translate_read_errors(f"Databricks commit marker {file.path}"), file.open_input() as source:
-                commit = msgspec.json.decode(source.read(), type=_Commit)
+                commit = msgspec.json.decode(source.read(), type=_CommitMarker)
             added |= commit.added
             excluded_names |= commit.removed
     for name in directory if added_names else ():

@@ -45,18 +45,18 @@ def append_traffic(accepted: Sequence[Traffic], added: Traffic) -> list[Traffic]
     return sampled[-_SAMPLED_SNAPSHOT_COUNT:] + traffic[-RECENT_SNAPSHOT_COUNT:]
 
 
-class _Review(msgspec.Struct):
+class _PartialReview(msgspec.Struct):
     baseline: Baseline
 
 
-class _Checkpoint(msgspec.Struct):
-    review: _Review | None = None
+class _PartialCheckpoint(msgspec.Struct):
+    review: _PartialReview | None = None
 
 
 def decode_baseline(checkpoint_blob: bytes | None) -> Baseline:
     """Return the baseline in a published checkpoint of any release, or an empty one if it cannot be read."""
     with suppress(msgspec.DecodeError):
-        if review := decode_value(checkpoint_blob or b"", _Checkpoint).review:
+        if review := decode_value(checkpoint_blob or b"", _PartialCheckpoint).review:
             return review.baseline
         if stored := decode_gate_baseline(checkpoint_blob or b""):
             traffic = [_convert_hour(hour) for hour in (stored.before_override, stored) if hour]

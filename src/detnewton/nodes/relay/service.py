@@ -43,7 +43,7 @@ _URGENT_DELAY_SECONDS = 0.005
 
 
 @dataclass
-class _WorkerState:
+class _RelayedWorker:
     site: str
     allocation_number: int | None = None
     has_primaries: bool = False
@@ -62,7 +62,7 @@ class Relay:
         )
         self._replica_count = replica_count
         self._is_leader_unreachable = False
-        self._workers: dict[str, _WorkerState] = {}
+        self._workers: dict[str, _RelayedWorker] = {}
         self._reports: list[Inventory | FingerprintReport | WorkerProgress] = []
         self._report_deadline = math.inf
         self._aggregator: RoundAggregator | None = None
@@ -106,7 +106,7 @@ class Relay:
         self._release_workers_if_unavailable()
 
     def handle_assignment(self, assignment: Assignment | None) -> None:
-        self._workers = {name: _WorkerState(state.site) for name, state in self._workers.items()}
+        self._workers = {name: _RelayedWorker(state.site) for name, state in self._workers.items()}
         self._reports.clear()
         self._replace_aggregator(None)
         self.hub.set_assignment(assignment)
@@ -147,13 +147,13 @@ class Relay:
         return link is not None
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
-        self._workers[worker.identity.name] = _WorkerState(worker.identity.site)
+        self._workers[worker.identity.name] = _RelayedWorker(worker.identity.site)
         self.announce_worker(worker.identity.name)
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         name = worker.identity.name
         self.hub.discard_allocation(name)  # The leader sends the newest one when the worker returns.
-        self._update_awaited(name, _WorkerState(self._workers.pop(name).site))
+        self._update_awaited(name, _RelayedWorker(self._workers.pop(name).site))
         self._send_reports()
         self._send_to_replicas(encode_value(WorkerLeft(name)))
 
@@ -186,7 +186,7 @@ class Relay:
         logger.info("submission rejected", extra={"reason": reason, "worker": worker})
         return [Rejection(reason=reason, worker=worker, tag=submission.tag)]
 
-    def _update_awaited(self, worker: str, state: _WorkerState) -> None:
+    def _update_awaited(self, worker: str, state: _RelayedWorker) -> None:
         if self._aggregator is not None:
             self._aggregator.set_awaited(worker, state.site, state.has_primaries and self.hub.is_subscribed(worker))
             self._schedule_flush()

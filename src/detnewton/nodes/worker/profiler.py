@@ -31,7 +31,7 @@ class Profiler:
         self._memory_condition = threading.Condition()
         self._reserved_byte_count = 0
         self._column_names: list[str] = []
-        self._jobs: dict[int, _Job] = {}
+        self._jobs: dict[int, _ProfileJob] = {}
         self._parts: dict[int, set[int]] = {}
         """The splits of each running part."""
 
@@ -39,7 +39,9 @@ class Profiler:
         """A split keeps its profile under another index."""
         jobs = {(job.source.snapshot, job.source.split): job for job in self._jobs.values()}
         jobs, self._column_names = jobs if column_names == self._column_names else {}, column_names
-        self._jobs = {index: jobs.get((item.snapshot, item.split)) or _Job(item) for index, item in sources.items()}
+        self._jobs = {
+            index: jobs.get((item.snapshot, item.split)) or _ProfileJob(item) for index, item in sources.items()
+        }
 
     def create_part(self, number: int, splits: list[int], is_supplement: bool) -> Callable[[], PartResult]:
         """Return the function that evaluates the part. It blocks."""
@@ -88,7 +90,7 @@ class Profiler:
                 self._memory_condition.notify_all()
 
 
-class _Job:
+class _ProfileJob:
     def __init__(self, source: SplitSource) -> None:
         self.source = source
         self.profile: SplitProfile | None = None

@@ -14,7 +14,7 @@ from detnewton.storage.archive.retention import collect_digests, find_expired_ve
 from detnewton.storage.consensus.store import Store
 
 
-class _Observation(msgspec.Struct, frozen=True):
+class _OrphanObservation(msgspec.Struct, frozen=True):
     """The head's version and the monotonic time at which a blob was first found unreferenced."""
 
     version: int
@@ -40,7 +40,7 @@ class GarbageCollector:
         """As of the last pass. The repairer also expires versions."""
         self._obsolete_times: dict[str, float] = {}
         """When each blob of an expired version, or staged copy of an indexed entry, was last identified as such."""
-        self._orphans: dict[str, _Observation] = {}
+        self._orphans: dict[str, _OrphanObservation] = {}
 
     async def collect_garbage(self) -> None:
         blobs = self._index.blobs
@@ -76,7 +76,7 @@ class GarbageCollector:
 
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
-        now = _Observation(self._follower.head.version, time.monotonic())
+        now = _OrphanObservation(self._follower.head.version, time.monotonic())
         obsolete = unreferenced & self._obsolete_times.keys()
         self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - obsolete}
         return obsolete | {

@@ -79,7 +79,7 @@ class _Versions(msgspec.Struct):
     etcdcluster: str
 
 
-class _ErrorBody(msgspec.Struct):
+class _GatewayErrorBody(msgspec.Struct):
     message: str
 
 
@@ -126,7 +126,7 @@ class Gateway:
         try:
             async with self._session.request(method, f"http://localhost/{path}", data=data) as response:
                 if response.status != 200:
-                    raise GatewayError(msgspec.json.decode(await response.read(), type=_ErrorBody).message)
+                    raise GatewayError(msgspec.json.decode(await response.read(), type=_GatewayErrorBody).message)
                 yield response
         except aiohttp.ClientConnectorError as error:
             raise NotConnectedError("the etcd member is not running") from error

@@ -51,7 +51,7 @@ class LogState(msgspec.Struct, frozen=True):
         return self.last_term, self.last_index
 
 
-class _Segment:
+class _LogSegment:
     def __init__(self, path: Path) -> None:
         self._path = path
         self._data = data = path.read_bytes()
@@ -103,7 +103,7 @@ def read_log_state(data_directory: Path) -> LogState | None:
     paths = sorted(data_directory.glob("member/wal/*.wal"))
     if not paths:
         return None
-    newest = _Segment(paths[-1])
+    newest = _LogSegment(paths[-1])
     newest.drop_torn_tail()
     record_type, metadata = newest.read_record(1)
     if record_type != _RecordType.METADATA:
@@ -116,10 +116,10 @@ def read_log_state(data_directory: Path) -> LogState | None:
     return LogState(metadata.get_integer(2), metadata.get_integer(1), last_term, last_index, commit_index, voter_ids)
 
 
-def _read_backwards(newest: _Segment, older_paths: list[Path]) -> Iterator[tuple[int, Message]]:
+def _read_backwards(newest: _LogSegment, older_paths: list[Path]) -> Iterator[tuple[int, Message]]:
     yield from newest.read_backwards()
     for path in reversed(older_paths):
-        yield from _Segment(path).read_backwards()
+        yield from _LogSegment(path).read_backwards()
 
 
 def _read_since_snapshot(records: Iterator[tuple[int, Message]]) -> tuple[int, Message, list[Message]]:
