@@ -93,7 +93,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {job: detnewton, severity: page}
-            exp_annotations: {summary: A round has been below the minimum coverage for 3 minutes.}
+            exp_annotations: {summary: A retrain has been unable to advance for 3 minutes.}
       - {alertname: DetnewtonRetrainLate, eval_time: 10m, exp_alerts: []}
       - alertname: DetnewtonRetrainLate
         eval_time: 11m

@@ -57,7 +57,7 @@ groups:
         for: 3m
         labels: {severity: page}
         annotations:
-          summary: A round has been below the minimum coverage for 3 minutes.
+          summary: A retrain has been unable to advance for 3 minutes.
       - alert: DetnewtonRetrainLate
         expr: max by (job) (detnewton_retrain_age_seconds - detnewton_retrain_deadline_seconds) > 0
         labels: {severity: page}
