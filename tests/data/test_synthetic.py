@@ -11,7 +11,7 @@ from scipy.special import expit
 from scipy.stats import kurtosis
 
 from detnewton.data.synthetic.files import write_snapshot
-from detnewton.data.synthetic.rows import compute_row_counts, compute_true_model, generate_all_rows, generate_shard
+from detnewton.data.synthetic.rows import compute_row_counts, compute_true_model, concatenate_rows, generate_shard
 from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 from detnewton.errors import InputError
 
@@ -26,6 +26,10 @@ def compute_true_margins(spec, features):
 
 def generate_shards(spec):
     return [generate_shard(spec, index) for index in range(spec.shard_count)]
+
+
+def generate_all_rows(spec):
+    return concatenate_rows(generate_shards(spec))
 
 
 def test_columns_are_correlated_binary_and_heavy_tailed():

@@ -158,8 +158,3 @@ def concatenate_rows(parts: Iterable[SyntheticRows]) -> SyntheticRows:
 def generate_shard(spec: SyntheticSpec, shard_index: int) -> SyntheticRows:
     """Return one shard: the same values as its Parquet file."""
     return concatenate_rows(generate_blocks(spec, shard_index))
-
-
-def generate_all_rows(spec: SyntheticSpec) -> SyntheticRows:
-    """Return every shard's rows in shard order, as a single-machine solver needs them."""
-    return concatenate_rows(block for index in range(spec.shard_count) for block in generate_blocks(spec, index))

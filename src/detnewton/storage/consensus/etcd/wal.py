@@ -27,7 +27,6 @@ class _RecordType(IntEnum):
     METADATA = 1
     ENTRY = 2
     HARD_STATE = 3
-    CHECKSUM_SEED = 4
     SNAPSHOT = 5
 
 
