@@ -51,3 +51,24 @@ operator copies, so a command is a field of its own, quoted for the shell.
 
 The page is patched in place. Replacing a panel whenever it changed lost the focus and the selection on each refresh of
 a running retrain, whose age always changes.
+
+## After the scheduler changed
+
+Backups replaced moves, so the on-call cases were run again in Chromium at 390 and 1,024 px, on a pool of 6 workers in two
+sites with 3 replicas, once each.
+
+| Fault | The status |
+|---|---|
+| One worker frozen | Published in 1.0 s, and then named the worker as unresponsive |
+| One site killed | Stuck after 0.7 s |
+| That worker and the other site frozen | Still running at 6.2 s, with the site shown as down; stuck at 7.5 s |
+| One worker frozen while no retrain runs | No problem after 4 s. Only the heartbeat timeout finds it |
+
+The third case is the 2.5 s wait for most inventories, the sound site's load, and then 3 s without an advance. It was left,
+because the retrain did advance in between.
+
+A worker that disconnected between two rounds lost its splits at the next request. That needs no backup, and only backups were
+logged, so its splits moved without a trace. Logging at the request does not work: the splits only enter the queue there, and the
+worker may return and take them again. The scheduler now remembers each one's last primary, and logs it when another worker gets it.
+
+The alert for a delayed retrain blamed the coverage, although a retrain that waits for a silent 4% is delayed too.

@@ -43,3 +43,13 @@ signatures and field lists. The real repetitions were one or two lines long, and
 
 A rename by the pattern `_solve(` missed a bound method that was passed as an argument in the fault harness. Tests are
 not type-checked, so only running them showed it. Rename by whole word.
+
+## Before 0.3.0
+
+A search for equal class names found only `Role`. Ignoring a leading underscore found ten more, such as `Checkpoint` and
+`_Checkpoint`, so the test that now checks this ignores it too. A dead-code search found two unused enum members, and one function
+that only a test called. Repeated runs of six lines were import lists, field lists, the signatures of the store's interface, and
+the frozen version 1 code.
+
+The manual's ten user pages became eight, and went from 16,300 words to 14,600, by dropping what `--help`, the OpenAPI document,
+the alerts and the error messages say. Most of the rest states a limit, a format or a reason.

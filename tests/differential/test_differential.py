@@ -23,7 +23,7 @@ def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(se
 @pytest.mark.parametrize("seed", range(4))
 def test_columns_that_cancel_converge_with_either_penalty(seed):
     problem = generate_problem(seed, set(TAGS) - set(CANCELLING_TAGS))
-    is_rounded = abs(problem.hours[0].shards[0].features).max() > 2**53  # A limit in docs/convergence.md.
+    is_rounded = abs(problem.hours[0].shards[0].features).max() > 2**53  # A limit in docs/method.md.
     for comparison in (*compare_lasso(problem, 1e-3), *compare_problem(problem, "random")):
         assert set(comparison.violations) <= ({"no_convergence"} if is_rounded else set()), comparison.description
 

@@ -1,4 +1,4 @@
-"""P5 for every kind of round, against the formula of docs/replay.md. Column x0 has mean 1,000 and deviation 0.05."""
+"""P5 for every kind of round, against the formula of docs/method.md. Column x0 has mean 1,000 and deviation 0.05."""
 
 import asyncio
 import contextlib

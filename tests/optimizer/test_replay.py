@@ -19,7 +19,7 @@ from tests.optimizer.driver import Driver
 
 
 def assert_documented_replay(rounds):
-    """Recompute each round as docs/replay.md states it, without the product's code."""
+    """Recompute each round as docs/method.md states it, without the product's code."""
     for entry in rounds:
         update, names = entry.update, entry.state.feature_names
         record = {

@@ -1,4 +1,4 @@
-"""Verified convergence. docs/convergence.md has the argument.
+"""Verified convergence. docs/method.md has the argument.
 
 If the Hessian of some of the rows is at least L, and none of them has a leverage above r**2 in L, then
 objective - optimum <= (m + (1 - m) log(1 - m)) / r**2, where m = r * sqrt(g @ inverse(L) @ g) < 1.

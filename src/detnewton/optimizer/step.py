@@ -1,6 +1,6 @@
 """The step: a formula of the parent state, the round's contributions and a few recorded decisions (P5).
 
-docs/replay.md states it. Changing it needs a new record format; changing how the decisions are made does not.
+docs/method.md states it. Changing it needs a new record format; changing how the decisions are made does not.
 """
 
 from typing import NamedTuple

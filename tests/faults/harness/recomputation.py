@@ -1,6 +1,6 @@
 """P5: a round's step and model, recomputed in 60-digit decimal arithmetic.
 
-This module and `replayed_points` were written from docs/replay.md alone, and use its symbols in their docstrings.
+This module and `replayed_points` were written from docs/method.md alone, and use its symbols in their docstrings.
 """
 
 import decimal

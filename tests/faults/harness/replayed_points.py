@@ -1,4 +1,4 @@
-"""Section 1 of docs/replay.md: the chain of points, the secant pairs, and the gradient at the step's origin."""
+""" "The points" in docs/method.md: the chain of points, the secant pairs, and the gradient at the step's origin."""
 
 from dataclasses import dataclass, field
 
