@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from detnewton.data.synthetic_spec import Layout
+from detnewton.data.synthetic.spec import Layout
 from detnewton.errors import AuditError
 from detnewton.formats.codec import encode_value
 from detnewton.optimizer.replay import verify_step
@@ -19,7 +19,7 @@ from tests.optimizer.driver import Driver
 
 
 def assert_documented_replay(rounds):
-    """Recompute each round as docs/replay.md states it, without the product's code."""
+    """Recompute each round as docs/method.md states it, without the product's code."""
     for entry in rounds:
         update, names = entry.update, entry.state.feature_names
         record = {
