@@ -11,7 +11,7 @@ import signal
 import statistics
 import tempfile
 import threading
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import contextmanager, nullcontext
 from pathlib import Path
 
@@ -60,6 +60,7 @@ def run_hours(directory, arguments):
     files = write_files(directory / "files", np.ceil(sizes / sizes.mean() * arguments.rows / 2).astype(int), 100)
     topology = Topology(replica_count=3, site_count=4, relays_per_site=1, pool_size=arguments.workers)
     workers, seconds = topology.plan_pool(arguments.workers, arguments.workers), []
+    seconds_by_fault, gaps = defaultdict(list), []
     faults = itertools.chain.from_iterable(generator.permutation(FAULTS) for _ in itertools.count())
     with run_pool(topology, directory) as (cluster, client):
         for hour in range(arguments.hours + 1):
@@ -76,6 +77,8 @@ def run_hours(directory, arguments):
             with fault:
                 retrain = run_retrain(client, snapshot, sample)
             seconds.append(retrain.seconds)
+            gaps.append(retrain.gap)
+            seconds_by_fault[f"{action} {role}" if action else "no fault" if hour else "cold"].append(retrain.seconds)
             print(f"hour {hour}: {retrain.describe()}, epoch {retrain.rounds[-1].epoch}{title}", flush=True)
             if action == "kill" and role == "leader":
                 group.start_nodes([CoordinatorNode(name)])
@@ -85,6 +88,9 @@ def run_hours(directory, arguments):
             wait_until(is_healthy)
     median, slowest = statistics.median(seconds[1:]), max(seconds[1:])
     print(f"after the cold hour 0: median {median:.2f} s, slowest {slowest:.2f} s, ratio {slowest / median:.2f}")
+    print(f"largest gap {max(gaps):.1e}")
+    for kind, values in sorted(seconds_by_fault.items()):
+        print(f"{kind}: {len(values)} hours, median {statistics.median(values):.2f} s, slowest {max(values):.2f} s")
     records = (json.loads(line) for line in cluster.state.log_path.read_text().splitlines() if line.startswith("{"))
     print("most frequent log messages:", Counter(record["message"][:60] for record in records).most_common(12))
 

@@ -15,8 +15,10 @@ other cores with the workers of `light_workers`. Every connection uses TLS. The 
 import argparse
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import os
+import sys
 import tempfile
 import time
 from collections import defaultdict
@@ -48,6 +50,8 @@ from detnewton.security.tokens import Role
 from tests.support.models import build_model
 
 PROBE_SECONDS = 0.005
+IDLE_SECONDS = 1.0
+"""After each retrain. Its stalls count for that retrain."""
 
 
 class Sample(NamedTuple):
@@ -62,7 +66,9 @@ class LeaderProbe:
     """Records when the leader's messages arrive and leave, and how long its event loop stalls."""
 
     def __init__(self, leader, relay):
-        self.samples, self.delays, self.commits, self.stall_seconds = [], [], [], 0.0
+        self.samples, self.delays, self.commits, self.stalls = [], [], [], []
+        self._collection_seconds = 0.0
+        gc.callbacks.append(self._record_collection)
         self._hub, self._relay, self._arrival_times = leader.hub, relay, defaultdict(float)
         self._stored_digests = set()
         self._observe_calls(leader, "handle_message", self._record_arrival)
@@ -75,10 +81,23 @@ class LeaderProbe:
         self.samples.append(Sample(time.monotonic(), time.process_time(), relay_seconds, *self._hub.get_byte_counts()))
 
     async def measure_stalls(self):
+        """A stall is attributed to the garbage collector, or to the lines that the other threads have reached."""
         while True:
-            start_time = time.monotonic()
+            start_time, start_collection_seconds = time.monotonic(), self._collection_seconds
             await asyncio.sleep(PROBE_SECONDS)
-            self.stall_seconds = max(self.stall_seconds, time.monotonic() - start_time - PROBE_SECONDS)
+            if (seconds := time.monotonic() - start_time - PROBE_SECONDS) > PROBE_SECONDS:
+                frames = [
+                    frame for frame in sys._current_frames().values() if "detnewton" in frame.f_globals["__name__"]
+                ]
+                lines = {f"{Path(frame.f_code.co_filename).stem}:{frame.f_lineno}" for frame in frames}
+                is_collection = self._collection_seconds - start_collection_seconds > seconds / 2
+                self.stalls.append((seconds, "collection" if is_collection else " ".join(sorted(lines)) or "loop"))
+
+    def _record_collection(self, phase, _details):
+        if phase == "start":
+            self._collection_start_time = time.monotonic()
+        else:
+            self._collection_seconds += time.monotonic() - self._collection_start_time
 
     def _observe_calls(self, target, name, callback):
         method = getattr(target, name)
@@ -123,6 +142,7 @@ def print_measurements(probe, start_times):
     listing, planning, loading, last_round = *steps[:3], steps[-1]
     starts = np.array(start_times) - probe.samples[0].time + ONE_WAY_SECONDS
     rounds = (f"{summary.kind} {byte_count / 1e6:.1f}" for summary, byte_count in probe.commits)
+    stalls = (f"{1000 * seconds:.0f} ({cause})" for seconds, cause in sorted(probe.stalls, reverse=True)[:3])
     print(
         f"  POST to assignment {listing.time:.3f} s, last inventory to request {probe.delays[0]:.3f} s, "
         f"POST to request {listing.time + planning.time:.3f} s "
@@ -131,8 +151,8 @@ def print_measurements(probe, start_times):
         f"and lasts {loading.time:.1f} s; cores: leader {loading.leader_cpu_seconds / loading.time:.2f}, "
         f"relay {loading.relay_cpu_seconds / loading.time:.2f}\n"
         f"  last answer to next request, ms: {[round(1000 * delay) for delay in probe.delays[1:]]}; "
-        f"longest stall {1000 * probe.stall_seconds:.0f} ms; "
         f"{sum(summary.moved_split_count for summary, _ in probe.commits)} backups\n"
+        f"  longest stalls, ms: {', '.join(stalls)}\n"
         f"  MB stored: {', '.join(rounds)}; a late round sends {last_round.sent_byte_count / 1e6:.2f} MB "
         f"and receives {last_round.received_byte_count / 1e6:.1f} MB",
         flush=True,
@@ -157,17 +177,19 @@ async def measure_retrains(config, workload, arguments, relay, start_times):
         tasks = [group.create_task(replica.run()), group.create_task(probe.measure_stalls())]
         while len(leader.hub.get_workers()) < workload.worker_count:
             await asyncio.sleep(0.1)
+        await asyncio.sleep(IDLE_SECONDS)
         for index in range(workload.window - 1, workload.window - 1 + arguments.retrains):
-            await asyncio.sleep(0.5)
-            probe.samples, probe.delays, probe.commits, probe.stall_seconds = [], [], [], 0.0
+            probe.samples, probe.delays, probe.commits, probe.stalls = [], [], [], []
             probe.add_sample()
             retrain_id = await run_in_daemon_thread(partial(client.submit_retrain, f"hour-{index:03}", **options))
             status = await run_in_daemon_thread(client.wait_for_retrain, retrain_id)
+            seconds = time.monotonic() - probe.samples[0].time
             assert status.state == "published", status.reason
             assert (await run_in_daemon_thread(client.get_model)).coverage == 1
             while leader._runner:
                 await asyncio.sleep(0.1)
-            print(f"hour-{index:03}: {status.reason}")
+            await asyncio.sleep(IDLE_SECONDS)
+            print(f"hour-{index:03}: {status.reason}, {seconds:.1f} s")
             print_measurements(probe, start_times)
         for task in tasks:
             task.cancel()
