@@ -153,13 +153,10 @@ class Supervisor:
     def _is_worth_waiting(self, assessment: Assessment, now: float) -> bool:
         """A slow reader, or one whose inventory is on its way, is awaited until the retrain's age has doubled."""
         wait_seconds = min(self._activity_time - self._submit_time, self._timing.minor_timeout_seconds)
-        unlisted = (w for w in self.scheduler.workers.values() if w.is_connected and not w.inventory)
-        # A worker that has finished its splits is also SLOW if its part does not arrive, but waiting does not help it.
-        is_loading = assessment.has_status(SplitStatus.SLOW) and any(
-            (w.is_slow or w.is_stalled) and (w.outstanding_byte_count >= 1 or w.backups)
-            for w in self.scheduler.workers.values()
-        )
-        is_coming = is_loading or any(not (w.is_silent or w.is_stalled) for w in unlisted)
+        workers = [w for w in self.scheduler.workers.values() if w.is_connected and not (w.is_silent or w.is_stalled)]
+        # A worker that has finished its splits is also slow if its part does not arrive, but waiting does not help it.
+        is_loading = any(w.is_slow and (w.outstanding_byte_count >= 1 or w.backups) for w in workers)
+        is_coming = (is_loading and assessment.has_status(SplitStatus.SLOW)) or not all(w.inventory for w in workers)
         return is_coming and now < self._activity_time + wait_seconds
 
     def _is_grace_over(self, now: float) -> bool:

@@ -17,7 +17,7 @@ from detnewton.formats.codec import decode_value
 from detnewton.formats.settings import compute_decay
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.nodes.worker.engine import AllocatedSplit, PartResult, SplitProgress
-from detnewton.nodes.worker.failures import describe_failure
+from detnewton.nodes.worker.failures import describe_error, describe_failure
 from detnewton.nodes.worker.inventory import Listing
 from detnewton.nodes.worker.profiler import Profiler
 from detnewton.numerics.split_rows import SplitRows
@@ -57,6 +57,7 @@ class SplitHost:
         self._scans: dict[int, Scan] = {}
         self._splits: dict[int, AllocatedSplit] = {}
         self._unlisted: dict[int, SplitFailure] = {}
+        self._evaluation_failures: dict[int, SplitFailure] = {}
         self._logged_failures: set[str] = set()
         is_same_retrain = previous is not None and previous._assignment.retrain_id == assignment.retrain_id
         self._hessians: _HessianCache = (
@@ -94,6 +95,7 @@ class SplitHost:
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
+        self._evaluation_failures = {i: failure for i, failure in self._evaluation_failures.items() if i in splits}
         for index, split in splits.items():
             snapshot = self._assignment.snapshots[split.age]
             if not self.allocated_files[snapshot].issuperset(split.split.files):
@@ -127,7 +129,7 @@ class SplitHost:
             def evaluate() -> PartResult | None:
                 return self._evaluate_scan(scan, request, reference_blob, row_count, None if is_supplement else source)
 
-        threading.Thread(target=self._run_part, args=(number, evaluate), daemon=True).start()
+        threading.Thread(target=self._run_part, args=(number, splits, evaluate), daemon=True).start()
 
     def extend_part(self, number: int, splits: list[int]) -> bool:
         return number in self._scans and self._pipeline.extend_scan(self._scans[number], splits)
@@ -151,7 +153,8 @@ class SplitHost:
             for index, state in self._pipeline.get_states().items():
                 failure = describe_failure(state.failure.error, state.failure.size) if state.failure else None
                 progress[index] = SplitProgress(state.completed_share, state.summary, failure, state.is_resident)
-        progress |= {index: SplitProgress(failure=failure) for index, failure in self._unlisted.items()}
+        failures = self._unlisted | self._evaluation_failures
+        progress |= {index: SplitProgress(failure=failure) for index, failure in failures.items()}
         for message in {item.failure.message for item in progress.values() if item.failure} - self._logged_failures:
             self._logged_failures.add(message)
             logger.warning("cannot load a split: %s", message)
@@ -169,7 +172,7 @@ class SplitHost:
     def _create_step(self) -> WorkerStep:
         return WorkerStep(self._identity.name, self._identity.site, self._pipeline.thread_count)
 
-    def _run_part(self, number: int, evaluate: Callable[[], PartResult | None]) -> None:
+    def _run_part(self, number: int, splits: list[int], evaluate: Callable[[], PartResult | None]) -> None:
         result = None
         try:
             result = evaluate()
@@ -177,6 +180,8 @@ class SplitHost:
             if not isinstance(error, ScanAbortedError):
                 logger.exception("cannot evaluate the request")
                 time.sleep(_ERROR_PAUSE_SECONDS)
+                failure = SplitFailure(message=f"evaluation failed: {describe_error(error)}", is_input_error=False)
+                self._evaluation_failures = self._evaluation_failures | dict.fromkeys(splits, failure)
             traceback.clear_frames(error.__traceback__)  # They would hold chunks until a garbage collection.
         self._on_result(number, result)
 
