@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import random
+from unittest.mock import Mock
 
 import pytest
 from msgspec import structs
@@ -14,8 +15,9 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.worker.session import Session
+from detnewton.optimizer.worker_step import WorkerStep
 from detnewton.retrain.messages import RejectionReason, Submission
-from detnewton.scheduler.messages import FingerprintReport, Inventory, TaskRole, WorkerProgress
+from detnewton.scheduler.messages import FingerprintReport, Inventory, TaskRole, WorkerProgress, compute_split_key
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until_async
 
@@ -115,6 +117,50 @@ async def test_stalled_read_is_reported_as_progress_and_ignored_once_its_split_i
     await leader.check_answer(paths[2:], part_count=len(leader.get_answers()))
     assert set(reads.counts.values()) == {1}
     await wait_until_async(lambda: leader.get_completed_share() == 1)
+
+
+async def test_deferred_splits_follow_the_others_in_a_second_part(start_worker, paths):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.send_request()
+
+    leader.allocate_files(roles=dict.fromkeys([0, 1, 2], TaskRole.DEFERRED))
+
+    await leader.check_answer(paths, part_count=2)
+    assert [answer.parts[0].splits for answer in leader.get_answers()] == [[3], [0, 1, 2]]
+
+
+async def test_pool_worker_starts_on_its_own_copies_and_forgets_those_that_it_does_not_get(
+    start_worker, tmp_path, reads
+):
+    paths, leader = sorted(write_shards(tmp_path / "hour-0", shard_count=18, row_count=100)), start_worker()
+    inventory = await leader.assign_window("hour-0")
+    keys = [compute_split_key("hour-0", Split(file)) for file in inventory.holdings[0].files]
+    allocated, other = (index for index, key in enumerate(keys) if key in inventory.cached_keys)
+    await wait_until_async(lambda: len(reads.counts) == 2)
+
+    leader.allocate_files([allocated])
+    await leader.run_round([paths[allocated]])
+
+    assert list(reads.counts.values()) == [1, 1]
+    cached_keys = (await leader.assign_window("hour-0")).cached_keys
+    assert keys[allocated] in cached_keys and keys[other] not in cached_keys
+
+
+async def test_evaluation_that_raises_is_reported_and_repeated_in_the_next_attempt(start_worker, paths, monkeypatch):
+    leader = start_worker()
+    await leader.assign_window("hour-0")
+    leader.allocate_files()
+    with monkeypatch.context() as patch:
+        patch.setattr(WorkerStep, "evaluate", Mock(side_effect=MemoryError("no room for the Hessian")))
+        leader.send_request()
+        failures = await wait_until_async(leader.collect_failures)
+    assert sorted(failures) == [0, 1, 2, 3]
+    assert failures[0].message == "evaluation failed: MemoryError: no room for the Hessian"
+
+    leader.allocate_files(retried_splits=list(failures))
+
+    await leader.check_answer(paths)
 
 
 async def test_split_that_is_excluded_after_its_evaluation_leaves_the_sums(start_worker, paths, reads):
