@@ -8,6 +8,9 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [A work queue and backups instead of rebalancing](scheduler.md)
 - [The new scheduler under faults, with real processes](scheduler-fault-runs.md)
 - [The queue and backups on 24 and 200 machines](scheduler-on-real-machines.md)
+- [The queue and backups on 800 machines](eight-hundred-machines.md)
+- [Loading before the plan](preloading.md)
+- [Files whose only reader is slow](slow-readers.md)
 - [The livelock of rebalancing](rebalancing-livelock.md)
 - [Coverage and exclusion with splits](coverage.md)
 - [Delayed and partial retrains](delayed-and-partial-retrains.md)

@@ -17,7 +17,6 @@ from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, SlowMachines, UnreachableWorkers
 from tests.retrain.scenarios import Cluster, Fault, run_trials
-from tests.retrain.simulated_worker import DECODE_SECONDS, GRADIENT_SECONDS
 from tests.retrain.simulation import LATENCY_SECONDS, Faults, Simulation, WorkerSpec
 
 GIGABYTE = 10**9
@@ -194,20 +193,18 @@ def test_a_file_that_most_readers_fail_reaches_one_that_can_read_it():
     assert_complete(Simulation().run_retrain(files, workers=workers, faults=faults), files)
 
 
-def test_a_slow_worker_first_loads_the_files_of_its_dead_peer_and_computes_no_step():
+def test_slow_workers_first_load_the_files_that_they_share_and_compute_no_step():
     cluster = Cluster(seed=0, worker_count=26, site_count=1, is_listed=False)
     cluster.simulation.has_slow_new_pages = False
-    dead, slow = (worker.name for worker in cluster.workers[:2])
+    slow_workers = {worker.name for worker in cluster.workers[::13]}
 
-    result = cluster.run_hour([Fault("dead", 0, 900, {dead}), Fault("slow cpu", 0, 900, {slow}, 20)])
+    result = cluster.run_hour([Fault("slow cpu", 0, 900, slow_workers, 20)])
 
     records = [decode_value(cluster.simulation.blobs[commit.record_digest], RoundRecord) for commit in result.commits]
-    parts = [part for record in records for part in record.inputs.responses if part.contribution.worker == slow]
-    assert result.model.coverage == 1 and len(parts[-1].splits) == 2
-    assert not any(len(part.contribution.steps) for part in parts)
-    load_seconds = 2 * 20 * (DECODE_SECONDS + GRADIENT_SECONDS) / cluster.file_count
-    complete_count = 1 + [summary.coverage for summary in result.summaries].index(1)
-    assert sum(summary.timings["gather"] for summary in result.summaries[:complete_count]) < load_seconds + 2
+    parts = [[part for part in item.inputs.responses if part.contribution.worker in slow_workers] for item in records]
+    assert [summary.coverage for summary in result.summaries] == [1] * len(records)
+    assert sum(len(part.splits) for part in parts[0]) == 2
+    assert parts[1] and not any(len(part.contribution.steps) for part in parts[1])
 
 
 def test_a_late_site_causes_no_backup():
