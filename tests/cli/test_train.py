@@ -15,9 +15,10 @@ import pytest
 from moto.server import ThreadedMotoServer
 from pyarrow import fs
 
+from acceptance.processes import is_running
 from detnewton import Model
 from detnewton.storage.archive.index import VersionIndex
-from tests.support.commands import COMMAND, is_running, run_command
+from tests.support.commands import COMMAND, run_command
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns, write_shards
 from tests.support.waiting import wait_until
@@ -224,8 +225,7 @@ def blocked_training(tmp_path, output_path):
         parent = psutil.Process(process.pid)
 
         def find_workers():
-            launchers = [child for child in parent.children() if '"runs_workers":true' in " ".join(child.cmdline())]
-            return launchers and len(launchers[0].children()) == 2 and launchers[0].children()
+            return next((nodes for launcher in parent.children() if len(nodes := launcher.children()) == 2), None)
 
         try:
             workers = wait_until(find_workers, timeout_seconds=180)

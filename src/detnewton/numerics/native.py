@@ -16,11 +16,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from llvmlite import binding
 
 from detnewton.errors import InputError
 from detnewton.files import write_atomically
-from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
 from detnewton.numerics.layout import KERNEL_SIGNATURES, MAX_AXIS_COUNT
 
 _SOURCE_MODULES = (
@@ -33,6 +31,7 @@ _SOURCE_MODULES = (
     "matrix_intrinsics",
     "native",
     *(f"parquet/{name}" for name in ("checksum", "fields", "memory_access", "pages", "snappy", "thrift")),
+    "row_kernels",
     "store_kernel",
 )
 _ENTRY_POINT_TYPE = ctypes.CFUNCTYPE(None, ctypes.c_void_p, ctypes.c_void_p)
@@ -61,7 +60,11 @@ def load_kernels() -> dict[tuple[str, str], Any]:
 
 @cache
 def _load_engine() -> tuple[Any, dict[tuple[str, str], Any]]:
-    """Return the engine, which owns the machine code, and the functions."""
+    """Return the engine, which owns the machine code, and the functions. A replica never needs these imports."""
+    from llvmlite import binding
+
+    from detnewton.numerics.compilation import compile_kernels, create_target_machine, describe_processor
+
     machine = create_target_machine()
     path = _get_cache_path(f"{machine.triple} {describe_processor()}")
     if (content := _read_cache(path)) is not None:

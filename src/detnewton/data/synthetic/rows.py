@@ -8,14 +8,14 @@ from itertools import count
 
 import numpy as np
 
-from detnewton.data.synthetic_features import (
+from detnewton.data.synthetic.features import (
     RandomStream,
     build_column_chain,
     build_shard_profile,
     create_random_generator,
     generate_columns,
 )
-from detnewton.data.synthetic_spec import Layout, ShardSizes, SyntheticSpec
+from detnewton.data.synthetic.spec import Layout, ShardSizes, SyntheticSpec
 
 MARGIN_DEVIATION = 1.2
 # Radians per hour by which the coefficients rotate. The previous hour's optimum then has a gap of about 1e-3.
@@ -158,8 +158,3 @@ def concatenate_rows(parts: Iterable[SyntheticRows]) -> SyntheticRows:
 def generate_shard(spec: SyntheticSpec, shard_index: int) -> SyntheticRows:
     """Return one shard: the same values as its Parquet file."""
     return concatenate_rows(generate_blocks(spec, shard_index))
-
-
-def generate_all_rows(spec: SyntheticSpec) -> SyntheticRows:
-    """Return every shard's rows in shard order, as a single-machine solver needs them."""
-    return concatenate_rows(block for index in range(spec.shard_count) for block in generate_blocks(spec, index))
