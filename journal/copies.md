@@ -55,4 +55,5 @@ At the leader, 800 reports on 20,000 new files with two copies each take 0.31 to
 
 Samples can miss changed features in a large Parquet file whose footer is unchanged. A page for each column would catch every
 rewritten column, but exceeds 0.1 CPU s and 3% of the bytes. CSV and Arrow files are hashed whole, so that their labels are
-covered. A copy whose fingerprint cannot be read is not compared until a later listing reads it.
+covered. A counted copy whose fingerprint cannot be read delays its round until a later listing reads it.
+[The third check](independent-check-3.md) found further sequences that counted a stale copy.

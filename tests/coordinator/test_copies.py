@@ -77,6 +77,21 @@ def test_corrupt_copy_of_a_valid_file_delays_the_retrain_until_it_is_repaired(tm
         assert compute_model_gap(client.get_model(), paths) <= 1e-8
 
 
+def test_corrected_snapshot_waits_for_copies_that_are_equal_but_both_stale(tmp_path):
+    for disk in ("data", "a", "b"):
+        write_hour(tmp_path / disk, 1, stale_indices=[0])
+    worker_options = [["--name", "pool-default", "--data-directory", tmp_path / disk] for disk in "ab"]
+    with run_deployment(tmp_path, ["--data", tmp_path / "data"], worker_options) as client:
+        wait_until(lambda: len(client.get_status().workers) == 2)
+        assert run_retrain(client, "hour-1").state == "published"
+        paths = write_hour(tmp_path / "data", 1)
+        retrain_id = client.submit_retrain("hour-1", gate=False)
+        wait_until(lambda: client.get_retrain(retrain_id).state in ("delayed", "published"))
+        os.replace(shutil.copyfile(paths[0], tmp_path / "corrected"), tmp_path / "a/hour-1/region=a" / paths[0].name)
+        assert client.wait_for_retrain(retrain_id, timeout_seconds=60).state == "published"
+        assert compute_model_gap(client.get_model(), paths) <= 1e-8
+
+
 def test_stale_copy_that_was_loaded_first_is_replaced_when_the_other_holder_returns(tmp_path, start_cluster):
     paths = write_hour(tmp_path / "data", 1)
     write_hour(tmp_path / "stale", 1, [0, 1], stale_indices=[0, 1])

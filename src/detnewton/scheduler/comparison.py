@@ -87,6 +87,12 @@ class SnapshotComparison:
             self._changed_shards |= (names - self._leader_shards) & self._copies.keys()
             self._leader_shards |= names
 
+    def require_corrected_shards(self, previous: "SnapshotComparison") -> None:
+        """Copies that agree with each other may all predate a change of the leader's files since `previous`."""
+        names = self._shards.keys() & previous._shards.keys()
+        self._leader_shards |= names & previous._leader_shards
+        self._leader_shards.update(name for name in names if self._shards[name].files != previous._shards[name].files)
+
     def update_verdicts(self) -> bool:
         """Return whether one has changed."""
         names, self._changed_shards, has_changed = self._changed_shards, set(), False

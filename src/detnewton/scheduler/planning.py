@@ -45,6 +45,9 @@ class Planner:
     def get_comparison(self, catalog: Catalog, label: str) -> SnapshotComparison:
         key = catalog.snapshot, catalog.digest, label
         comparison = self._comparisons[key][0] if key in self._comparisons else SnapshotComparison(catalog)
+        for (snapshot, *_), (previous, _) in () if key in self._comparisons else self._comparisons.items():
+            if snapshot == catalog.snapshot:
+                comparison.require_corrected_shards(previous)
         self._comparisons[key] = comparison, self.retrain_count
         comparison.retry_leader_fingerprints()
         return comparison
