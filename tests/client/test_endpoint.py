@@ -1,3 +1,4 @@
+import http.client
 import http.server
 import os
 import threading
@@ -62,3 +63,15 @@ def test_forked_process_does_not_use_its_parents_connection(endpoint):
             os._exit(exit_code)
     assert os.waitpid(process_id, 0)[1] == 0
     assert read_client_port(endpoint) == parent_port
+
+
+def test_interrupt_while_a_response_is_closed_reaches_the_caller(endpoint, monkeypatch):
+    close_response = http.client.HTTPResponse.close
+
+    def close_and_interrupt(response):
+        close_response(response)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(http.client.HTTPResponse, "close", close_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        read_client_port(endpoint)

@@ -108,8 +108,9 @@ class Endpoint:
                 connection.connect()
             connection.sock.settimeout(response_seconds)
             connection.request(method, self._path_prefix + target, body, self._headers)
-            response = connection.getresponse()
-            response_body = response.read()
+            # Otherwise its finalizer closes it, and discards a KeyboardInterrupt that is raised meanwhile.
+            with connection.getresponse() as response:
+                response_body = response.read()
         except BaseException:
             connection.close()
             raise
