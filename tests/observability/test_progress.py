@@ -3,25 +3,24 @@
 import pytest
 
 from detnewton.formats.reports import MoveCause
-from detnewton.retrain.instructions import CloseRound
-from tests.retrain.faults import UnreachableWorkers
+from tests.retrain.faults import DeadWorkers, UnreachableWorkers
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES
-from tests.retrain.simulation import Faults
-from tests.retrain.test_pool import NAMES, VICTIM, assert_complete, run_warm
+from tests.retrain.test_pool import NAMES, VICTIM, assert_complete, run_undisturbed, run_warm
 
 
-class DeathAfterFirstRound(Faults):
-    has_closed_round = False
+class DeathAfterAnswer(DeadWorkers):
+    """The other sites' replies keep round 1 open until the leader has seen the disconnection."""
 
-    def observe_instruction(self, instruction, now):
-        self.has_closed_round |= isinstance(instruction, CloseRound)
+    def get_delays(self, worker, round_number):
+        return [2.0 if round_number == 1 and worker in NAMES[8:] else 0.0]
 
-    def is_alive(self, worker, now):
-        return worker != VICTIM or not self.has_closed_round
+
+def get_load_seconds():
+    return run_undisturbed().summaries[0].timings["gather"]
 
 
 def test_takeover_between_rounds_is_listed_once_in_the_next_round():
-    result = run_warm(DeathAfterFirstRound())
+    result = run_warm(DeathAfterAnswer([VICTIM], start=get_load_seconds() + 1))
     assert_complete(result)
     (move,) = (move for summary in result.summaries for move in summary.moves)
     assert (move.worker, move.cause, move.round_number) == (VICTIM, MoveCause.DISCONNECTED, 2)
@@ -31,9 +30,8 @@ def test_takeover_between_rounds_is_listed_once_in_the_next_round():
 
 
 def test_frozen_site_delays_the_retrain_within_seconds_of_the_last_advance():
-    load_seconds = run_warm().summaries[0].timings["gather"]
     delay_time, reason = run_warm(UnreachableWorkers(NAMES[:8], start=0.5), timeout=15).delays[0]
-    assert delay_time < load_seconds + 4
+    assert delay_time < get_load_seconds() + 4
     assert "below 90%" in reason and "8 shards have only silent workers" in reason
 
 
