@@ -101,7 +101,7 @@ def _describe_retrain(retrain: RetrainStatus) -> list[str]:
                 f"  workers: {', '.join(f'{counts[state]} {state}' for state in WorkerState if counts[state])}"
             )
         lines += [
-            f"  round {move.round_number}: backed up {move.split_count} splits of {move.worker} ({move.cause})"
+            f"  round {move.round_number}: others took {move.split_count} splits of {move.worker} ({move.cause})"
             for move in progress.moves[-MAX_LISTED_SHARDS:]
         ]
     return lines

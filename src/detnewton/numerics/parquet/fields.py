@@ -33,7 +33,6 @@ class PageEncoding(enum.IntEnum):
     PLAIN = 0
     PLAIN_DICTIONARY = 2
     RLE = 3
-    BIT_PACKED = 4
     RLE_DICTIONARY = 8
 
 
