@@ -47,6 +47,7 @@ def check_history(cluster, final_models, findings):
     _check_outcomes(history, entries, findings)
     _check_log(cluster.directory / "nodes.log", findings)
     check_fencing(history, entries, findings)
+    findings.counts["splits with backups"] += history.count_backed_up_splits()
     previous = None
     for version, (entry, *_) in entries.items():
         window = find_window(cluster.snapshots, entry["model"]["snapshot"], history.requested_settings)
@@ -183,7 +184,6 @@ def _check_admission(stored, history, findings):
     for name, keys in counted.items():
         repeated = [key for key, count in Counter(keys).items() if count > 1]
         findings.require(not repeated, "P1", f"{label} counts the {name} {repeated} more than once")
-    findings.counts["splits with backups"] += summary["moved_split_count"]
     findings.counts["reopened rounds"] += summary["reopen_count"] > 0
     for _, indices, contribution in responses:
         findings.counts["contributions"] += 1

@@ -85,6 +85,12 @@ class History:
         previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
         return current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
 
+    def count_backed_up_splits(self):
+        """Count each split once for every request in which a worker has received a backup of it."""
+        allocations = [item for items in self.allocations.values() for item in items]
+        tasks = ((item["request_digest"], Task(*task)) for item in allocations for task in item["tasks"])
+        return len({(digest, task.split_index) for digest, task in tasks if task.role == BACKUP_ROLE})
+
     def list_submissions(self, node_name, retrain_id):
         groups = (items for (node, tag), items in self.submissions.items() if (node, tag[0]) == (node_name, retrain_id))
         return [message for messages in groups for message in messages]
