@@ -48,7 +48,7 @@ def test_only_a_probe_may_request_a_round_that_an_earlier_leader_commits(attempt
     history, findings, entries = History(), Findings(), {}
     for round_number, epoch, request_attempt in [(1, 1, 1), (2, 1, 1), (1, 2, attempt)]:
         request = {"type": "RoundRequest", "tag": ["retrain", round_number, epoch, ""], "task": b"", "layout_id": ""}
-        history.record_received("worker", request, request_attempt)
+        history.record_received("worker", request, {"attempt": request_attempt})
     for version in (1, 2):
         summary = {"retrain_id": "retrain", "round_number": version, "epoch": 1, "coverage": coverage}
         entries[version] = [{"summary": summary, "outcome": version == 2}]
@@ -56,3 +56,13 @@ def test_only_a_probe_may_request_a_round_that_an_earlier_leader_commits(attempt
     check_fencing(history, entries, findings)
 
     assert findings.violations["P1"] == ["version 1 was committed by a stale leader"] * is_violation
+
+
+def test_former_leaders_late_allocation_does_not_replace_the_current_one():
+    history, tag = History(), ("retrain", 4, 2, "request")
+    history.record_received("worker", {"type": "RoundRequest", "tag": tag, "task": b"", "layout_id": ""}, {})
+    for epoch, split_index in [(2, 7), (1, 8)]:
+        allocation = {"type": "Allocation", "worker": "worker", "layout_id": "", "request_digest": "earlier"}
+        history.record_received("worker", allocation | {"tasks": [[split_index, 1, 0, 0, 0, None]]}, {"epoch": epoch})
+
+    assert [task.split_index for task in history.list_tasks("worker", tag)] == [7]

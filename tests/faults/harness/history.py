@@ -80,7 +80,8 @@ class History:
 
     def list_tasks(self, worker, tag):
         """Return the tasks that `worker` has received for the request of `tag`, and its earlier primaries."""
-        allocations = self.allocations[worker, self.layout_ids.get(tag)]
+        # A layout outlives a failover, after which the former leader's allocation may arrive last.
+        allocations = [item for item in self.allocations[worker, self.layout_ids.get(tag)] if item["epoch"] == tag[2]]
         current = [Task(*task) for item in allocations if item["request_digest"] == tag[3] for task in item["tasks"]]
         previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
         return current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
@@ -99,15 +100,15 @@ class History:
         [(worker, part_number, *_)] = submission["contributions"]
         return self.replies[worker, tuple(submission["tag"]), part_number]
 
-    def record_received(self, node_name, message, attempt):
-        """`attempt` is that of the last assignment on the message's connection."""
+    def record_received(self, node_name, message, assignment):
+        """`assignment` is the last one on the message's connection."""
         if message["type"] == "RoundRequest":
-            if attempt != 0:
+            if assignment.get("attempt") != 0:
                 self.training_tags.add(tuple(message["tag"]))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
             self.layout_ids[tuple(message["tag"])] = message["layout_id"]
         elif message["type"] == "Allocation" and message["worker"] == node_name:
-            self.allocations[node_name, message["layout_id"]].append(message)
+            self.allocations[node_name, message["layout_id"]].append(message | {"epoch": assignment.get("epoch")})
         elif message["type"] == "Rejection":
             self.rejection_counts[message["reason"]] += 1
         if message["type"] in ("Acknowledgement", "Rejection") and message["worker"] == node_name and message["tag"]:

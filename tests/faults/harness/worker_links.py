@@ -114,7 +114,7 @@ class _Link:
         self._write_downstream = write_downstream
         self._upstream, self._downstream = _FrameParser(), _FrameParser()
         self._is_open = True
-        self._attempt = None
+        self._assignment = {}
         self._forwarded_byte_count = 0
         """Differs from what the client sent, so the byte counts in the hub's receipts are translated."""
         self._responses = b""
@@ -176,8 +176,8 @@ class _Link:
             if self._is_open:
                 for message in messages:
                     if message["type"] == "Assignment":
-                        self._attempt = message["attempt"]
-                    self._history.record_received(self.source, message, self._attempt)
+                        self._assignment = message
+                    self._history.record_received(self.source, message, self._assignment)
                 self._write_downstream(frame)
 
 
