@@ -116,6 +116,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [Intermittent test failures](intermittent-failures.md)
 - [An independent check of the promises](independent-check.md)
 - [The second independent check](independent-check-2.md)
+- [The third independent check](independent-check-3.md)
 - [Other inputs of each kind](other-inputs-check.md)
 - [First-use review](first-use-review.md)
 - [What the code assumes about its libraries](library-assumptions.md)
