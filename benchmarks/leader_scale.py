@@ -44,6 +44,8 @@ from detnewton.data.synthetic import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.retrain.collector import Collector
+from detnewton.scheduler.workers import Worker
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
@@ -69,11 +71,19 @@ class LeaderProbe:
         self.samples, self.delays, self.commits, self.stalls = [], [], [], []
         self._collection_seconds = 0.0
         gc.callbacks.append(self._record_collection)
-        self._hub, self._relay, self._arrival_times = leader.hub, relay, defaultdict(float)
+        self._hub, self._relay, self._arrival_times = leader.hub, relay, {}
+        self._cause_time = 0.0
+        """The arrival of the last message that the state machine has used. A late duplicate does not count."""
         self._stored_digests = set()
         self._observe_calls(leader, "handle_message", self._record_arrival)
+        self._observe_calls(Worker, "set_inventory", lambda _, _worker, message, *_rest: self._record_use(message))
+        self._observe_calls(
+            Collector,
+            "add_submission",
+            lambda reasons, _, message, _find_claim: None in reasons and self._record_use(message),
+        )
         self._observe_calls(leader, "_handle_commit", self._record_commit)
-        self._observe_calls(leader.hub, "set_assignment", lambda assignment: assignment and self.add_sample())
+        self._observe_calls(leader.hub, "set_assignment", lambda _, assignment: assignment and self.add_sample())
         self._observe_calls(leader.hub, "set_request", self._record_request)
 
     def add_sample(self):
@@ -100,18 +110,26 @@ class LeaderProbe:
             self._collection_seconds += time.monotonic() - self._collection_start_time
 
     def _observe_calls(self, target, name, callback):
+        """`callback` receives the result and the arguments."""
+
+        def call_method(*arguments):
+            callback(result := method(*arguments), *arguments)
+            return result
+
         method = getattr(target, name)
-        setattr(target, name, lambda *arguments: (method(*arguments), callback(arguments[0]))[0])
+        setattr(target, name, call_method)
 
-    def _record_arrival(self, message):
-        self._arrival_times[type(message).__name__] = time.monotonic()
+    def _record_arrival(self, _result, message):
+        self._arrival_times[id(message)] = time.monotonic()
 
-    def _record_request(self, request):
-        cause = "Inventory" if request.tag.round_number == 1 else "Submission"
-        self.delays.append(time.monotonic() - self._arrival_times[cause])
+    def _record_use(self, message):
+        self._cause_time = self._arrival_times[id(message)]
+
+    def _record_request(self, *_arguments):
+        self.delays.append(time.monotonic() - self._cause_time)
         self.add_sample()
 
-    def _record_commit(self, commit):
+    def _record_commit(self, _result, commit):
         byte_count = sum(len(blob) for digest, blob in commit.blobs.items() if digest not in self._stored_digests)
         self._stored_digests.update(commit.blobs)
         self.commits.append((commit.summary, byte_count))
