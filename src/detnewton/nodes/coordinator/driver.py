@@ -34,6 +34,8 @@ TIMER_SECONDS = 0.02
 """Resolution of the machine's timeouts. Events wake it at once."""
 _PROGRESS_SECONDS = 0.1
 _PROGRESS_COST_FACTOR = 20
+_COMMIT_SECONDS = 2.0
+"""Between a round and the next request, which it would delay, no progress is built for this long."""
 _ALLOCATIONS_PER_YIELD = 200
 _MEASURING_THREAD_COUNT = 8
 
@@ -58,7 +60,7 @@ class MachineDriver:
         self._events: list[Event] = []
         self._wakeup = asyncio.Event()
         self._measurements: asyncio.Queue[Measure | Fingerprint] = asyncio.Queue()
-        self._progress_time = 0.0
+        self._progress_time = self._commit_deadline = 0.0
 
     def add_event(self, event: Event) -> None:
         if self.machine is not None:
@@ -124,8 +126,10 @@ class MachineDriver:
         while (instruction := machine.poll(now)) is not None:
             instructions.append(instruction)
             if isinstance(instruction, Broadcast | CloseRound):  # Every worker waits for these.
+                is_closed = isinstance(instruction, CloseRound) and self.progress is not None
+                self._commit_deadline = now + _COMMIT_SECONDS if is_closed else 0.0
                 return instructions
-        if (now := time.monotonic()) >= self._progress_time:
+        if (now := time.monotonic()) >= max(self._progress_time, self._commit_deadline):
             self.progress = machine.get_progress(now)
             self._progress_time = now + max(_PROGRESS_SECONDS, _PROGRESS_COST_FACTOR * (time.monotonic() - now))
         return instructions
