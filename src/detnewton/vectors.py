@@ -5,7 +5,6 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 
 from detnewton.errors import InputError
 
@@ -37,17 +36,16 @@ def is_vector(data_type: pa.DataType) -> bool:
 
 def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
     """Return the length of the first vector that is not null."""
-    index = pc.index(column.is_valid(), True).as_py()
-    if index < 0:
+    if column.null_count == len(column):
         return None
-    vector = column[index].as_py()
+    vector = column.drop_null()[0].as_py()
     if not isinstance(vector, dict):
         return len(vector)
     return (vector["size"] or 0) if vector["type"] == _SPARK_SPARSE_TYPE else len(vector["values"] or [])
 
 
 @dataclass(frozen=True)
-class _Chunk:
+class _VectorChunk:
     elements: Any
     """(length, row_count): a NumPy array, or a SciPy CSR array if some row is sparse or null."""
     validity: pa.Buffer | None
@@ -73,7 +71,7 @@ class VectorColumn:
         first_row = 0
         for chunk in filter(len, column.chunks):
             validity = chunk.is_valid().buffers()[1] if chunk.null_count else None
-            self._chunks.append(_Chunk(_decode_elements(chunk, length, first_row), validity))
+            self._chunks.append(_VectorChunk(_decode_elements(chunk, length, first_row), validity))
             first_row += len(chunk)
 
     def __getitem__(self, index: int) -> pa.ChunkedArray:
@@ -146,7 +144,7 @@ def _decode_elements(chunk: pa.Array, length: int, first_row: int) -> Any:
 
 
 def _count_elements(lists: pa.Array) -> np.ndarray:
-    return _to_numpy(pc.list_value_length(lists), 0)
+    return _to_numpy(lists.value_lengths(), 0)
 
 
 def _convert_to_floats(values: pa.Array) -> np.ndarray:
@@ -154,8 +152,9 @@ def _convert_to_floats(values: pa.Array) -> np.ndarray:
 
 
 def _to_numpy(values: pa.Array, null_value: float) -> np.ndarray:
-    """DLPack is used because `Array.to_numpy` imports pandas."""
-    return np.from_dlpack(values.fill_null(null_value) if values.null_count else values)
+    """`Array.to_numpy`, and any conversion of a Python scalar, would import pandas, which takes 0.4 s."""
+    filler = pa.Array.from_buffers(pa.float64(), 1, [None, pa.py_buffer(np.array([null_value], float))])
+    return np.from_dlpack(values.fill_null(filler.cast(values.type)[0]) if values.null_count else values)
 
 
 def _transpose(matrix: np.ndarray) -> np.ndarray:

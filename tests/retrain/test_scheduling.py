@@ -16,7 +16,7 @@ from detnewton.scheduler.suspicion import RequestClock
 from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, create_pool, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, SlowMachines, UnreachableWorkers
-from tests.retrain.scenarios import run_trials
+from tests.retrain.scenarios import Cluster, Fault, run_trials
 from tests.retrain.simulation import LATENCY_SECONDS, Faults, Simulation, WorkerSpec
 
 GIGABYTE = 10**9
@@ -184,6 +184,27 @@ def test_a_failed_read_is_offered_to_a_new_worker():
     faults = LateReader(list(files)[:1], READ_FAILURE, workers=["worker-0", "worker-1"])
     assert_complete(result := Simulation().run_retrain(files, workers=create_workers(files, 3), faults=faults), files)
     assert 40 < result.seconds < 45
+
+
+def test_a_file_that_most_readers_fail_reaches_one_that_can_read_it():
+    files = create_files([10**9] * 24)
+    workers = create_workers(files, 12)
+    faults = LoadFailures(list(files)[:1], READ_FAILURE, workers=sorted(worker.name for worker in workers)[:-1])
+    assert_complete(Simulation().run_retrain(files, workers=workers, faults=faults), files)
+
+
+def test_slow_workers_first_load_the_files_that_they_share_and_compute_no_step():
+    cluster = Cluster(seed=0, worker_count=26, site_count=1, is_listed=False)
+    cluster.simulation.has_slow_new_pages = False
+    slow_workers = {worker.name for worker in cluster.workers[::13]}
+
+    result = cluster.run_hour([Fault("slow cpu", 0, 900, slow_workers, 20)])
+
+    records = [decode_value(cluster.simulation.blobs[commit.record_digest], RoundRecord) for commit in result.commits]
+    parts = [[part for part in item.inputs.responses if part.contribution.worker in slow_workers] for item in records]
+    assert [summary.coverage for summary in result.summaries] == [1] * len(records)
+    assert sum(len(part.splits) for part in parts[0]) == 2
+    assert parts[1] and not any(len(part.contribution.steps) for part in parts[1])
 
 
 def test_a_late_site_causes_no_backup():

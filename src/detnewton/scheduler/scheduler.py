@@ -11,7 +11,7 @@ from statistics import median_low
 import numpy as np
 
 from detnewton.formats.reports import MoveCause
-from detnewton.scheduler.messages import Allocation, Role, Task, WorkerProgress
+from detnewton.scheduler.messages import Allocation, Task, TaskRole, WorkerProgress
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
@@ -46,7 +46,9 @@ class Scheduler:
         self.is_answered = np.zeros(len(table), bool)
         """By split: it is in an accepted part of its primary."""
         self.backup_log: dict[Worker, tuple[MoveCause, float, dict[int, Worker]]] = {}
-        """By suspected worker, until the caller clears it: the first cause and time, and who backed up each split."""
+        """By suspected worker, until the caller clears it: the first cause and time, and who took each split."""
+        self._orphans: dict[int, tuple[Worker, MoveCause]] = {}
+        """By queued split: the primary that was unusable when a request started, and why."""
         self._queue = WorkQueue(self.readers, workers)
         self._prefetch_bytes = PREFETCH_BYTES * max(1.0, len(workers) / _PREFETCH_WORKER_COUNT)
         self._deal_limit = self._prefetch_bytes
@@ -103,6 +105,7 @@ class Scheduler:
                 self._remove_primary(index)
                 self._add_primaries(successor, [index], now)
         orphans = [index for worker in self.workers.values() if not worker.is_usable for index in worker.primaries]
+        self._orphans |= {i: (w, cause) for i in orphans if (cause := _find_cause(w := self._primaries[i]))}
         orphans += self._list_overflow()
         for index in orphans:
             self._remove_primary(index)
@@ -213,13 +216,13 @@ class Scheduler:
 
     def _build_tasks(self, worker: Worker) -> list[Task]:
         table, attempts = self.table, worker.primaries | worker.backups
-        roles = dict.fromkeys(attempts, Role.PRIMARY) | dict.fromkeys(worker.backups, Role.BACKUP)
+        roles = dict.fromkeys(attempts, TaskRole.PRIMARY) | dict.fromkeys(worker.backups, TaskRole.BACKUP)
         # Arrays are read instead of records, each of which would be a cache miss.
         indices = np.fromiter(attempts, np.intp)
         if worker.urgent_splits:
-            roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, Role.DEFERRED)
+            roles |= dict.fromkeys(worker.primaries.keys() - worker.urgent_splits, TaskRole.DEFERRED)
         for index in indices[~self.is_uncovered[indices]].tolist():
-            roles[index] = Role.ANSWERED if self.is_answered[index] else Role.COVERED
+            roles[index] = TaskRole.ANSWERED if self.is_answered[index] else TaskRole.COVERED
         keys, lacks_summary = table.get_keys(indices).tolist(), np.isnan(table.training_weights[indices]).tolist()
         received_number, cached_keys = worker.received_number, worker.cached_keys
         splits = [
@@ -288,6 +291,10 @@ class Scheduler:
         self._primaries[indices] = worker
         worker.load += sum(map(self._queue.byte_counts.__getitem__, indices))
         self._changed_workers[worker] = None
+        for index in self._orphans.keys() & indices if self._orphans else ():
+            previous, cause = self._orphans.pop(index)
+            if previous is not worker:
+                self.backup_log.setdefault(previous, (cause, now, {}))[2][index] = worker
 
     def _remove_primary(self, index: int) -> None:
         if worker := self.get_primary(index):
