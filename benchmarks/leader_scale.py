@@ -20,8 +20,10 @@ import multiprocessing
 import os
 import sys
 import tempfile
+import threading
 import time
-from collections import defaultdict
+import traceback
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -51,7 +53,8 @@ from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
 from tests.support.models import build_model
 
-PROBE_SECONDS = 0.005
+PROBE_SECONDS, SAMPLE_SECONDS = 0.005, 0.02
+STALL_COUNT = 3
 IDLE_SECONDS = 1.0
 """After each retrain. Its stalls count for that retrain."""
 
@@ -69,7 +72,7 @@ class LeaderProbe:
 
     def __init__(self, leader, relay):
         self.samples, self.delays, self.commits, self.stalls = [], [], [], []
-        self._collection_seconds = 0.0
+        self._collection_seconds, self._wake_time, self._line_counts = 0.0, time.monotonic(), Counter()
         gc.callbacks.append(self._record_collection)
         self._hub, self._relay, self._arrival_times = leader.hub, relay, {}
         self._cause_time = 0.0
@@ -91,17 +94,27 @@ class LeaderProbe:
         self.samples.append(Sample(time.monotonic(), time.process_time(), relay_seconds, *self._hub.get_byte_counts()))
 
     async def measure_stalls(self):
-        """A stall is attributed to the garbage collector, or to the lines that the other threads have reached."""
+        """A stall is attributed to the garbage collector, or to the lines that were sampled most often during it."""
+        threading.Thread(target=self._sample_lines, daemon=True).start()
         while True:
-            start_time, start_collection_seconds = time.monotonic(), self._collection_seconds
+            start_collection_seconds = self._collection_seconds
+            self._wake_time, self._line_counts = time.monotonic() + PROBE_SECONDS, Counter()
             await asyncio.sleep(PROBE_SECONDS)
-            if (seconds := time.monotonic() - start_time - PROBE_SECONDS) > PROBE_SECONDS:
-                frames = [
-                    frame for frame in sys._current_frames().values() if "detnewton" in frame.f_globals["__name__"]
-                ]
-                lines = {f"{Path(frame.f_code.co_filename).stem}:{frame.f_lineno}" for frame in frames}
+            if (seconds := time.monotonic() - self._wake_time) > PROBE_SECONDS:
+                lines = " ".join(f"{count}x{line}" for line, count in self._line_counts.copy().most_common(3))
                 is_collection = self._collection_seconds - start_collection_seconds > seconds / 2
-                self.stalls.append((seconds, "collection" if is_collection else " ".join(sorted(lines)) or "loop"))
+                self.stalls.append((seconds, "collection" if is_collection else lines))
+
+    def _sample_lines(self):
+        while True:
+            time.sleep(SAMPLE_SECONDS)
+            for top_frame in (
+                sys._current_frames().values() if time.monotonic() > self._wake_time + SAMPLE_SECONDS else ()
+            ):
+                for frame, line_number in traceback.walk_stack(top_frame):
+                    if frame.f_globals.get("__name__", "").startswith("detnewton"):
+                        self._line_counts[f"{Path(frame.f_code.co_filename).stem}:{line_number}"] += 1
+                        break
 
     def _record_collection(self, phase, _details):
         if phase == "start":
@@ -160,7 +173,7 @@ def print_measurements(probe, start_times):
     listing, planning, loading, last_round = *steps[:3], steps[-1]
     starts = np.array(start_times) - probe.samples[0].time + ONE_WAY_SECONDS
     rounds = (f"{summary.kind} {byte_count / 1e6:.1f}" for summary, byte_count in probe.commits)
-    stalls = (f"{1000 * seconds:.0f} ({cause})" for seconds, cause in sorted(probe.stalls, reverse=True)[:3])
+    stalls = (f"{1000 * seconds:.0f} ({cause})" for seconds, cause in sorted(probe.stalls, reverse=True)[:STALL_COUNT])
     print(
         f"  POST to assignment {listing.time:.3f} s, last inventory to request {probe.delays[0]:.3f} s, "
         f"POST to request {listing.time + planning.time:.3f} s "
