@@ -2,8 +2,10 @@
 
 import http.client
 import ssl
+import threading
 import time
 from collections.abc import Callable, Mapping
+from concurrent.futures import Future, wait
 from http import HTTPStatus
 from urllib.parse import urlencode
 
@@ -16,6 +18,7 @@ from detnewton.errors import DetnewtonError, InputError
 
 WRITE_TIMEOUT_SECONDS = 120.0
 """Submitting a retrain may read the footer of every file of the snapshot."""
+PROBE_INTERVAL_SECONDS = 0.25
 FIRST_BACKOFF_SECONDS = 0.005
 BACKOFF_GROWTH = 1.2
 MAX_BACKOFF_SECONDS = 0.25
@@ -68,16 +71,30 @@ class ReplicaPool:
 
         def send_write(endpoint: Endpoint) -> HttpResponse:
             nonlocal revision
-            # A paused replica accepts connections. Probing it first also avoids the long write timeout.
             probe = self._send_request(endpoint, "GET", "/readyz", None, self._request_timeout_seconds)
             if probe.status != HTTPStatus.OK:
                 return probe
             if revision is None:
                 revision = probe.decode(Health).revision
             target = path if revision is None else f"{path}?revision={revision}"
-            return self._send_request(endpoint, method, target, encoded_body, WRITE_TIMEOUT_SECONDS)
+            return self._send_monitored_request(endpoint, method, target, encoded_body)
 
         return self._fail_over(send_write, lambda response: False, self._timeout_seconds)
+
+    def _send_monitored_request(self, endpoint: Endpoint, method: str, target: str, body: bytes | None) -> HttpResponse:
+        """Wait up to `WRITE_TIMEOUT_SECONDS`, but only while the replica answers probes: it may be paused meanwhile."""
+        response: Future[HttpResponse] = Future()
+
+        def send_request() -> None:
+            try:
+                response.set_result(self._send_request(endpoint, method, target, body, WRITE_TIMEOUT_SECONDS))
+            except Exception as error:
+                response.set_exception(error)
+
+        threading.Thread(target=send_request, daemon=True).start()
+        while not wait([response], PROBE_INTERVAL_SECONDS).done:
+            self._send_request(endpoint, "GET", "/healthz", None, self._request_timeout_seconds)
+        return response.result()
 
     def _send_request(
         self, endpoint: Endpoint, method: str, target: str, body: bytes | None, response_seconds: float
