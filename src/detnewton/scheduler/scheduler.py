@@ -125,7 +125,7 @@ class Scheduler:
             )
             thread_count = sum(worker.thread_count for worker in self.workers.values() if worker.is_connected)
             self._deal_limit = max(float(byte_count) / thread_count, self._prefetch_bytes)
-            self._deal_splits(outstanding, sum(outstanding.values()) / thread_count + PREFETCH_BYTES, now)
+            self._deal_splits(outstanding, sum(outstanding.values()) / thread_count + self._prefetch_bytes, now)
 
     def add_report(self, worker: Worker, report: WorkerProgress, now: float) -> bool:
         """Take in a report on the open request. Return whether it shows progress."""
