@@ -14,6 +14,7 @@ import msgspec
 import pytest
 
 from detnewton import Client, InputError, Model
+from detnewton.api import Health
 from detnewton.client import CertificateError, NotFoundError, UnavailableError
 from tests.support.commands import run_command
 from tests.support.waiting import wait_until
@@ -46,12 +47,37 @@ class ReplicaHandler(BaseHTTPRequestHandler):
             self.send_json(401, {"error": "unauthenticated", "message": "the token is not valid"})
         elif replica.mode == "unavailable":
             self.send_json(503, {"error": "unavailable", "message": "no quorum"})
+        elif replica.mode == "paused":
+            replica.is_resumed.wait()
+        elif self.path in ("/readyz", "/healthz"):
+            self.send_json(
+                200,
+                Health(
+                    replica="replica",
+                    is_ready=True,
+                    reason="",
+                    is_leader=True,
+                    latest_version=0,
+                    revision=replica.version,
+                ),
+            )
         elif replica.version == 0 and after < 0:
             self.send_json(404, {"error": "not_found", "message": "no model is published"})
         elif replica.version <= after and replica.mode != "ignores_after":
             self.send_json(204, None)
         else:
             self.send_json(200, build_model(replica.version))
+
+    def do_POST(self):
+        replica = self.server
+        replica.targets.append(self.path)
+        self.rfile.read(int(self.headers["Content-Length"]))
+        if replica.mode == "pauses_in_write":
+            replica.mode = "paused"
+            replica.is_resumed.wait(20)
+        elif replica.mode == "writes_slowly":
+            wait_until(lambda: replica.targets.count("/healthz") >= 5)
+        self.send_json(200, {"id": replica.url})
 
     def send_json(self, status, value):
         body = b"" if value is None else msgspec.json.encode(value)
@@ -75,6 +101,8 @@ def start_replica():
             replica.url = f"http://127.0.0.1:{replica.server_port}"
             threading.Thread(target=replica.serve_forever, args=[0.01], daemon=True).start()
             stack.callback(replica.shutdown)
+            replica.is_resumed = threading.Event()
+            stack.callback(replica.is_resumed.set)
             return replica
 
         yield start_replica
@@ -98,6 +126,17 @@ def test_fails_over_past_every_kind_of_failed_replica(start_replica, silent_url,
     unavailable, truncating, current = start_replica(9, "unavailable"), start_replica(9, "truncates"), start_replica(5)
     urls = [refusing_url, silent_url, unavailable.url, truncating.url, current.url]
     assert Client(urls, TOKEN, request_timeout_seconds=0.5).get_model() == build_model(5)
+
+
+def test_repeats_a_write_elsewhere_if_the_replica_is_paused_during_it(start_replica):
+    pausing, current = start_replica(5, "pauses_in_write"), start_replica(6)
+    assert Client([pausing.url, current.url], TOKEN, request_timeout_seconds=1).submit_retrain("hour-0") == current.url
+    assert "/v1/retrains?revision=5" in current.targets
+
+
+def test_waits_for_a_slow_write_while_the_replica_answers_probes(start_replica):
+    slow, other = start_replica(5, "writes_slowly"), start_replica(5)
+    assert Client([slow.url, other.url], TOKEN, request_timeout_seconds=1).submit_retrain("hour-0") == slow.url
 
 
 def test_stays_with_the_replica_that_answered(start_replica):
