@@ -29,7 +29,7 @@ from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm, Ter
 from detnewton.nodes.transport.frames import Preload
 from detnewton.nodes.transport.hub import Hub
 from detnewton.nodes.transport.registry import ConnectedWorker
-from detnewton.nodes.transport.runtime import prioritize_event_loop
+from detnewton.nodes.transport.runtime import defer_full_collections
 from detnewton.observability.metrics import CoordinatorMetrics
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.messages import (
@@ -238,7 +238,7 @@ class Leader:
     def _use_driver(self, planner: Planner) -> Iterator[MachineDriver]:
         self._driver = MachineDriver(self.hub, planner, self._config.timing, self._metrics.record_rejection)
         try:
-            with prioritize_event_loop():
+            with defer_full_collections():
                 yield self._driver
         finally:
             self._driver = None

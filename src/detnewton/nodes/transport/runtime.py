@@ -13,8 +13,6 @@ import uvloop
 
 _SWITCH_INTERVAL_SECONDS = 0.001
 """After each system call, the event loop waits this long for a thread that computes in Python."""
-_RETRAIN_SWITCH_INTERVAL_SECONDS = 0.0002
-"""The leader's state machine computes while the loop reads thousands of TLS records, each of which releases the GIL."""
 _GC_THRESHOLDS = 20_000, 1, 50
 """The first is above the number of objects that a round keeps alive on a hub. The second keeps collections short."""
 
@@ -36,15 +34,12 @@ def run_until_signal(main: Coroutine[Any, Any, None]) -> None:
 
 
 @contextlib.contextmanager
-def prioritize_event_loop() -> Iterator[None]:
-    """Also defer full garbage collections, which stop every thread for over a second with 500,000 files."""
-    previous_interval = sys.getswitchinterval()
-    sys.setswitchinterval(_RETRAIN_SWITCH_INTERVAL_SECONDS)
+def defer_full_collections() -> Iterator[None]:
+    """A full garbage collection stops every thread, for over a second with 500,000 files."""
     gc.set_threshold(*_GC_THRESHOLDS[:2], 100 * _GC_THRESHOLDS[2])
     try:
         yield
     finally:
-        sys.setswitchinterval(previous_interval)
         gc.set_threshold(*_GC_THRESHOLDS)
 
 
