@@ -54,6 +54,8 @@ class History:
     """By (sending node, tag), as sent: before any message fault. A worker's has its allocated `tasks`."""
     requests: dict[tuple, set[bytes]] = field(default_factory=lambda: defaultdict(set))
     """The tasks received, by (receiving node, tag)."""
+    training_tags: set[tuple] = field(default_factory=set)
+    """Of all requests but the probes for missing data, whose assignment has attempt 0."""
     layout_ids: dict[tuple, str] = field(default_factory=dict)
     """By tag."""
     allocations: dict[tuple, list[dict]] = field(default_factory=lambda: defaultdict(list))
@@ -83,6 +85,12 @@ class History:
         previous = next((item["tasks"] for item in reversed(allocations) if item["request_digest"] != tag[3]), [])
         return current + [task for task in map(Task._make, previous) if task.role != BACKUP_ROLE]
 
+    def count_backed_up_splits(self):
+        """Count each split once for every request in which a worker has received a backup of it."""
+        allocations = [item for items in self.allocations.values() for item in items]
+        tasks = ((item["request_digest"], Task(*task)) for item in allocations for task in item["tasks"])
+        return len({(digest, task.split_index) for digest, task in tasks if task.role == BACKUP_ROLE})
+
     def list_submissions(self, node_name, retrain_id):
         groups = (items for (node, tag), items in self.submissions.items() if (node, tag[0]) == (node_name, retrain_id))
         return [message for messages in groups for message in messages]
@@ -91,8 +99,11 @@ class History:
         [(worker, part_number, *_)] = submission["contributions"]
         return self.replies[worker, tuple(submission["tag"]), part_number]
 
-    def record_received(self, node_name, message):
+    def record_received(self, node_name, message, attempt):
+        """`attempt` is that of the last assignment on the message's connection."""
         if message["type"] == "RoundRequest":
+            if attempt != 0:
+                self.training_tags.add(tuple(message["tag"]))
             self.requests[node_name, tuple(message["tag"])].add(message["task"])
             self.layout_ids[tuple(message["tag"])] = message["layout_id"]
         elif message["type"] == "Allocation" and message["worker"] == node_name:
