@@ -7,6 +7,7 @@ a token but cannot issue one.
 import base64
 import enum
 from collections.abc import Set
+from functools import lru_cache
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
@@ -17,6 +18,8 @@ from detnewton.errors import InputError
 MAX_TOKEN_LENGTH = 4096
 MAX_NAME_LENGTH = 200
 """Of a site, and of a pool worker's own name."""
+_CACHED_SIGNATURE_COUNT = 10_000
+"""Of valid signatures. A token is presented again at each change of path, and a pool's workers share one."""
 
 
 class Role(enum.StrEnum):
@@ -68,7 +71,9 @@ def sign_claims(claims: Claims, signing_key: Ed25519PrivateKey) -> str:
 
 class TokenVerifier:
     def __init__(self, public_key: bytes, revoked_names: Set[str]) -> None:
-        self._public_key = Ed25519PublicKey.from_public_bytes(public_key)
+        self._verify_signature = lru_cache(_CACHED_SIGNATURE_COUNT)(
+            Ed25519PublicKey.from_public_bytes(public_key).verify
+        )
         self._revoked_names = revoked_names
 
     def verify_token(self, token: str) -> Claims | None:
@@ -77,7 +82,7 @@ class TokenVerifier:
             return None
         try:
             payload, signature = (base64.urlsafe_b64decode(part) for part in token.split("."))
-            self._public_key.verify(signature, payload)
+            self._verify_signature(signature, payload)
             claims = _CLAIMS_DECODER.decode(payload)
         except (ValueError, InvalidSignature):
             return None
