@@ -69,3 +69,9 @@ A model that wrote none of them read the diffs.
 | Random delays of up to 0.5 s before each request and signal of a test, so that the cluster wins every race, as on a fast machine | Reproduced the delayed retrain's failure in 2 of 12 runs. Nothing else in 847 tests |
 | Modification times rounded to 50 ms | Nothing else in 297 tests. A first version rounded only Python's `stat` and not Arrow's, and failed for that reason |
 | The fault, recovery and restart tests twice each, with 16 processes on 10 cores | No failure in 238 tests. Two earlier events under load did not recur and remain unexplained: a restarted replica that needed over 60 s, and a worker that did not reconnect |
+
+## The count of coalesced reads on two cores
+
+20 batches of 1,000 reads took 113 log entries, against a limit of 100. The store repeats a read that is unanswered after half of
+`raft_election`, which presumably happened several times in each slow batch. The test now opens its store with a timeout that
+rules repeats out, and keeps its limit.

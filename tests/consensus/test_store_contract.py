@@ -6,6 +6,7 @@ import uuid
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.store import open_etcd_store
@@ -139,7 +140,8 @@ async def test_transactions_past_the_limits_are_refused(store, key):
 
 
 async def test_etcd_reads_pass_through_the_log_and_are_coalesced(etcd_directory, key):
-    async with open_etcd_store(etcd_directory, TIMEOUTS) as store:
+    # A read is repeated after half of `raft_election`, which would make the count depend on the machine's speed.
+    async with open_etcd_store(etcd_directory, replace(TIMEOUTS, raft_election=50.0)) as store:
         await store.transact([], [Put(key, b"value")])
         index_before = (await store.gateway.get_status()).raft_index
         for _ in range(20):
