@@ -20,8 +20,10 @@ import multiprocessing
 import os
 import sys
 import tempfile
+import threading
 import time
-from collections import defaultdict
+import traceback
+from collections import Counter, defaultdict
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -44,12 +46,15 @@ from detnewton.data.synthetic.rows import compute_true_model
 from detnewton.formats.settings import DataSettings, ManifestEntry
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.transport.runtime import raise_descriptor_limit, run_until_signal
+from detnewton.retrain.collector import Collector
+from detnewton.scheduler.workers import Worker
 from detnewton.security.authority import create_credentials, issue_credentials
 from detnewton.security.credentials import CredentialLayout, read_token
 from detnewton.security.tokens import Role
 from tests.support.models import build_model
 
-PROBE_SECONDS = 0.005
+PROBE_SECONDS, SAMPLE_SECONDS = 0.005, 0.02
+STALL_COUNT = 3
 IDLE_SECONDS = 1.0
 """After each retrain. Its stalls count for that retrain."""
 
@@ -67,13 +72,21 @@ class LeaderProbe:
 
     def __init__(self, leader, relay):
         self.samples, self.delays, self.commits, self.stalls = [], [], [], []
-        self._collection_seconds = 0.0
+        self._collection_seconds, self._wake_time, self._line_counts = 0.0, time.monotonic(), Counter()
         gc.callbacks.append(self._record_collection)
-        self._hub, self._relay, self._arrival_times = leader.hub, relay, defaultdict(float)
+        self._hub, self._relay, self._arrival_times = leader.hub, relay, {}
+        self._cause_time = 0.0
+        """The arrival of the last message that the state machine has used. A late duplicate does not count."""
         self._stored_digests = set()
         self._observe_calls(leader, "handle_message", self._record_arrival)
+        self._observe_calls(Worker, "set_inventory", lambda _, _worker, message, *_rest: self._record_use(message))
+        self._observe_calls(
+            Collector,
+            "add_submission",
+            lambda reasons, _, message, _find_claim: None in reasons and self._record_use(message),
+        )
         self._observe_calls(leader, "_handle_commit", self._record_commit)
-        self._observe_calls(leader.hub, "set_assignment", lambda assignment: assignment and self.add_sample())
+        self._observe_calls(leader.hub, "set_assignment", lambda _, assignment: assignment and self.add_sample())
         self._observe_calls(leader.hub, "set_request", self._record_request)
 
     def add_sample(self):
@@ -81,17 +94,27 @@ class LeaderProbe:
         self.samples.append(Sample(time.monotonic(), time.process_time(), relay_seconds, *self._hub.get_byte_counts()))
 
     async def measure_stalls(self):
-        """A stall is attributed to the garbage collector, or to the lines that the other threads have reached."""
+        """A stall is attributed to the garbage collector, or to the lines that were sampled most often during it."""
+        threading.Thread(target=self._sample_lines, daemon=True).start()
         while True:
-            start_time, start_collection_seconds = time.monotonic(), self._collection_seconds
+            start_collection_seconds = self._collection_seconds
+            self._wake_time, self._line_counts = time.monotonic() + PROBE_SECONDS, Counter()
             await asyncio.sleep(PROBE_SECONDS)
-            if (seconds := time.monotonic() - start_time - PROBE_SECONDS) > PROBE_SECONDS:
-                frames = [
-                    frame for frame in sys._current_frames().values() if "detnewton" in frame.f_globals["__name__"]
-                ]
-                lines = {f"{Path(frame.f_code.co_filename).stem}:{frame.f_lineno}" for frame in frames}
+            if (seconds := time.monotonic() - self._wake_time) > PROBE_SECONDS:
+                lines = " ".join(f"{count}x{line}" for line, count in self._line_counts.copy().most_common(3))
                 is_collection = self._collection_seconds - start_collection_seconds > seconds / 2
-                self.stalls.append((seconds, "collection" if is_collection else " ".join(sorted(lines)) or "loop"))
+                self.stalls.append((seconds, "collection" if is_collection else lines))
+
+    def _sample_lines(self):
+        while True:
+            time.sleep(SAMPLE_SECONDS)
+            for top_frame in (
+                sys._current_frames().values() if time.monotonic() > self._wake_time + SAMPLE_SECONDS else ()
+            ):
+                for frame, line_number in traceback.walk_stack(top_frame):
+                    if frame.f_globals.get("__name__", "").startswith("detnewton"):
+                        self._line_counts[f"{Path(frame.f_code.co_filename).stem}:{line_number}"] += 1
+                        break
 
     def _record_collection(self, phase, _details):
         if phase == "start":
@@ -100,18 +123,26 @@ class LeaderProbe:
             self._collection_seconds += time.monotonic() - self._collection_start_time
 
     def _observe_calls(self, target, name, callback):
+        """`callback` receives the result and the arguments."""
+
+        def call_method(*arguments):
+            callback(result := method(*arguments), *arguments)
+            return result
+
         method = getattr(target, name)
-        setattr(target, name, lambda *arguments: (method(*arguments), callback(arguments[0]))[0])
+        setattr(target, name, call_method)
 
-    def _record_arrival(self, message):
-        self._arrival_times[type(message).__name__] = time.monotonic()
+    def _record_arrival(self, _result, message):
+        self._arrival_times[id(message)] = time.monotonic()
 
-    def _record_request(self, request):
-        cause = "Inventory" if request.tag.round_number == 1 else "Submission"
-        self.delays.append(time.monotonic() - self._arrival_times[cause])
+    def _record_use(self, message):
+        self._cause_time = self._arrival_times[id(message)]
+
+    def _record_request(self, *_arguments):
+        self.delays.append(time.monotonic() - self._cause_time)
         self.add_sample()
 
-    def _record_commit(self, commit):
+    def _record_commit(self, _result, commit):
         byte_count = sum(len(blob) for digest, blob in commit.blobs.items() if digest not in self._stored_digests)
         self._stored_digests.update(commit.blobs)
         self.commits.append((commit.summary, byte_count))
@@ -142,7 +173,7 @@ def print_measurements(probe, start_times):
     listing, planning, loading, last_round = *steps[:3], steps[-1]
     starts = np.array(start_times) - probe.samples[0].time + ONE_WAY_SECONDS
     rounds = (f"{summary.kind} {byte_count / 1e6:.1f}" for summary, byte_count in probe.commits)
-    stalls = (f"{1000 * seconds:.0f} ({cause})" for seconds, cause in sorted(probe.stalls, reverse=True)[:3])
+    stalls = (f"{1000 * seconds:.0f} ({cause})" for seconds, cause in sorted(probe.stalls, reverse=True)[:STALL_COUNT])
     print(
         f"  POST to assignment {listing.time:.3f} s, last inventory to request {probe.delays[0]:.3f} s, "
         f"POST to request {listing.time + planning.time:.3f} s "
