@@ -87,8 +87,10 @@ Throttling was meant to cause deferred splits and parts without a step. We did n
 | S3, 32 models and 2,043 disturbances of responses | Between the fixes, and `097c271` | 32 | 0 |
 | Random overlapping faults, 38 models | `983f36a` | 70 | 0 |
 | `acceptance`, seed 71306, three scenarios | `983f36a` | 19 | 0 |
+| Random overlapping faults, 17 models | `43344b3` | 29 | 0 |
 
-At `983f36a`, the sequences of findings 1 to 3, 5, 6 and 8, the operators' races and both upgrades passed again.
+At `983f36a`, the sequences of findings 1 to 3, 5, 6 and 8, the operators' races and both upgrades passed again. All but the races
+were repeated at `43344b3`, the last commit checked.
 
 ## Open
 
