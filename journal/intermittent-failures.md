@@ -72,6 +72,6 @@ A model that wrote none of them read the diffs.
 
 ## The count of coalesced reads on two cores
 
-20 batches of 1,000 reads took 113 log entries, against a limit of 100. The store repeats a read that is unanswered after half of
-`raft_election`, which presumably happened several times in each slow batch. The test now opens its store with a timeout that
-rules repeats out, and keeps its limit.
+20 batches of 1,000 reads took 113 log entries, against a limit of 100. The first guess was that slow reads were repeated,
+but that takes 2.5 s each. The log also holds the three replicas' own periodic entries, so the count grew with the test's duration.
+The limit now applies to the requests that the test's store sends.

@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 import uuid
 
-import msgspec
+import msgspecfrom unittest.mock import patch
+
 import pytest
-from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.storage.consensus.etcd.store import open_etcd_store
@@ -140,14 +140,16 @@ async def test_transactions_past_the_limits_are_refused(store, key):
 
 
 async def test_etcd_reads_pass_through_the_log_and_are_coalesced(etcd_directory, key):
-    # A read is repeated after half of `raft_election`, which would make the count depend on the machine's speed.
-    async with open_etcd_store(etcd_directory, replace(TIMEOUTS, raft_election=50.0)) as store:
+    async with open_etcd_store(etcd_directory, TIMEOUTS) as store:
         await store.transact([], [Put(key, b"value")])
         index_before = (await store.gateway.get_status()).raft_index
-        for _ in range(20):
-            entries = await asyncio.gather(*(store.get(key) for _ in range(1000)))
+        # The replicas add entries to the log too, at a steady rate, so the upper limit is on this store's requests.
+        with patch.object(store, "_send_transaction", wraps=store._send_transaction) as send_transaction:
+            for _ in range(20):
+                entries = await asyncio.gather(*(store.get(key) for _ in range(1000)))
         assert {entry.value for entry in entries} == {b"value"}
-        assert 20 <= (await store.gateway.get_status()).raft_index - index_before < 100
+        assert 20 <= send_transaction.call_count < 100
+        assert (await store.gateway.get_status()).raft_index - index_before >= 20
 
 
 async def test_etcd_watch_continues_after_compaction(etcd_directory, key):
