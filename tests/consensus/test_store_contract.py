@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 import uuid
+from unittest.mock import patch
 
-import msgspecfrom unittest.mock import patch
-
+import msgspec
 import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
