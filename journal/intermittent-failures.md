@@ -75,3 +75,8 @@ A model that wrote none of them read the diffs.
 20 batches of 1,000 reads took 113 log entries, against a limit of 100. The first guess was that slow reads were repeated,
 but that takes 2.5 s each. The log also holds the three replicas' own periodic entries, so the count grew with the test's duration.
 The limit now applies to the requests that the test's store sends.
+
+## A worker that missed only 19 rounds
+
+The test paused a worker for 22 versions, and expected it to miss 20 rounds. Three of those versions were reverts. It now pauses
+the worker until 20 rounds lack it, and also requires that none in between has it.

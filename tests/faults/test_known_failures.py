@@ -60,7 +60,14 @@ def test_worker_that_misses_20_rounds_rejoins_without_a_restart(tmp_path):
         trial.start_retrains()
         await trial.wait_for_retrains()
         async with faults.pause_node(trial.cluster, SHARDS[-1]):
-            await trial.wait_for_versions(22)
+            leader, version, missed_count = await trial.clients.find_leader(), trial.history.highest_version, 0
+            while missed_count < 20:  # A revert takes a version too, and is no round.
+                version += 1
+                await trial.wait_for_versions(version - trial.history.highest_version)
+                summary = await trial.clients.fetch_json(leader, f"/v1/rounds/{version}")
+                if summary:
+                    assert SHARDS[-1] in summary["absent_shards"] or missed_count == 0
+                    missed_count += SHARDS[-1] in summary["absent_shards"]
         await trial.wait_for_retrains(3)
 
     run_passing_trial(tmp_path, pause_small_worker)
