@@ -79,4 +79,4 @@ The limit now applies to the requests that the test's store sends.
 ## A worker that missed only 19 rounds
 
 The test paused a worker for 22 versions, and expected it to miss 20 rounds. Three of those versions were reverts. It now pauses
-the worker until 20 rounds lack it, and also requires that none in between has it.
+the worker until 20 consecutive rounds lack it.

@@ -144,11 +144,11 @@ async def test_etcd_reads_pass_through_the_log_and_are_coalesced(etcd_directory,
         await store.transact([], [Put(key, b"value")])
         index_before = (await store.gateway.get_status()).raft_index
         # The replicas add entries to the log too, at a steady rate, so the upper limit is on this store's requests.
-        with patch.object(store, "_send_transaction", wraps=store._send_transaction) as send_transaction:
+        with patch.object(store.gateway, "call_method", wraps=store.gateway.call_method) as call_method:
             for _ in range(20):
                 entries = await asyncio.gather(*(store.get(key) for _ in range(1000)))
         assert {entry.value for entry in entries} == {b"value"}
-        assert 20 <= send_transaction.call_count < 100
+        assert 20 <= call_method.call_count < 100
         assert (await store.gateway.get_status()).raft_index - index_before >= 20
 
 

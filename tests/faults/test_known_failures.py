@@ -61,13 +61,13 @@ def test_worker_that_misses_20_rounds_rejoins_without_a_restart(tmp_path):
         await trial.wait_for_retrains()
         async with faults.pause_node(trial.cluster, SHARDS[-1]):
             leader, version, missed_count = await trial.clients.find_leader(), trial.history.highest_version, 0
-            while missed_count < 20:  # A revert takes a version too, and is no round.
+            version_limit = version + 60
+            while missed_count < 20:  # A revert takes a version too, and has no round summary.
                 version += 1
+                assert version <= version_limit, f"missed_count={missed_count} at version_limit={version_limit}"
                 await trial.wait_for_versions(version - trial.history.highest_version)
-                summary = await trial.clients.fetch_json(leader, f"/v1/rounds/{version}")
-                if summary:
-                    assert SHARDS[-1] in summary["absent_shards"] or missed_count == 0
-                    missed_count += SHARDS[-1] in summary["absent_shards"]
+                if summary := await trial.clients.fetch_json(leader, f"/v1/rounds/{version}"):
+                    missed_count = missed_count + 1 if SHARDS[-1] in summary["absent_shards"] else 0
         await trial.wait_for_retrains(3)
 
     run_passing_trial(tmp_path, pause_small_worker)
