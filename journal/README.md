@@ -110,6 +110,7 @@ in its first line. The [manual](../README.md#documentation) describes the presen
 - [1,000 workers across four sites](wide-area-latency.md)
 - [Faults on separate machines](deployment-faults.md)
 - [A pool of 1,000 workers on one machine](pool-on-one-machine.md)
+- [100 consecutive hours on 1,000 workers](consecutive-hours.md)
 - [Comparing fairly with other libraries](peer-comparison.md)
 - [The fault harness](fault-harness.md)
 - [What the fault suite found](fault-findings.md)
