@@ -66,7 +66,7 @@ failed on 15 of 48 workers; probably three failures were taken as proof that the
 and met the limit only against a cold retrain. 20 seeds with 200 workers, 5 with 1,000 and 5 with 4,000 had no finding.
 
 At `9b66e1e`, all 5,000 seeds ended without a violation. Three were late: 2.03, 2.12 and 2.38 times (seeds 792, 2754, 2970). Another
-274 had restarted workers, and met the limit only against a cold retrain. 20 seeds with 200 workers and 5 with 1,000 had no finding.
+274 had restarted workers, and met the limit only against a cold retrain. 20 seeds with 200 workers, 5 with 1,000 and 5 with 4,000 had no finding.
 The earlier findings had three causes:
 
 - Three failures were taken as proof against a file. Now only the failure of every reader is. Until then the file counts as silent,
