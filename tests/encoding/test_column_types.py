@@ -158,13 +158,6 @@ def test_export_gives_nan_for_an_identifier_that_a_float_has_rounded(tmp_path, l
     assert np.isnan(predict_frame(exact[:2].astype(float))).tolist() == [False, True]
 
 
-@pytest.mark.xfail(strict=True, reason="neither format can parse text, so an export lists finitely many spellings")
-@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
-def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, load_export):
-    model, frame = build_category_model("7", "New York"), pd.DataFrame({"x": ["0000000007", "New   York"]})
-    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
-
-
 def test_skops_matches_a_fraction_whose_padding_is_not_ascii(tmp_path):
     column = InputColumn("x", ("5.5", "6.7"), aliases=("6.7\N{NO-BREAK SPACE}",))
     model = build_encoded_model(Encoding(columns=(column,), matches_values=True))
@@ -173,8 +166,9 @@ def test_skops_matches_a_fraction_whose_padding_is_not_ascii(tmp_path):
         np.testing.assert_allclose(load_skops(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
 
 
-@pytest.mark.xfail(strict=True, reason="pandas converts a nullable integer column with a missing cell to floats")
-def test_skops_matches_a_large_identifier_beside_a_missing_cell(tmp_path):
-    model = build_category_model("7", str(10**17 + 1))
-    frame = pd.DataFrame({"x": pd.array([10**17 + 1, None], "Int64")})
+@pytest.mark.parametrize("identifier", [10**17, 10**17 + 1])
+@pytest.mark.parametrize("dtype", ["Int64", "UInt64", "int64[pyarrow]"])
+def test_skops_matches_a_large_identifier_beside_a_missing_cell(tmp_path, identifier, dtype):
+    model = build_category_model("7", str(identifier))
+    frame = pd.DataFrame({"x": pd.array([10**17, 10**17 + 1, None, 7], dtype)})
     np.testing.assert_allclose(load_skops(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)

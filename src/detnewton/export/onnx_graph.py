@@ -9,18 +9,30 @@ from typing import Any
 
 import numpy as np
 import onnx
+import pyarrow.compute as pc
 from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
+from onnx.reference.op_run import OpRun
 
+from detnewton.export.spelling_patterns import build_spelling_patterns
 from detnewton.export.spellings import build_lookup_table
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
 from detnewton.terms import CategoryTerm, NumericTerm
 
 _OPSET_VERSION = 13
+_REGEX_OPSET_VERSION = 20
 _ML_DOMAIN = "ai.onnx.ml"
 _ML_OPSET_VERSION = 2
-_IR_VERSION = 7
+
+
+class RegexFullMatch(OpRun):
+    """Verifies an export with RE2, as ONNX Runtime runs it. `ReferenceEvaluator` finds an operator by class name."""
+
+    op_domain = ""
+
+    def _run(self, cells: np.ndarray, pattern: str) -> tuple[np.ndarray]:
+        return (np.array(pc.match_substring_regex(cells.tolist(), f"^(?:{pattern})$")),)
 
 
 class _GraphBuilder:
@@ -52,16 +64,21 @@ def _add_numeric_terms(builder: _GraphBuilder, numeric_terms: list[NumericTerm])
 
 def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -> str:
     table = build_lookup_table(term) or {"": term.other_coefficient}  # LabelEncoder needs a key.
+    cells = builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1)
     indices = builder.add_node(
         "LabelEncoder",
-        builder.add_node("Gather", "categories", builder.add_constant(index, np.int64), axis=1),
+        cells,
         domain=_ML_DOMAIN,
         keys_strings=list(table),
         values_int64s=range(len(table)),
         default_int64=len(table),
     )
-    values = builder.add_constant([*table.values(), term.other_coefficient])
-    return builder.add_node("Gather", values, indices)
+    margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
+    for pattern in build_spelling_patterns(term):
+        is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
+        is_refused = builder.add_node("And", is_unlisted, builder.add_node("RegexFullMatch", cells, pattern=pattern))
+        margins = builder.add_node("Where", is_refused, builder.add_constant(np.nan), margins)
+    return margins
 
 
 def _build_graph(model: Model) -> onnx.ModelProto:
@@ -88,7 +105,8 @@ def _build_graph(model: Model) -> onnx.ModelProto:
         ],
         initializer=builder.constants,
     )
-    opsets = [helper.make_opsetid("", _OPSET_VERSION)]
+    has_regex = any(node.op_type == "RegexFullMatch" for node in builder.nodes)
+    opsets = [helper.make_opsetid("", _REGEX_OPSET_VERSION if has_regex else _OPSET_VERSION)]
     properties = {
         "format_version": str(model.format_version),
         "input_columns": json.dumps(numeric_names),
@@ -97,8 +115,9 @@ def _build_graph(model: Model) -> onnx.ModelProto:
     if categorical_names:
         opsets.append(helper.make_opsetid(_ML_DOMAIN, _ML_OPSET_VERSION))
         properties["categorical_columns"] = json.dumps(categorical_names)
+    ir_version = helper.find_min_ir_version_for(opsets)
     exported = helper.make_model(
-        graph, producer_name="detnewton", model_version=model.version, ir_version=_IR_VERSION, opset_imports=opsets
+        graph, producer_name="detnewton", model_version=model.version, ir_version=ir_version, opset_imports=opsets
     )
     helper.set_model_props(exported, properties)
     return exported
@@ -108,7 +127,7 @@ def encode_onnx(model: Model) -> bytes:
     """Return a graph from `features` and `categories`, ordered as `model.list_input_columns()`, to `probability`."""
     content: bytes = _build_graph(model).SerializeToString()
     onnx.checker.check_model(content, full_check=True)
-    evaluator = ReferenceEvaluator(content)
+    evaluator = ReferenceEvaluator(content, new_ops=[RegexFullMatch])
 
     def predict(numbers: np.ndarray, categories: np.ndarray) -> np.ndarray:
         return np.array(evaluator.run(["probability"], {"features": numbers, "categories": categories}))[0]  # type: ignore[no-any-return]

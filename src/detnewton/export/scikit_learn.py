@@ -7,12 +7,15 @@ from typing import Any
 
 import numpy as np
 from sklearn.compose import ColumnTransformer
+from sklearn.decomposition import TruncatedSVD
+from sklearn.feature_extraction.text import CountVectorizer
 from sklearn.impute import KNNImputer, MissingIndicator
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import Pipeline, make_pipeline, make_union
-from sklearn.preprocessing import FunctionTransformer, OneHotEncoder, StandardScaler
+from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder, StandardScaler
 
 from detnewton.cell_text import normalize_category
+from detnewton.export.spelling_patterns import build_spelling_patterns
 from detnewton.export.spellings import build_lookup_table
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
@@ -21,6 +24,8 @@ from detnewton.terms import CategoryTerm
 
 _ESCAPED_BYTE = re.compile(rb"\\x([89a-f][0-9a-f])")
 """How a category shows a byte that is not UTF-8."""
+_ESCAPED_BYTES_PATTERN = r"""b['"].*\\(?:[^x]|x[017c-e]|xf[0-4]).*['"]"""
+"""The `repr` of bytes that hides a character behind an escape sequence."""
 _MAX_SHORT_BYTE_COUNT = 8
 """`OneHotEncoder` casts the cells to the type of a wider array of keys, which fails for text that is not ASCII."""
 _INFINITIES = {"inf": math.inf, "-inf": -math.inf}
@@ -76,29 +81,55 @@ def _build_pipeline(model: Model) -> Pipeline:
         ("required", "passthrough", [term.name for term in required]),
     ]
     coefficients = [*(term.missing_margin for term in optional), *(term.coefficient for term in optional + required)]
-    unfitted_encoders = []
     # Each column is converted by itself: beside a floating-point column, large integers would be rounded.
     for index, (term, table) in enumerate(zip(category_terms, tables, strict=True)):
-        # Fitting would sort the categories, which have mixed types, so they are set afterwards.
-        placeholders = [list(map(str, range(len(keys)))) for keys in _group_keys(table)]
-        encoders = [OneHotEncoder(categories=[keys], handle_unknown="ignore") for keys in placeholders]
-        unfitted_encoders += encoders
-        conversions = _build_text_conversions() if text_flags[index] else []
-        steps = *conversions, FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), *encoders)
-        transformers.append((f"categories{index}", make_pipeline(*steps), [term.name]))
+        # Fitting would reset the real steps. The placeholder's output has a zero, which makes the result sparse.
+        transformers.append((f"categories{index}", make_pipeline(OneHotEncoder(categories=[["0", "1"]])), [term.name]))
         coefficients += [table.get(None, 0.0), *(table[key] for keys in _group_keys(table) for key in keys)]
+        coefficients += [0.0, math.nan]
     # In a sparse product, the NaN coefficient of a refused cell affects only its own rows.
     transformer = ColumnTransformer(transformers, sparse_threshold=1.0)
     transformer.fit(_build_frame(model, np.zeros((1, len(numeric_terms))), np.full((1, len(tables)), "0", object)))
-    for encoder in unfitted_encoders:
-        encoder.categories = "auto"  # Otherwise the placeholders would be saved.
-    for index, table in enumerate(tables):
-        union = transformer.named_transformers_[f"categories{index}"][-1]
-        for (_, encoder), keys in zip(union.transformer_list[1:], _group_keys(table), strict=True):
-            encoder.categories_ = [np.array(keys, None if _is_short_text(keys[0]) else object)]
-            encoder.categories = "auto"
+    for index, arguments in enumerate(zip(category_terms, tables, text_flags, strict=True)):
+        transformer.named_transformers_[f"categories{index}"].steps = _build_category_pipeline(*arguments).steps
     intercept = model.intercept + sum(term.other_coefficient for term in category_terms)
     return make_pipeline(transformer, _build_classifier(model, coefficients, intercept))
+
+
+def _build_category_pipeline(term: CategoryTerm, table: dict[Any, float], needs_text: bool) -> Pipeline:
+    """Return a fitted pipeline whose outputs indicate NaN, each key of `table`, any spelling, and an unlisted one."""
+    import pandas as pd
+
+    # Fitting would sort the categories, which have mixed types, so they are set afterwards.
+    placeholders = [list(map(str, range(len(keys)))) for keys in _group_keys(table)]
+    encoders = [OneHotEncoder(categories=[keys], handle_unknown="ignore") for keys in placeholders]
+    conversions = _build_text_conversions() if needs_text else []
+    steps = *conversions, FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), *encoders)
+    lookup = "lookup", make_pipeline(*steps), [term.name]
+    matcher = CountVectorizer(lowercase=False, token_pattern=_build_token_pattern(term), vocabulary=[""])
+    transformer = ColumnTransformer([lookup, ("matcher", matcher, term.name)], sparse_threshold=1.0)
+    transformer.fit(pd.DataFrame({term.name: ["0"]}, dtype=object))
+    fitted_encoders = [encoder for _, encoder in transformer.named_transformers_["lookup"][-1].transformer_list[1:]]
+    for encoder, keys in zip(fitted_encoders, _group_keys(table), strict=True):
+        encoder.categories_ = [np.array(keys, None if _is_short_text(keys[0]) else object)]
+    for encoder in *encoders, *fitted_encoders:
+        encoder.categories = "auto"  # Otherwise the placeholders would be saved.
+    if needs_text:  # A series keeps the integers of a nullable column exact. Its `pd.NA` can be compared only as text.
+        transformer.transformers_[0] = *transformer.transformers_[0][:2], term.name
+    matcher.token_pattern = None
+    # The method of this name refuses every cell that is not text.
+    transformer.named_transformers_["matcher"].decode = str
+    # The match less the indicators is positive only for an unlisted spelling.
+    difference = TruncatedSVD(1)
+    difference.components_ = np.array([[*[-1.0] * (1 + len(table)), 1.0]])
+    return make_pipeline(transformer, make_union(FunctionTransformer(), make_pipeline(difference, Binarizer())))
+
+
+def _build_token_pattern(term: CategoryTerm) -> str:
+    """Return a pattern that finds the empty token in `str(cell)` if the cell may be a spelling of a category."""
+    if not (patterns := build_spelling_patterns(term)):
+        return "(?!)"
+    return rf"""\A(?:(?:b['"]())?(?:{"|".join(patterns)})(?(1)['"])|{_ESCAPED_BYTES_PATTERN})\Z"""
 
 
 def _build_text_conversions() -> list[FunctionTransformer]:
@@ -159,7 +190,8 @@ def _needs_text(term: CategoryTerm, text_table: dict[str, float]) -> bool:
         return False
     if not all(map(str.isascii, text_table)):  # `np.bytes_` cannot convert such a cell.
         return False
-    return float in types or any(map(math.isnan, text_table.values()))
+    is_large = any(isinstance(value, int) and abs(value) >= 2**53 for value in _list_category_values(term))
+    return float in types or is_large
 
 
 def _list_cell_bytes(term: CategoryTerm, text_table: dict[str, float]) -> dict[Any, float]:

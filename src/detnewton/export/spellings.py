@@ -1,4 +1,4 @@
-"""The lookup table of a categorical column. An export cannot parse text, so it lists the spellings."""
+"""The lookup table of a categorical column. An export cannot normalize text, so it lists the usual spellings."""
 
 import math
 import unicodedata
@@ -12,7 +12,7 @@ from detnewton.errors import InputError
 from detnewton.objective.encoder import find_category_value
 from detnewton.terms import CategoryTerm
 
-_PADDED_WIDTHS = range(2, 7)
+_PADDED_WIDTHS = range(2, 21)
 _DECIMAL_SCALES = range(39)
 
 

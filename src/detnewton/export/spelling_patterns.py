@@ -1,0 +1,158 @@
+"""Regular expressions for every text that `Model` may match to a category. They are valid for both `re` and RE2.
+
+A lookup table is finite, so an export scores NaN for a text that matches one of them and is not in the table.
+"""
+
+import itertools
+import math
+import re
+import sys
+import unicodedata
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from decimal import ROUND_DOWN, Context, Decimal
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from detnewton.cell_text import AMBIGUOUS_MARKERS, BOOLEAN_WORDS, MISSING_CATEGORY, NULL_MARKERS, normalize_category
+from detnewton.objective.encoder import find_category_value
+from detnewton.terms import CategoryTerm
+
+_WHITESPACE = "[\\x00\\t-\\r\\x1c- \x85\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]"
+"""What `normalize_category` strips."""
+_SEPARATOR = "[.,]"
+_SIGNIFICANT_DIGIT_COUNT = 15
+_LONG_NUMBER = rf"[+-]?0*[1-9][0-9]{{{_SIGNIFICANT_DIGIT_COUNT - 1},}}(?:\.[0-9]*[1-9]|,[0-9])[0-9]*"
+_UNNORMALIZED_MANTISSA = r"[+-]?(?:0*(?:[1-9][0-9]+)?[.,][0-9]+[eE][+-]?|(?:0+|0*[1-9][0-9]+)[eE][+-])[0-9][0-9]?"
+"""No float is printed in these two notations, so they are matched whatever their value."""
+_MAX_PERMUTED_LENGTH = 6
+_TRIE_DEPTH = 4
+_MAX_PATTERN_LENGTH = 50_000
+"""By default, RE2 refuses a program of more than 8 MB."""
+
+
+class _Alternative(NamedTuple):
+    """Three consecutive parts of a pattern. Alternatives with an equal `prefix` and `suffix` share those."""
+
+    prefix: str
+    suffix: str
+    atoms: tuple[str, ...]
+
+
+def build_spelling_patterns(term: CategoryTerm) -> list[str]:
+    """Return patterns of a whole cell, or none if the model matches only exact spellings."""
+    if not term.encoder.matches_values:
+        return []
+    categories = [*(term.column.categories or ()), *[MISSING_CATEGORY] * term.column.has_indicator]
+    alternatives = {item for text in map(normalize_category, categories) for item in _list_alternatives(text)}
+    patterns, parts, length = [], [], 0
+    for alternative in sorted(alternatives):
+        if length > _MAX_PATTERN_LENGTH:
+            patterns.append(_join_alternatives(parts))
+            parts, length = [], 0
+        parts.append(alternative)
+        length += sum(map(len, alternative.atoms)) + 1
+    return [*patterns, _join_alternatives(parts)] if parts else []
+
+
+def _join_alternatives(alternatives: Iterable[_Alternative]) -> str:
+    groups = itertools.groupby(alternatives, lambda item: (item.prefix, item.suffix))
+    options = (prefix + _build_trie([item.atoms for item in items]) + suffix for (prefix, suffix), items in groups)
+    return f"{_WHITESPACE}*(?:{'|'.join(options)}){_WHITESPACE}*"
+
+
+def _build_trie(sequences: list[tuple[str, ...]], depth: int = _TRIE_DEPTH) -> str:
+    """`sequences` are sorted. Without common prefixes, `re` would try each of thousands of categories in turn."""
+    if len(sequences) == 1:
+        return "".join(sequences[0])
+    groups = itertools.groupby(sequences, lambda atoms: atoms[: 1 if depth else None])
+    branches = (
+        "".join(head) + _build_trie([atoms[len(head) :] for atoms in group], depth - 1) for head, group in groups
+    )
+    return f"(?:{'|'.join(branches)})"
+
+
+def _list_alternatives(category: str) -> Iterator[_Alternative]:
+    value = find_category_value(category)
+    if isinstance(value, str):
+        yield _Alternative("", "", tuple(_list_text_atoms(category)))
+        return
+    markers = (*NULL_MARKERS, *AMBIGUOUS_MARKERS) if value is None else ()
+    for word in *markers, *(word for word, bit in BOOLEAN_WORDS.items() if bit == value):
+        yield _Alternative("(?i:", ")", (re.escape(word),))
+    if value is not None:
+        yield from (_Alternative("", "", (pattern,)) for pattern in (_LONG_NUMBER, _UNNORMALIZED_MANTISSA))
+        yield from _list_number_alternatives(value)
+
+
+@np.errstate(over="ignore")
+def _list_number_alternatives(value: float) -> Iterator[_Alternative]:
+    """A text with more digits than float64 holds has the leading digits of one of the adjacent floats."""
+    numbers = [value, *[float(np.float32(value))] * isinstance(value, float)]
+    sign = "[+-]?" if value == 0 else "-" if value < 0 else r"\+?"
+    context = Context(_SIGNIFICANT_DIGIT_COUNT, ROUND_DOWN)
+    for number in map(abs, filter(math.isfinite, numbers)):
+        yield from _list_notations(sign, Decimal(str(number)), is_truncated=False)
+        for bound in (math.nextafter(number, 0), math.nextafter(number, math.inf)) if number else ():
+            yield from _list_notations(sign, context.create_decimal(bound), is_truncated=True)
+
+
+def _list_notations(sign: str, number: Decimal, *, is_truncated: bool) -> Iterator[_Alternative]:
+    """Yield `number` in fixed-point and in scientific notation. Any digits may follow those of a truncated one."""
+    precision = f".{_SIGNIFICANT_DIGIT_COUNT - 1}" if is_truncated else ""
+    scientific = f"{number:{precision}e}"
+    mantissa, exponent = scientific.split("e")
+    exponent_sign = "-" if int(exponent) < 0 else r"\+?" if int(exponent) else "[+-]?"
+    for text, suffix in (f"{Decimal(scientific):f}", ""), (mantissa, f"[eE]{exponent_sign}0?{abs(int(exponent))}"):
+        whole, _, fraction = text.partition(".")
+        if fraction := fraction if is_truncated else fraction.rstrip("0"):
+            tail = "[0-9]*" if is_truncated else "0*"
+            yield _Alternative(f"{sign}0*", tail + suffix, (*whole.lstrip("0"), _SEPARATOR, *fraction))
+        elif not is_truncated:
+            # As in `parse_category_value`, 1,000 and 1e5 are text.
+            signed_suffix = suffix.replace("+?", "+").replace("]?", "]")
+            yield _Alternative(f"{sign}0*", signed_suffix, tuple(whole))
+            zeros = f"{_SEPARATOR}0+" if suffix else r"(?:\.0+|,00?|,0000+)"
+            yield _Alternative(f"{sign}0*", zeros + suffix, tuple(whole.lstrip("0")))
+
+
+def _list_text_atoms(category: str) -> Iterator[str]:
+    clusters: list[str] = []
+    for character in category:
+        if clusters and clusters[-1] != " " and unicodedata.category(character).startswith("M"):
+            clusters[-1] += character
+        else:
+            clusters.append(character)
+    return (f"{_WHITESPACE}+" if cluster == " " else _build_cluster_pattern(cluster) for cluster in clusters)
+
+
+@cache
+def _build_cluster_pattern(cluster: str) -> str:
+    """Return the pattern of all canonically equivalent forms of a character with its combining marks."""
+    decomposed = unicodedata.normalize("NFD", cluster)
+    if len(decomposed) > _MAX_PERMUTED_LENGTH:
+        return f".{{1,{len(decomposed)}}}"
+    orders = set(map("".join, itertools.permutations(decomposed)))
+    forms = {form for order in orders for form in _list_compositions(order)}
+    patterns = sorted(re.escape(form) for form in forms if unicodedata.normalize("NFD", form) == decomposed)
+    return f"(?:{'|'.join(patterns)})" if patterns[1:] else patterns[0]
+
+
+def _list_compositions(text: str) -> Iterator[str]:
+    """Yield `text` with any of its substrings replaced by a character that decomposes to that substring."""
+    if not text:
+        yield ""
+    for length in range(1, len(text) + 1):
+        for character in *text[: length == 1], *_build_composition_table().get(text[:length], ()):
+            yield from (character + rest for rest in _list_compositions(text[length:]))
+
+
+@cache
+def _build_composition_table() -> dict[str, Sequence[str]]:
+    table: dict[str, list[str]] = defaultdict(list)
+    for character in map(chr, range(sys.maxunicode + 1)):
+        if (decomposed := unicodedata.normalize("NFD", character)) != character:
+            table[decomposed].append(character)
+    return dict(table)

@@ -1,0 +1,89 @@
+"""An export scores a category's text as `Model` does, or as NaN. It never takes it for an unseen category."""
+
+import re
+import sys
+import unicodedata
+from decimal import Decimal
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from detnewton.cell_text import normalize_category
+from detnewton.export.spelling_patterns import build_spelling_patterns
+from detnewton.objective.encoding import Encoding, InputColumn
+from tests.support.exports import load_onnx, load_skops
+from tests.support.models import build_encoded_model
+
+NUMBER_FORMATS = ["", "+", "025", "e", "E", ".0e", ".18e", ".17g", ".16g", ".3f", ".45f", "+012.2f"]
+TEXTS = "New York", "Zürich", "Việt Nam", "한국", "5 K", "a.b*(c", "हिंदी", "true", "NA", "it's", "a\\b"
+CATEGORIES = {
+    "integers": ("0", "1", "7", "007", "-30", "1200", "123456789012"),
+    "fractions": ("0.1", "-2.5", "1e-07", "3", "1048576.1", "0.123456789012345"),
+    "texts": TEXTS,
+    "mixed": (*TEXTS, "7", "0.1"),
+}
+
+pytestmark = pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+
+
+def build_model(categories):
+    return build_encoded_model(
+        Encoding(columns=(InputColumn("x", categories, has_indicator=True),), matches_values=True)
+    )
+
+
+def list_spellings(category):
+    spellings = [category, category.upper(), category.swapcase(), category.replace(" ", " \t ")]
+    spellings += [unicodedata.normalize("NFD", category[:3]) + category[3:], category.replace("K", "\N{KELVIN SIGN}")]
+    spellings.append(category.replace("ệ", "ê\N{COMBINING DOT BELOW}"))
+    if re.fullmatch(r"[-0-9.e]+", category):
+        for number in Decimal(category), float(category), float(np.float32(category)):
+            spellings += [format(number, specification) for specification in NUMBER_FORMATS]
+        spellings += [f"{float(category) * 10}e-1", f"{float(category) / 10}e1", f"{Decimal(category):.1f}{'0' * 30}1"]
+        spellings += [text.replace(".", ",") for text in spellings] + [re.sub("^0[.]", ".", category)]
+    return spellings
+
+
+@pytest.mark.parametrize("name", CATEGORIES)
+def test_spelling_of_a_category_is_never_scored_as_unseen(tmp_path, load_export, name):
+    model = build_model(CATEGORIES[name])
+    texts = [text for category in (*CATEGORIES[name], "", "Null", "yEs", "nO") for text in list_spellings(category)]
+    paddings = "{}", "   {}", "{}\r\n", "\0{}", "\N{NO-BREAK SPACE}{}"
+    is_ascii = load_export is load_skops and name == "fractions"  # That pipeline raises an error for other text.
+    cells = [cell for text in texts for item in paddings if (cell := item.format(text)).isascii() or not is_ascii]
+    predict_frame = load_export(model, tmp_path)
+    for column in [cells, [cell.encode() for cell in cells if cell.isascii()]][: 1 + (load_export is load_skops)]:
+        frame = pd.DataFrame({"x": column}, dtype=object)
+        scores, expected = predict_frame(frame), model.predict_proba(frame)
+        is_correct = np.isclose(scores, expected, rtol=1e-12, atol=0)
+        assert frame["x"][~is_correct & ~np.isnan(scores)].tolist() == []
+        assert is_correct.sum() > len(CATEGORIES[name])
+
+
+@pytest.mark.parametrize("name", CATEGORIES)
+def test_unseen_category_is_scored(tmp_path, load_export, name):
+    numbers = "8", "70", "0000000008", "-7", "7.5", "1,000", "7e0", "0.2", "0.20000000298023224", "1e-06", "1.5e-07"
+    texts = "New  Haven", "New York City", "NewYork", "new york", "Zurich", '7"', "axb*(c", " other ", "123456789013"
+    model, frame = build_model(CATEGORIES[name]), pd.DataFrame({"x": [*numbers, *texts, None]})
+    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
+
+
+def test_integer_of_any_fixed_width_is_scored(tmp_path, load_export):
+    model, frame = build_model(("7", "New York")), pd.DataFrame({"x": ["7".zfill(width) for width in range(1, 21)]})
+    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
+
+
+def test_every_whitespace_character_is_padding(tmp_path, load_export):
+    characters = [item for item in map(chr, range(sys.maxunicode + 1)) if item.isspace() or item == "\0"]
+    cells = [f"{item}a{item}{item}b" for item in characters]
+    assert set(map(normalize_category, cells)) == {"a b"}
+    assert np.isnan(load_export(build_model(("a b",)), tmp_path)(pd.DataFrame({"x": cells}))).all()
+
+
+def test_long_categories_are_divided_among_patterns(tmp_path, load_export):
+    categories = tuple(f"{index} " + "é " * 60 + "end" for index in range(50))
+    model = build_model(categories)
+    assert len(build_spelling_patterns(*model.scorer.category_terms)) > 1
+    frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
+    assert np.isnan(load_export(model, tmp_path)(frame)).tolist() == [False] * 50 + [True] * 50
