@@ -10,8 +10,11 @@ from scipy.special import expit
 from detnewton import Model
 from detnewton.data.table_file import SPAN_ROW_COUNT
 from detnewton.errors import InputError
+from detnewton.export.evaluation import evaluate_files
 from detnewton.export.predictions import score_file
+from detnewton.formats.settings import DataSettings
 from tests.support.commands import run_command
+from tests.support.exports import load_onnx, load_skops
 
 ROW_COUNT = 2 * SPAN_ROW_COUNT + 3
 
@@ -72,6 +75,15 @@ def test_model_does_not_depend_on_files_row_groups_or_workers(tmp_path, expected
     assert model, errors
     assert (model.feature_names, model.row_count) == (expected_model.feature_names, ROW_COUNT)
     np.testing.assert_allclose(model.coefficients, expected_model.coefficients, atol=2e-3)
+    scores = model.predict_proba(table := frame.replace(r"\N", None))
+    np.testing.assert_allclose(scores, expected_model.predict_proba(frame), atol=1e-3)
+    score_file(model, str(paths[0].parent), tmp_path / "scores.parquet")
+    results = {"predict": pd.read_parquet(tmp_path / "scores.parquet").iloc[:, 0]}
+    results |= {load.__name__: load(model, tmp_path)(table) for load in (load_onnx, load_skops)}
+    for name, probabilities in results.items():
+        np.testing.assert_allclose(probabilities, scores, rtol=1e-12, err_msg=name)
+    loss = -np.log(np.where(frame["label"], scores, 1 - scores)).mean()
+    assert evaluate_files(model, str(paths[0].parent), DataSettings()).log_loss == pytest.approx(loss, rel=1e-12)
 
 
 @pytest.mark.parametrize("names", [["rows.parquet"], ["rows.csv"], ["a.parquet", "b.csv"]])
@@ -119,6 +131,22 @@ def test_small_last_file_of_timestamps_is_trained_on(tmp_path):
     frame[997:1000].to_parquet(directory / "a.parquet", index=False)
     model, errors = train_model(directory, "--standardize")
     assert model is None and "float64 cannot represent" in errors
+
+
+@pytest.mark.parametrize("offsets", [([0, 1], [0, 1]), ([0, 0], [1, 1]), ([0, 0], [10**6, 10**6])])
+def test_integers_that_float64_rounds_are_refused_in_any_layout(tmp_path, offsets):
+    for name, values in zip("ab", offsets, strict=True):
+        frame = pd.DataFrame({"id": 10**18 + np.repeat(values, 50), "label": np.arange(100) % 3 == 0})
+        (tmp_path / "data").mkdir(exist_ok=True)
+        frame.to_parquet(tmp_path / "data" / f"{name}.parquet", index=False)
+    model, errors = train_model(tmp_path / "data", "--standardize", "--workers=2")
+    assert model is None and "column 'id' has integers" in errors
+
+
+def test_constant_integer_that_float64_rounds_is_trained_on(tmp_path):
+    frame = pd.DataFrame({"id": 10**18 + 1, "x": np.arange(100) % 7, "label": np.arange(100) % 3 == 0})
+    frame.to_parquet(tmp_path / "rows.parquet", index=False)
+    assert train_model(tmp_path / "rows.parquet")[0].feature_names == ["id", "x"]
 
 
 @pytest.mark.parametrize("options", [[], ["--decimal", ","]])

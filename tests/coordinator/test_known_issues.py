@@ -139,7 +139,6 @@ async def test_schedule_continues_while_one_listing_hangs(deployment, monkeypatc
     check_expectation(submitted_name == "hour-1", submitted_name)
 
 
-@expect_known_issue("each worker judges the range of an integer column from its own files")
 def test_shard_with_few_nanosecond_timestamps_is_trained_on(tmp_path):
     """`test_small_last_file_of_timestamps_is_trained_on` has the same rows in one directory."""
     columns = {"time": 1_800_000_000 * 10**9 + np.arange(1003) * 10**7, "label": np.arange(1003) % 2}
@@ -151,8 +150,7 @@ def test_shard_with_few_nanosecond_timestamps_is_trained_on(tmp_path):
         wait_until(lambda: len(client.get_status().workers) == 2)
         retrain_id = client.submit_retrain("hour", standardize=True, minimum_coverage=1.0, gate=False)
         status = client.wait_for_retrain(retrain_id, timeout_seconds=120)
-    assert status.state == "published" or "float64 cannot represent" in status.reason, status.reason
-    check_expectation(status.state == "published", status.reason)
+    assert status.state == "published", status.reason
 
 
 @expect_known_issue("every input error stores a verdict, whose key does not change with the workers' copies")

@@ -142,3 +142,39 @@ def test_concatenation_that_ends_with_an_empty_file_is_refused(tmp_path, name, c
     path.write_bytes(path.read_bytes() + empty_path.read_bytes())
     with pytest.raises(InputError, match="several files that were concatenated"):
         count_rows(*find_files(str(path)), DETECTED_DIALECT)
+
+
+@pytest.mark.parametrize("copy_count", [2, 3])
+@pytest.mark.parametrize("row_group_size", [2500, 10_000])
+@pytest.mark.parametrize("options", [{"use_dictionary": False}, {}, {"write_page_index": True, "data_page_size": 64}])
+def test_well_compressed_parquet_file_that_is_concatenated_with_itself_is_refused(
+    tmp_path, copy_count, row_group_size, options
+):
+    table, path = pa.table({"x0": np.zeros(10_000), "label": np.arange(10_000) % 2}), tmp_path / "part.parquet"
+    pq.write_table(table, path, row_group_size, compression="zstd", **options)
+    assert count_rows(*find_files(str(path)), DETECTED_DIALECT) == 10_000
+    path.write_bytes(copy_count * path.read_bytes())
+    with pytest.raises(InputError, match="several files that were concatenated"):
+        count_rows(*find_files(str(path)), DETECTED_DIALECT)
+
+
+@pytest.mark.parametrize(
+    ("name", "write_table"), [("a.parquet", pq.write_table), ("a.arrow", pa.feather.write_feather)]
+)
+def test_concatenation_of_a_short_and_a_long_file_is_refused(tmp_path, name, write_table):
+    """The last footer's offsets of `x` and `label` are valid in the first file too."""
+    path, contents = tmp_path / name, []
+    for length in 1, 400:
+        notes = [np.random.default_rng(index).bytes(length) for index in range(ROW_COUNT)]
+        write_table(TABLE.select(["x", "label"]).append_column("note", [notes]), path)
+        assert count_rows(*find_files(str(path)), DETECTED_DIALECT) == ROW_COUNT
+        contents.append(path.read_bytes())
+    path.write_bytes(b"".join(contents))
+    with pytest.raises(InputError, match="several files that were concatenated"):
+        count_rows(*find_files(str(path)), DETECTED_DIALECT)
+
+
+def test_parquet_file_whose_cells_hold_the_magic_number_is_read(tmp_path):
+    table = pa.table({"x": [0] * ROW_COUNT, "note": ["PAR1PAR1"] * ROW_COUNT})
+    pq.write_table(table, path := tmp_path / "a.parquet", compression="none")
+    assert count_rows(*find_files(str(path)), DETECTED_DIALECT) == ROW_COUNT

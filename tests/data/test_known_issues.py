@@ -1,7 +1,6 @@
 """Open bugs of the readers: damage that is not detected, and memory that is not counted."""
 
 import multiprocessing
-import zlib
 from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
@@ -32,10 +31,8 @@ def check_complete_or_refused(uri, expected_row_count):
     check_expectation(row_count == expected_row_count, row_count)
 
 
-@expect_known_issue("a prefix of whole lines is a valid CSV file, and Hadoop's checksums are not verified")
-def test_csv_part_that_is_cut_at_the_end_of_a_line_is_refused(tmp_path):
-    checksums = b"crc\0" + (512).to_bytes(4) + zlib.crc32(CSV).to_bytes(4)
-    (tmp_path / ".part-0.csv.crc").write_bytes(checksums)
+@expect_known_issue("a prefix of whole lines is a valid CSV file")
+def test_csv_part_that_is_cut_at_the_end_of_a_line_is_refused_without_checksums(tmp_path):
     (tmp_path / "part-0.csv").write_bytes(CSV)
     assert count_rows(*find_files(str(tmp_path)), DETECTED_DIALECT) == 40
     (tmp_path / "part-0.csv").write_bytes(b"".join(CSV.splitlines(keepends=True)[:11]))
@@ -48,15 +45,6 @@ def test_emptied_remote_part_is_refused(bucket):  # noqa: F811
     assert [count_rows(file, DETECTED_DIALECT) for file in find_files(bucket.uri)] == [40, 40]
     bucket.put_objects({"part-1.csv": b""})
     check_complete_or_refused(bucket.uri, 80)
-
-
-@expect_known_issue("the end of the first file's rows is estimated from their uncompressed size")
-def test_well_compressed_parquet_file_that_is_concatenated_with_itself_is_refused(tmp_path):
-    table, path = pa.table({"x0": np.zeros(10_000), "label": np.arange(10_000) % 2}), tmp_path / "part.parquet"
-    pq.write_table(table, path, compression="zstd", use_dictionary=False)
-    assert count_rows(*find_files(str(path)), DETECTED_DIALECT) == 10_000
-    path.write_bytes(2 * path.read_bytes())
-    check_complete_or_refused(str(path), 20_000)
 
 
 def measure_peak_bytes(path):

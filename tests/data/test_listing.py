@@ -1,12 +1,9 @@
 """The entries of a snapshot's files, by site."""
 
 import msgspec
-import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
-from detnewton.data.cells import convert_column
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.listing import (
     DataLocation,
@@ -17,7 +14,6 @@ from detnewton.data.listing import (
     locate_file,
     measure_catalog_split,
 )
-from detnewton.data.tables import open_table
 from detnewton.errors import InputError
 from detnewton.formats.codec import encode_array
 from detnewton.formats.settings import DataSettings
@@ -102,37 +98,3 @@ def test_file_of_no_site_is_refused(tmp_path):
     write_files(tmp_path, "hour/region=eu/a.parquet", "hour/b.parquet")
     with pytest.raises(InputError, match=r"b\.parquet belongs to no site"):
         list_snapshot_files(DataLocation(str(tmp_path), site_partition="region"), "hour", site="eu")
-
-
-def write_timestamps(path, step_ns):
-    path.parent.mkdir(parents=True, exist_ok=True)
-    pq.write_table(pa.table({"time": [1_800_000_000 * 10**9 + index * step_ns for index in range(3)]}), path)
-
-
-def read_timestamps(file):
-    [span] = open_table(file, DataSettings()).read_spans(["time"])
-    return convert_column(next(span.read_columns(["time"])), "time", span, allows_missing=False)
-
-
-@pytest.mark.parametrize("template", ["region={site}/hour={hour}", "hour={hour}/region={site}"])
-@pytest.mark.parametrize("site", ["east", "__HIVE_DEFAULT_PARTITION__"])
-def test_integer_range_is_extended_only_by_files_of_the_same_site(tmp_path, template, site):
-    write_timestamps(tmp_path / "day" / template.format(site=site, hour=1) / "a.parquet", 1000)
-    write_timestamps(tmp_path / "day" / template.format(site="asia", hour=1) / "a.parquet", 10**13)
-    location = DataLocation(str(tmp_path), site_partition="region")
-    [(entry, listed_file)] = list_snapshot_files(location, "day", site="east").items()
-    files = listed_file, locate_file(location, "day", entry)
-    for file in files:
-        with pytest.raises(InputError, match="float64 cannot represent"):
-            read_timestamps(file)
-
-    write_timestamps(tmp_path / "day" / template.format(site=site, hour=2) / "a.parquet", 10**13)
-    assert [len(read_timestamps(file)) for file in files] == [3, 3]
-
-
-def test_integer_range_skips_a_corrupt_file(tmp_path):
-    for name, step_ns in ("a", 1000), ("b", 10**13), ("c", 10**13):
-        write_timestamps(tmp_path / "day" / f"{name}.parquet", step_ns)
-    with open(tmp_path / "day" / "b.parquet", "r+b") as file:
-        file.write(b"PAR1" + b"\xff" * 16)
-    assert len(read_timestamps(next(iter(list_snapshot_files(DataLocation(str(tmp_path)), "day").values())))) == 3

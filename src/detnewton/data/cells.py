@@ -1,6 +1,6 @@
 """Conversion of Arrow columns to validated NumPy arrays. Rows in messages count from 1, without the header."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import starmap
 from typing import Any
@@ -14,12 +14,11 @@ from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
 from detnewton.data.table_file import RowSpan
 from detnewton.errors import InputError
+from detnewton.formats.conventions import VARYING_INTEGERS, Convention, ConventionKind, is_rounded_range
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
-_MIN_RELATIVE_RANGE = 1e-10
-"""At this range, rounding to float64 changes a cell by about a millionth of the range."""
 _PROBE_CELL_COUNT = 256
 """Cast before the whole column is, because Arrow builds an error message for every cell that is not a number."""
 
@@ -29,13 +28,11 @@ def read_values(span: RowSpan, names: list[str], *, allows_missing: bool = False
         yield convert_column(column, name, span, allows_missing=allows_missing)
 
 
-def convert_column(
-    column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_missing: bool, allows_rounding: bool = False
-) -> np.ndarray:
+def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_missing: bool) -> np.ndarray:
     """Return a contiguous float32 or float64 array, which may hold NaN and infinity.
 
     A null, or text that stands for one, is NaN if `allows_missing` is set, and is refused otherwise.
-    `allows_rounding` accepts large integers whose differences a fit could not resolve.
+    Integers whose differences float64 rounds are reported as a convention, because all rows together decide on them.
     """
     if column.type.id not in _NUMPY_TYPES:
         value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
@@ -51,37 +48,10 @@ def convert_column(
     values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
     if dtype.char in "fd":
         return values
-    if allows_rounding:
-        return values.astype(np.result_type(dtype, np.float32))
-    return convert_to_float(values, name, span.get_context().find_range)
-
-
-def convert_to_float(
-    values: np.ndarray,
-    name: str,
-    find_range: Callable[[str, Callable[[int, int], bool]], tuple[int, int]] | None = None,
-) -> np.ndarray:
-    """Raise InputError for integers whose differences float64 would round.
-
-    If `values` are only a part of the column `name`, `find_range` is `FileContext.find_range`.
-    """
-
-    def is_rounded(smallest: int, largest: int) -> bool:
-        magnitude = max(-smallest, largest)
-        return magnitude > 2**53 and largest - smallest < magnitude * _MIN_RELATIVE_RANGE
-
-    def is_narrow(smallest: int, largest: int) -> bool:
-        return smallest < largest and is_rounded(smallest, largest)
-
-    is_wide = values.dtype.kind in "iu" and values.itemsize == 8
-    if is_wide and is_rounded(*(bounds := (int(values.min()), int(values.max())))):
-        smallest, largest = find_range(name, is_narrow) if find_range else bounds
-        if is_narrow(smallest, largest):
-            raise InputError(
-                f"column {name!r} has integers from {smallest} to {largest}, whose differences float64 cannot "
-                "represent; subtract its offset or exclude the column"
-            )
-    return values.astype(np.result_type(values.dtype, np.float32), copy=False)
+    if dtype.itemsize == 8 and is_rounded_range(smallest := int(values.min()), largest := int(values.max())):
+        value = str(smallest) if smallest == largest else VARYING_INTEGERS
+        span.get_context().conventions.add(Convention(ConventionKind.ROUNDED_INTEGERS, name, value))
+    return values.astype(np.result_type(dtype, np.float32))
 
 
 def read_finite_values(span: RowSpan, name: str) -> np.ndarray:

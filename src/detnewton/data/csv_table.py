@@ -12,6 +12,7 @@ import pyarrow as pa
 from detnewton.cell_text import collect_evidence
 from detnewton.data.csv_header import LINE_COLUMN, EmptyRows, open_text, read_header
 from detnewton.data.file_context import TextFormat, scan_evidence
+from detnewton.data.hadoop_checksums import check_file_end
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import RowSpan, TableFile, TextSource, merge_batches
 from detnewton.formats.settings import CsvDialect
@@ -24,6 +25,7 @@ _FORMAT_KEY = b"detnewton.text_format"
 
 def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
+    check_file_end(file)
     header = read_header(file, dialect)
     columns = zip(header.names, zip(*header.sample_rows, strict=True), strict=False)
     evidence = {name: collect_evidence(cells) for name, cells in columns}

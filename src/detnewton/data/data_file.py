@@ -60,10 +60,6 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
     change_time_ns: int = 0
     inode: int = 0
     """Both are 0 if unknown. Unlike `version`, they differ in a copy of a local file, and after every rewrite."""
-    root: str = ""
-    """The path of the snapshot, or of its site's directory, if the file is read as a part of one."""
-    site_directory: str = ""
-    """The path's component `KEY=SITE`, if the directories below `root` belong to different sites."""
 
     @property
     def is_local(self) -> bool:

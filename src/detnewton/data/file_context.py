@@ -61,16 +61,6 @@ def convert_to_text(column: pa.ChunkedArray) -> pa.ChunkedArray:
     return column.cast(pa.string(), safe=False)
 
 
-def _list_integer_bounds(column: pa.ChunkedArray) -> list[int]:
-    import pyarrow.compute as pc
-
-    if not pa.types.is_integer(
-        value_type := column.type.value_type if pa.types.is_dictionary(column.type) else column.type
-    ):
-        return []
-    return [value for value in pc.min_max(column.cast(value_type)).as_py().values() if value is not None]
-
-
 class FileContext:
     """Reads the whole file once more if the cells of a span do not suffice. Its methods are thread-safe."""
 
@@ -80,17 +70,14 @@ class FileContext:
         read_columns: Callable[[list[str]], Iterator[tuple[str, pa.ChunkedArray]]],
         resolve_name: Callable[[str], str],
         text_format: TextFormat,
-        sample_snapshot: Callable[[str], Iterable[pa.ChunkedArray]],
     ) -> None:
         """`names` are the stored columns in use. `read_columns` yields the given ones for every span of the file."""
         self.text_format = text_format
         self.conventions: set[Convention] = set()
         """Those of the cells that were converted so far."""
         self._names, self._read_columns, self._resolve_name = names, read_columns, resolve_name
-        self._sample_snapshot = sample_snapshot
         self._lock = threading.Lock()
         self._evidence: dict[str, Evidence] | None = None
-        self._ranges: dict[str, tuple[int, int]] = {}
 
     def add_convention(self, kind: ConventionKind, column: str, value: object) -> None:
         self.conventions.add(Convention(kind, fold_name(column), str(value)))
@@ -113,19 +100,6 @@ class FileContext:
         if decimal == "," or (decimal and "ambiguous." in evidence and not list_decimals(evidence)):
             self.add_convention(ConventionKind.DECIMAL, name, decimal)
         return decimal
-
-    def find_range(self, name: str, is_narrow: Callable[[int, int], bool]) -> tuple[int, int]:
-        """Return the bounds of an integer column that has a value. Other files extend them while they are narrow."""
-        name = self._resolve_name(name)
-        with self._lock:
-            if name not in self._ranges:
-                bounds = [value for _, column in self._read_columns([name]) for value in _list_integer_bounds(column)]
-                for column in self._sample_snapshot(name) if is_narrow(min(bounds), max(bounds)) else ():
-                    bounds += _list_integer_bounds(column)
-                    if not is_narrow(min(bounds), max(bounds)):
-                        break
-                self._ranges[name] = min(bounds), max(bounds)
-            return self._ranges[name]
 
     def _scan_evidence(self) -> dict[str, Evidence]:
         with self._lock:

@@ -105,7 +105,7 @@ def list_snapshot_files(
     for prefix, uri in sorted(location.get_snapshot_uris(snapshot, site).items()):
         name = shard and shard.removeprefix(prefix)
         shards = {name: find_shard_files(uri, name)} if name else list_shard_files(uri)
-        directory_length = len(root := resolve_uri(uri)[1]) + 1
+        directory_length = len(resolve_uri(uri)[1]) + 1
         for name, shard_files in shards.items():
             for file in sorted(shard_files, key=attrgetter("path")):
                 if file.path[directory_length:] in location.markers:
@@ -115,7 +115,7 @@ def list_snapshot_files(
                 if site is None or file_site in (site, EVERY_SITE):
                     fields = file.size, file.is_splittable, file.version, file_site, file.change_time_ns
                     entry = FileEntry(0, prefix + name, path, *fields)
-                    files[entry] = structs.replace(file, root=root, site_directory=location.find_site_directory(path))
+                    files[entry] = file
     return files
 
 
@@ -123,8 +123,7 @@ def locate_file(location: DataLocation, snapshot: str, entry: FileEntry) -> Data
     """Return the file of a catalog's `entry`, without listing anything."""
     [(prefix, uri)] = location.get_snapshot_uris(snapshot, entry.site).items()
     file = describe_file(uri, entry.path.removeprefix(prefix), entry.byte_count, entry.version)
-    root, site_directory = resolve_uri(uri)[1], location.find_site_directory(entry.path)
-    return structs.replace(file, change_time_ns=entry.change_time_ns, root=root, site_directory=site_directory)
+    return structs.replace(file, change_time_ns=entry.change_time_ns)
 
 
 def compute_listing_digest(entries: Iterable[FileEntry]) -> str:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 import msgspec
 
@@ -111,24 +111,6 @@ def describe_file(directory_uri: str, path: str, size: int, version: str) -> Dat
     return file if path else _detect_format(file)
 
 
-def list_root_files(file: DataFile) -> list[DataFile]:
-    """Return the data files below `file.root` that belong to the site of `file`, or none if no root is a directory."""
-    if file.root in ("", file.path):
-        return []
-    with _translate_listing_errors(file.root):
-        list_directory = file.store.list_tree(file.root)
-    site_key = unquote(file.site_directory.partition("=")[0])
-
-    def is_other_site(name: str) -> bool:
-        key, _, value = name.partition("=")
-        return bool(site_key and value) and unquote(key) == site_key and name != file.site_directory
-
-    def list_site_directory(path: str) -> Directory:
-        return {name: entry for name, entry in list_directory(path).items() if entry or not is_other_site(name)}
-
-    return _collect_files(_list_tree(file.store, file.root, list_site_directory), file.root)
-
-
 def list_directory_files(store: FileStore, path: str) -> list[DataFile]:
     """Return the data files directly in the directory `path`."""
     return list(filter(None, _list_data_entries(store.list_directory, path).values()))
@@ -194,14 +176,14 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
         if name in uncommitted_names:
             continue
         if not is_hidden(name) or (file is None and name.startswith("_") and "=" in name):
-            if file is None or (file.size and name.endswith(".parquet")) or _may_hold_rows(file, name):
+            if file is None or (file.size and name.endswith(".parquet")) or _may_hold_rows(file, name, directory):
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
             raise _describe_hidden_data(f"{path}/{name}")
     return entries
 
 
-def _may_hold_rows(file: DataFile, name: str) -> bool:
+def _may_hold_rows(file: DataFile, name: str, directory: Directory) -> bool:
     if is_auxiliary(name):
         return False
     is_dangling_link = file.modification_time_ns is None
@@ -211,17 +193,15 @@ def _may_hold_rows(file: DataFile, name: str) -> bool:
         if file.format is FileFormat.UNKNOWN:
             is_json = name.endswith(".json") and not name.startswith("part-")
             return file.size > 0 and not (is_json and is_document(file))
-        return not (file.format is FileFormat.CSV and name.startswith("part-") and _is_empty_partition(file))
+        is_part = file.format is FileFormat.CSV and name.startswith("part-")
+        return not (is_part and _is_empty_partition(file, directory.get(f".{name}.crc")))
 
 
-def _is_empty_partition(file: DataFile) -> bool:
+def _is_empty_partition(file: DataFile, checksums: DataFile | None) -> bool:
     """Return whether a CSV file was written without even a header, as by Spark 2, and was not truncated to that."""
     if not file.size:
-        if not file.is_local:  # An upload is atomic, and Hadoop writes `.crc` files only to a local file system.
-            return True
-        directory, _, name = file.path.rpartition("/")
-        checksums = file.store.find_file(f"{directory}/.{name}.crc")
-        return checksums is not None and checksums.size == _EMPTY_CHECKSUM_BYTES
+        # An upload is atomic, and Hadoop writes `.crc` files only to a local file system.
+        return not file.is_local if checksums is None else checksums.size == _EMPTY_CHECKSUM_BYTES
     with file.open_stream() as source:
         return not source.read(1)
 

@@ -13,16 +13,15 @@ import pyarrow.parquet as pq
 
 from detnewton.cell_text import fold_name
 from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, open_batches, validate_batch
-from detnewton.data.concatenation import check_single_file
+from detnewton.data.concatenation import check_single_file, check_single_parquet_file
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
 from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
-from detnewton.data.errors import translate_read_errors
 from detnewton.data.file_context import FileContext, TextFormat
 from detnewton.data.names import FileFormat
 from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.remote_parquet import plan_inputs, read_tail
-from detnewton.data.snapshots import DataFile, list_directory_files, list_root_files
+from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
     SPAN_ROW_COUNT,
@@ -48,9 +47,6 @@ _READ_CELL_COUNT = 2**18
 _DIRECT_READ_CELL_COUNT = 2**20
 _PROBE_BUFFER_BYTES = 2**20
 _PROBE_ROW_COUNT = 64
-_SAMPLE_FILE_COUNT = 16
-_MIN_ALIGNED_COMPRESSION_RATIO = 0.75
-"""Different files that compress better hardly have chunks of equal sizes, so their concatenation fails to decode."""
 
 
 def open_table(
@@ -76,7 +72,7 @@ def open_table(
         lengths = default_lengths or {}
         return lengths.get(field.name) or lengths.get(fold_name(field.name)) or _read_sibling_length(file, field)
 
-    return _adapt_table(file, table, table, *_find_vector_lengths(file, table.schema, find_default_length))
+    return _adapt_table(table, table, *_find_vector_lengths(file, table.schema, find_default_length))
 
 
 def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[str] | None) -> bool:
@@ -92,7 +88,7 @@ def _may_be_used(vector_name: str, dialect: CsvDialect, input_names: Collection[
 
 
 def _adapt_table(
-    file: DataFile, whole: TableFile, stored: TableFile, vector_lengths: dict[str, int], null_names: set[str]
+    whole: TableFile, stored: TableFile, vector_lengths: dict[str, int], null_names: set[str]
 ) -> TableFile:
     """`stored` may omit spans of `whole`. The columns `null_names` have no vector."""
     table = expand_vectors(stored, vector_lengths) if vector_lengths else stored
@@ -115,9 +111,7 @@ def _adapt_table(
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         names, stored_names = list(dict.fromkeys(map(table.resolve_name, names))), set(whole.schema.names)
         scalar_names = [name for name in names if name in stored_names and name not in vector_lengths]
-        context = FileContext(
-            scalar_names, read_whole_columns, table.resolve_name, text_format, partial(_sample_snapshot, file)
-        )
+        context = FileContext(scalar_names, read_whole_columns, table.resolve_name, text_format)
         for name in {name.rpartition("[")[0] for name in names if name not in stored_names} & measured_names:
             is_unique = sum(fold_name(other) == fold_name(name) for other in vector_lengths) == 1
             key = fold_name(name) if is_unique else name
@@ -127,9 +121,7 @@ def _adapt_table(
             yield replace(span, read_columns=read, read_batches=read_in_batches, context=context)
 
     def select_rows(rows: range) -> TableFile:
-        return _adapt_table(
-            file, whole, whole.select_rows(rows) if whole.select_rows else whole, vector_lengths, null_names
-        )
+        return _adapt_table(whole, whole.select_rows(rows) if whole.select_rows else whole, vector_lengths, null_names)
 
     return replace(table, read_spans=read_spans, select_rows=select_rows)
 
@@ -184,18 +176,6 @@ def _find_vector_lengths(
     return lengths, null_names
 
 
-def _sample_snapshot(file: DataFile, name: str) -> Iterator[pa.ChunkedArray]:
-    """Yield the column `name` of evenly spaced other files of its site. An invalid one fails its own split."""
-    formats = FileFormat.PARQUET, FileFormat.ARROW
-    others = [other for other in list_root_files(file) if other.path != file.path and other.format in formats]
-    for other in [*others[:-1][:: len(others) // _SAMPLE_FILE_COUNT + 1], *others[-1:]]:
-        with suppress(InputError), translate_read_errors(f"file {other.path}"):
-            table = open_stored_table(other, DETECTED_DIALECT)
-            if (stored_name := table.resolve_name(name)) in table.schema.names:
-                for span in table.read_spans([stored_name]):
-                    yield from span.read_columns([stored_name])
-
-
 def _read_sibling_length(file: DataFile, field: pa.Field) -> int | None:
     siblings = list_directory_files(file.store, posixpath.dirname(file.path))
     found = (_read_vector_length(sibling, field) for sibling in siblings if sibling.format is file.format)
@@ -239,11 +219,7 @@ def _read_footer(file: DataFile) -> tuple[pq.ParquetReader, bytes]:
     tail = b"" if file.is_local else read_tail(file)
     with file.open_input() if file.is_local else pa.BufferReader(tail) as source:
         reader = _open_parquet_reader(source)
-    metadata = reader.metadata
-    # Arrow's accessors of a chunk's offsets abort the process if its statistics are corrupt, so the end is estimated.
-    byte_count = sum(metadata.row_group(index).total_byte_size for index in range(metadata.num_row_groups))
-    data_end = int(byte_count * _MIN_ALIGNED_COMPRESSION_RATIO)
-    check_single_file(file, tail, b"PAR1", data_end, file.size - metadata.serialized_size)
+    check_single_parquet_file(file, tail, reader.metadata)
     return reader, tail
 
 
@@ -310,7 +286,8 @@ def _open_arrow(file: DataFile) -> TableFile:
     with file.open_input() as source:
         schema, _ = open_batches(source)
         if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
-            check_single_file(file, file.tail, FILE_MAGIC, *find_footer_gap(source))
+            data_end, footer_start = find_footer_gap(source)
+            check_single_file(file, file.tail, FILE_MAGIC, footer_start - data_end)
     metadata, is_text = schema.metadata or {}, read_text_format(schema) is not None
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:

@@ -54,7 +54,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
                 column, allows_missing = next(stored), term.allows_missing
                 yield (
                     term,
-                    cells.convert_column(column, term.name, span, allows_missing=allows_missing, allows_rounding=True),
+                    cells.convert_column(column, term.name, span, allows_missing=allows_missing),
                 )
             else:
                 yield term, read_category_offsets(span, term.column, term.encoder)

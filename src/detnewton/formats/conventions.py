@@ -7,6 +7,10 @@ import msgspec
 
 from detnewton.errors import InputError
 
+VARYING_INTEGERS = "varying"
+_MIN_RELATIVE_RANGE = 1e-10
+"""At this range, rounding to float64 changes a cell by about a millionth of the range."""
+
 
 class ConventionKind(enum.StrEnum):
     NEGATIVE_LABEL = enum.auto()
@@ -14,13 +18,21 @@ class ConventionKind(enum.StrEnum):
     DECIMAL = enum.auto()
     """A comma that is stated or that the cells show, or a point that was assumed because each cell is ambiguous."""
     VECTOR_LENGTH = enum.auto()
+    ROUNDED_INTEGERS = enum.auto()
+    """A span's integers satisfy `is_rounded_range`: their only value, or `VARYING_INTEGERS`. It contradicts nothing."""
 
 
 class Convention(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     kind: ConventionKind
     column: str
-    """In the form of `fold_name`."""
+    """In the form of `fold_name`. For `ROUNDED_INTEGERS`, the name of the feature."""
     value: str
+
+
+def is_rounded_range(smallest: float, largest: float) -> bool:
+    """Return whether float64 cannot represent the differences of integers with these bounds."""
+    magnitude = max(-smallest, largest)
+    return magnitude >= 2**53 and largest - smallest < magnitude * _MIN_RELATIVE_RANGE
 
 
 def find_contradictions(row_counts: Mapping[Convention, int]) -> dict[Convention, str]:
@@ -33,7 +45,11 @@ def find_contradictions(row_counts: Mapping[Convention, int]) -> dict[Convention
         return item.value == ",", row_counts[item], item.value
 
     prevailing = {(item.kind, item.column): item for item in sorted(row_counts, key=rank_convention)}
-    pairs = ((item, prevailing[item.kind, item.column]) for item in row_counts)
+    pairs = (
+        (item, prevailing[item.kind, item.column])
+        for item in row_counts
+        if item.kind is not ConventionKind.ROUNDED_INTEGERS
+    )
     return {item: describe_contradiction(item, expected.value) for item, expected in pairs if item != expected}
 
 

@@ -13,7 +13,7 @@ from detnewton.model import ENCODED_FORMAT_VERSION, MODEL_FORMAT_VERSION, Model
 from detnewton.optimizer.model_builder import build_model, convert_scalar
 from detnewton.optimizer.responses import RoundInputs, get_part_key
 from detnewton.optimizer.update import Update, apply_round
-from detnewton.retrain.conventions import describe_conventions
+from detnewton.retrain.conventions import check_integer_ranges, describe_conventions
 from detnewton.retrain.coverage import Coverage
 from detnewton.retrain.instructions import Commit
 from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
@@ -77,10 +77,13 @@ class ClosedRound:
     def build_commit(self, spec: RetrainSpec, version: int, published: Model | None) -> tuple[CommitDraft, Parent]:
         """`published` is this retrain's model if the round is its renewal.
 
-        Raise `InputError` as `apply_round` does, and `UnfitSnapshotsError` as `judge_round` does.
+        Raise `InputError` as `apply_round` and `check_integer_ranges` do, and `UnfitSnapshotsError` as `judge_round`.
         """
         parent, collector = self.round.parent, self.round.collector
         update = apply_round(self.round.state, parent.reference, self.inputs)
+        # An earlier round's moments may lack the splits that widen a column's range.
+        if (update.gap_bound is not None or update.failure is not None) and (moments := update.state.moments):
+            check_integer_ranges(self.table, self.round.is_included, parent.checkpoint.feature_names, moments)
         table_blobs = [table.encode_blob() for table in self.table.tables]
         checkpoint = replace(
             self.round.draft,

@@ -2,12 +2,20 @@
 
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec import UNSET
 
-from detnewton.formats.conventions import Convention, ConventionKind, find_contradictions
+from detnewton.errors import InputError
+from detnewton.formats.conventions import (
+    VARYING_INTEGERS,
+    Convention,
+    ConventionKind,
+    find_contradictions,
+    is_rounded_range,
+)
+from detnewton.numerics.moments import ColumnMoments
 from detnewton.scheduler.split_table import SplitTable
 
 
@@ -48,10 +56,32 @@ class ConventionCheck:
         return f"{self._table.snapshots[age]}/{self._table.get_split(index).file.path}".rstrip("/")
 
 
+def _list_conventions(table: SplitTable, is_included: np.ndarray) -> list[Convention]:
+    summaries = (table.records[index].summary for index in np.flatnonzero(is_included).tolist())
+    return sorted(set().union(*{summary.conventions for summary in summaries if summary}))
+
+
+def check_integer_ranges(
+    table: SplitTable, is_included: np.ndarray, feature_names: Sequence[str], moments: ColumnMoments
+) -> None:
+    """Raise `InputError` for a feature whose integers, over all rows, differ by less than float64 can represent."""
+    values: dict[str, set[str]] = defaultdict(set)
+    for item in _list_conventions(table, is_included):
+        if item.kind is ConventionKind.ROUNDED_INTEGERS:
+            values[item.column].add(item.value)
+    for name, smallest, largest in zip(feature_names, moments.minima, moments.maxima, strict=True) if values else ():
+        # Integers that differ may have been rounded to one value.
+        is_varying = smallest < largest or len(values[name]) > 1 or VARYING_INTEGERS in values[name]
+        if values[name] and is_varying and is_rounded_range(smallest, largest):
+            raise InputError(
+                f"column {name!r} has integers from about {smallest:.0f} to {largest:.0f}, whose differences float64 "
+                "cannot represent; subtract its offset or exclude the column"
+            )
+
+
 def describe_conventions(table: SplitTable, is_included: np.ndarray) -> dict[str, object]:
     """Return the fields of a `Model` that record the conventions of the included splits."""
-    summaries = (table.records[index].summary for index in np.flatnonzero(is_included).tolist())
-    conventions = sorted(set().union(*{summary.conventions for summary in summaries if summary}))
+    conventions = _list_conventions(table, is_included)
     lengths = {item.column: int(item.value) for item in conventions if item.kind is ConventionKind.VECTOR_LENGTH}
     names = [item.column for item in conventions if (item.kind, item.value) == (ConventionKind.DECIMAL, ",")]
     return {"vector_lengths": lengths or UNSET, "decimal_comma_columns": names or UNSET}
