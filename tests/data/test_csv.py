@@ -224,6 +224,8 @@ def test_unescaped_text_never_changes_the_rows(tmp_path_factory, notes):
         (r"\N,a", r'x,"55\" tv"', r"\N"),
         (r"EU\sales,a", r'x,"55\" tv"', r"EU\sales"),
         (r'\\server\,"a"', r'x,"55\" tv"', "\\\\server\\"),
+        (r"\\server,a", r'x,"55\" tv"', r"\\server"),
+        (r"\N,a", r'x,"55\" tv, black"', r"\N"),
         (r'"EU\\sales, north",a', r'x,"55\" tv"', r"EU\sales, north"),
         (r'"\\server, north",a', r'x,"55"" tv"', r"\\server, north"),
         (r"\N,a\,b", "x,a", r"\N"),
@@ -307,7 +309,13 @@ def test_escapes_outside_quotes_are_removed_in_every_row(
     for text in "site", *texts:
         row = ["x", "y"] if text == "site" else [1, 2]
         writer.writerow([*row[:index], text, *row[index:]])
-    assert read_texts(write_file(tmp_path, output.getvalue()), "site") == texts
+    file = write_file(tmp_path, output.getvalue())
+    if quoting == csv.QUOTE_MINIMAL and {",", "\n"} & set(rare_text):
+        # Spark writes the same bytes for cells whose backslashes come in pairs.
+        with pytest.raises(InputError, match="either one, as pandas writes it, or two, as Spark does"):
+            read_texts(file, "site")
+    else:
+        assert read_texts(file, "site") == texts
 
 
 @pytest.mark.parametrize(

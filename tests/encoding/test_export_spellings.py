@@ -10,7 +10,6 @@ import pandas as pd
 import pytest
 
 from detnewton.cell_text import normalize_category
-from detnewton.export.spelling_patterns import build_spelling_patterns
 from detnewton.objective.encoding import Encoding, InputColumn
 from tests.support.exports import load_onnx, load_skops
 from tests.support.models import build_encoded_model
@@ -81,9 +80,9 @@ def test_every_whitespace_character_is_padding(tmp_path, load_export):
     assert np.isnan(load_export(build_model(("a b",)), tmp_path)(pd.DataFrame({"x": cells}))).all()
 
 
-def test_long_categories_are_divided_among_patterns(tmp_path, load_export):
-    categories = tuple(f"{index} " + "é " * 60 + "end" for index in range(50))
-    model = build_model(categories)
-    assert len(build_spelling_patterns(*model.scorer.category_terms)) > 1
+@pytest.mark.parametrize("template", ["{}", "é " * 8 + "{}"])
+def test_many_categories_are_matched_without_log_output(tmp_path, capfd, load_export, template):
+    categories = tuple(map(template.format, np.random.default_rng(0).choice(10**7, 600, replace=False)))
     frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
-    assert np.isnan(load_export(model, tmp_path)(frame)).tolist() == [False] * 50 + [True] * 50
+    assert np.isnan(load_export(build_model(categories), tmp_path)(frame)).tolist() == [False] * 600 + [True] * 600
+    assert not capfd.readouterr().err

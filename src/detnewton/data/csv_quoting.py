@@ -10,6 +10,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from detnewton.data.csv_header import CsvHeader
+from detnewton.errors import InputError
 
 _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
@@ -90,15 +91,16 @@ class _Grammar(NamedTuple):
 
     def build_pattern(self, header: CsvHeader, *, ends_in_quotes: bool = False) -> str:
         separators, spaces = rf"{re.escape(header.delimiter)}\r\n", " *" * header.has_initial_spaces
-        field = f'(?:{spaces}"{self.quoted_content}"|{self.unquoted_field.format(separators)})'
-        last_field = f'{spaces}"{self.quoted_content}' if ends_in_quotes else field
+        content = self.quoted_content.format(separators)
+        field = f'(?:{spaces}"{content}"|{self.unquoted_field.format(separators)})'
+        last_field = f'{spaces}"{content}' if ends_in_quotes else field
         return f"(?s)^(?:{field}[{separators}])*{last_field}$"
 
     def continue_scan(self, lines: bytes, header: CsvHeader, is_in_quotes: bool | None) -> bool | None:
         """Return whether `lines` end inside quotes, or None if they or earlier ones are malformed."""
         if is_in_quotes is None or not (b'"' in lines or b"\\" in lines):
             return is_in_quotes
-        buffer = b'"' * is_in_quotes + lines
+        buffer = b'"\n' * is_in_quotes + lines
         offsets = pa.py_buffer(bytes(8) + len(buffer).to_bytes(8, "little"))
         text = pa.Array.from_buffers(pa.large_binary(), 1, [None, offsets, pa.py_buffer(buffer)])
         for is_open in False, True:
@@ -109,7 +111,9 @@ class _Grammar(NamedTuple):
 
 _STANDARD_GRAMMAR = _Grammar(_STANDARD_CONTENT, '[^"{0}]*')
 _BACKSLASH_GRAMMAR = _Grammar(_BACKSLASH_CONTENT, '[^"{0}]*')
-_PAIRED_BACKSLASH_GRAMMAR = _Grammar(_BACKSLASH_CONTENT, r'(?:[^"\\{0}]|\\[\\N])*')
+_NULL_MARKER_GRAMMAR = _Grammar(_BACKSLASH_CONTENT, r'(?:[^"\\{0}]|\\N)*')
+_PAIRED_BACKSLASH_GRAMMAR = _Grammar(f"{_BACKSLASH_CONTENT}[{{0}}]{_BACKSLASH_CONTENT}", r'(?:[^"\\{0}]|\\[\\N])*')
+"""Python's writer doubles a backslash outside quotes, and quotes only a field with a separator. Spark does neither."""
 _ESCAPED_GRAMMAR = _Grammar(_BACKSLASH_CONTENT, r'(?:[^"\\{0}]|\\.)*')
 _STRAY_QUOTE_GRAMMAR = _Grammar(_BACKSLASH_CONTENT, r'(?:(?:[^"\\{0}]|\\.)(?:[^\\{0}]|\\.)*)?')
 
@@ -125,9 +129,9 @@ def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting:
     """Return the file's use of the backslash: `STANDARD`, unless the file is well formed only with escapes.
 
     One row cannot decide this: the standard quoting takes an escaped quote for a closing one, and keeps both
-    characters of an escaped backslash.
+    characters of an escaped backslash. Raise `InputError` if two writers give these bytes for different cells.
     """
-    grammars = _STANDARD_GRAMMAR, _BACKSLASH_GRAMMAR, _PAIRED_BACKSLASH_GRAMMAR
+    grammars = _STANDARD_GRAMMAR, _BACKSLASH_GRAMMAR, _NULL_MARKER_GRAMMAR, _PAIRED_BACKSLASH_GRAMMAR
     states: dict[_Grammar, bool | None] = dict.fromkeys(grammars, False)
     is_in_quotes = has_unquoted_escapes = False
     for content, byte_count, offsets in blocks:
@@ -148,7 +152,12 @@ def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting:
         return Quoting.ESCAPED_DELIMITERS
     if states[_STANDARD_GRAMMAR] is False or states[_BACKSLASH_GRAMMAR] is not False:
         return Quoting.STANDARD
-    return Quoting.ESCAPED_DELIMITERS if states[_PAIRED_BACKSLASH_GRAMMAR] is False else Quoting.BACKSLASH
+    if states[_PAIRED_BACKSLASH_GRAMMAR] is False and states[_NULL_MARKER_GRAMMAR] is not False:
+        raise InputError(
+            "it escapes quotes with a backslash, and two backslashes outside quotes are either one, as pandas writes "
+            "it, or two, as Spark does: write the table with standard quoting, which doubles a quote, or as Parquet"
+        )
+    return Quoting.BACKSLASH
 
 
 def _starts_standard_rows(text: str, start: int, header: CsvHeader) -> bool:

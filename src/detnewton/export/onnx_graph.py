@@ -5,6 +5,7 @@ the whole margin when a column's mean is large compared with its deviation. Only
 """
 
 import json
+from functools import partial, reduce
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,8 @@ _OPSET_VERSION = 13
 _REGEX_OPSET_VERSION = 20
 _ML_DOMAIN = "ai.onnx.ml"
 _ML_OPSET_VERSION = 2
+_MAX_PATTERN_LENGTH = 4000
+"""With a much longer pattern, RE2 lacks the memory for its DFA, and logs an error for every cell."""
 
 
 class RegexFullMatch(OpRun):
@@ -74,11 +77,12 @@ def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -
         default_int64=len(table),
     )
     margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
-    for pattern in build_spelling_patterns(term):
-        is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
-        is_refused = builder.add_node("And", is_unlisted, builder.add_node("RegexFullMatch", cells, pattern=pattern))
-        margins = builder.add_node("Where", is_refused, builder.add_constant(np.nan), margins)
-    return margins
+    if not (patterns := build_spelling_patterns(term, _MAX_PATTERN_LENGTH)):
+        return margins
+    matches = [builder.add_node("RegexFullMatch", cells, pattern=pattern) for pattern in patterns]
+    is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
+    is_refused = builder.add_node("And", is_unlisted, reduce(partial(builder.add_node, "Or"), matches))
+    return builder.add_node("Where", is_refused, builder.add_constant(np.nan), margins)
 
 
 def _build_graph(model: Model) -> onnx.ModelProto:

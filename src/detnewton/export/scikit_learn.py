@@ -129,7 +129,7 @@ def _build_token_pattern(term: CategoryTerm) -> str:
     """Return a pattern that finds the empty token in `str(cell)` if the cell may be a spelling of a category."""
     if not (patterns := build_spelling_patterns(term)):
         return "(?!)"
-    return rf"""\A(?:(?:b['"]())?(?:{"|".join(patterns)})(?(1)['"])|{_ESCAPED_BYTES_PATTERN})\Z"""
+    return rf"""\A(?:(?:b['"]())?{patterns[0]}(?(1)['"])|{_ESCAPED_BYTES_PATTERN})\Z"""
 
 
 def _build_text_conversions() -> list[FunctionTransformer]:

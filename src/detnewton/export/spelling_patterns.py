@@ -28,9 +28,7 @@ _LONG_NUMBER = rf"[+-]?0*[1-9][0-9]{{{_SIGNIFICANT_DIGIT_COUNT - 1},}}(?:\.[0-9]
 _UNNORMALIZED_MANTISSA = r"[+-]?(?:0*(?:[1-9][0-9]+)?[.,][0-9]+[eE][+-]?|(?:0+|0*[1-9][0-9]+)[eE][+-])[0-9][0-9]?"
 """No float is printed in these two notations, so they are matched whatever their value."""
 _MAX_PERMUTED_LENGTH = 6
-_TRIE_DEPTH = 4
-_MAX_PATTERN_LENGTH = 50_000
-"""By default, RE2 refuses a program of more than 8 MB."""
+_TRIE_DEPTH = 8
 
 
 class _Alternative(NamedTuple):
@@ -41,15 +39,16 @@ class _Alternative(NamedTuple):
     atoms: tuple[str, ...]
 
 
-def build_spelling_patterns(term: CategoryTerm) -> list[str]:
-    """Return patterns of a whole cell, or none if the model matches only exact spellings."""
+def build_spelling_patterns(term: CategoryTerm, max_length: float = math.inf) -> list[str]:
+    """Return patterns of a whole cell, of about `max_length` each, or none if only exact spellings are matched."""
     if not term.encoder.matches_values:
         return []
     categories = [*(term.column.categories or ()), *[MISSING_CATEGORY] * term.column.has_indicator]
     alternatives = {item for text in map(normalize_category, categories) for item in _list_alternatives(text)}
-    patterns, parts, length = [], [], 0
+    parts: list[_Alternative] = []
+    patterns, length = [], 0
     for alternative in sorted(alternatives):
-        if length > _MAX_PATTERN_LENGTH:
+        if length > max_length:
             patterns.append(_join_alternatives(parts))
             parts, length = [], 0
         parts.append(alternative)
@@ -67,11 +66,11 @@ def _build_trie(sequences: list[tuple[str, ...]], depth: int = _TRIE_DEPTH) -> s
     """`sequences` are sorted. Without common prefixes, `re` would try each of thousands of categories in turn."""
     if len(sequences) == 1:
         return "".join(sequences[0])
-    groups = itertools.groupby(sequences, lambda atoms: atoms[: 1 if depth else None])
-    branches = (
-        "".join(head) + _build_trie([atoms[len(head) :] for atoms in group], depth - 1) for head, group in groups
-    )
-    return f"(?:{'|'.join(branches)})"
+    first, last = sequences[0], sequences[-1]
+    length = next((index for index, atom in enumerate(first) if atom != last[index]), len(first))
+    groups = itertools.groupby((atoms[length:] for atoms in sequences), lambda atoms: atoms[: 1 if depth else None])
+    branches = (_build_trie(list(group), depth - 1) for _, group in groups)
+    return f"{''.join(first[:length])}(?:{'|'.join(branches)})"
 
 
 def _list_alternatives(category: str) -> Iterator[_Alternative]:
