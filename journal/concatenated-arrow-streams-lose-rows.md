@@ -16,7 +16,7 @@ Arrow's reader stops at the first end marker, and nothing checked for further by
 Concatenated Parquet and Arrow files lost rows too, if their layouts were equal: the last footer then points at the first
 file's rows. They are refused if the unused bytes before the footer hold the end of one file and the start of another.
 A first attempt took a Parquet file's offsets from Arrow's accessors, which abort on corrupt statistics, as the test of
-flipped bits showed. The end is now estimated from the uncompressed size, which misses a well-compressed file that is repeated.
+flipped bits showed. An estimate from the uncompressed size [missed well-compressed files](self-concatenated-parquet-loses-rows.md).
 
 ## Test
 

@@ -10,3 +10,5 @@ corrupt, because another file had a damaged page header.
 **Test.** `tests/data/test_listing.py::test_integer_range_skips_a_corrupt_file`
 
 **Cost.** None known.
+
+This fix and its test were replaced: [the leader judges the range](integer-range-depends-on-workers.md), and no reader samples other rows.

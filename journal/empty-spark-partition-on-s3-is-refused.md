@@ -9,4 +9,4 @@ snapshot.
 
 **Test.** `tests/data/test_object_store.py::test_empty_partition_is_skipped_without_a_checksum_file`
 
-**Cost.** A part that was emptied before its upload is noticed only with a manifest.
+**Cost.** A part that was emptied before its upload is noticed only with a manifest or [its `.crc` file](csv-part-cut-at-line-end.md).

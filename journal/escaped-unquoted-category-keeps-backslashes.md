@@ -12,4 +12,5 @@ formed only with them, or if the file has `\"` inside quotes and every backslash
 **Test.** `tests/data/test_csv.py::test_escapes_outside_quotes_are_removed_in_every_row`
 
 **Cost.** The scan of a file with escapes matches up to five patterns instead of two; not measured. A Spark file that has
-`\"`, and whose unquoted backslashes all come in pairs, has the bytes of a pandas file and is read as one.
+`\"`, and whose unquoted backslashes all come in pairs, has the bytes of a pandas file and was read as one
+until [a later fix](ambiguous-backslash-escapes.md).

@@ -22,6 +22,4 @@ one run on a loaded machine. skops raises an error for most bytes that are not A
 **Failed attempts.** Bytes keys in one array: `OneHotEncoder` casts the cells to the type of an array wider than 8 bytes,
 which fails on text that is not ASCII. So longer keys are objects, and only for the spellings of the training data.
 
-**Still open.** Text with an unlisted spelling, such as `0000000007` or `New York`, is unseen in an export, although `Model`
-matches it. There are infinitely many. skops loads no function that could normalize text without being marked as trusted, and
-opset 13 has no operator for it. `test_export_matches_text_with_a_spelling_that_it_does_not_list` is expected to fail.
+Other spellings needed [another fix](exports-score-unlisted-spelling-as-unseen.md).

@@ -10,3 +10,5 @@ of another site's partition.
 **Test.** `tests/data/test_listing.py::test_integer_range_is_extended_only_by_files_of_the_same_site`
 
 **Cost.** If all of a site's files, or all of the null partition's, are too narrow together, they are refused, as in 0.3.0.
+
+This fix and its test were replaced: [the leader judges the range](integer-range-depends-on-workers.md), and no reader samples other rows.

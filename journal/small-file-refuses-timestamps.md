@@ -12,3 +12,5 @@ that is trained on alone is judged alone.
 
 **Cost.** Such a file lists its snapshot, and reads that column of other files until the range suffices. Not measured. A
 worker that holds only narrow files still refuses them.
+
+This fix was replaced: [the leader judges the range](integer-range-depends-on-workers.md), and no reader samples other rows.

@@ -22,3 +22,5 @@ A short file needed [another fix](small-file-refuses-timestamps.md).
 ## Cost
 
 Such a span reads its column of the whole file once more. Not measured.
+
+This fix was replaced: [the leader judges the range](integer-range-depends-on-workers.md), and no reader samples other rows.

@@ -21,4 +21,4 @@ an empty file. PySpark 4.3 was checked: it writes the header into an empty parti
 ## Cost
 
 Empty parts without a header and a `.crc` file must be deleted. A CSV file that is cut at the end of a line still needs a
-manifest to be noticed.
+manifest or [its `.crc` file](csv-part-cut-at-line-end.md) to be noticed.
