@@ -189,12 +189,17 @@ def _factorize_cells(values: Any) -> tuple[Sequence[Any], np.ndarray | slice]:
 
         distinct_values, row_indices = factorize_column(values)
         return list(distinct_values), row_indices
-    if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT:
+    if hasattr(values, "factorize") and len(values) >= _MIN_FACTORIZED_ROW_COUNT and not _holds_objects(values):
         indices, distinct = values.factorize()
         return [*distinct.tolist(), None], indices
     method = next((name for name in ("to_pylist", "to_list", "tolist") if hasattr(values, name)), None)
     cells = getattr(values, method)() if method else values
     return cells if isinstance(cells, list | tuple | range) else [cells], slice(None)
+
+
+def _holds_objects(values: Any) -> bool:
+    """Among Python objects, pandas merges the decimals 1.1 and 1.10, and 2.2 compares text only up to a NUL."""
+    return str(getattr(values.dtype, "storage", values.dtype)) in ("object", "python")
 
 
 def _convert_to_numbers(values: Any, description: str, *, may_assume_point: bool = True) -> np.ndarray:

@@ -149,6 +149,15 @@ def test_score_of_a_decimal_does_not_depend_on_earlier_cells():
     assert model.compute_margins({"x": [Decimal("1.1"), Decimal("1.10")]}).tolist() == model.coefficients[:2]
 
 
+@pytest.mark.parametrize(
+    ("cells", "dtype"), [([Decimal("1.1"), Decimal("1.10")], object), (["\x001.1", "\x001.10"], "string[python]")]
+)
+def test_score_of_a_cell_does_not_depend_on_the_length_of_its_frame(cells, dtype):
+    model = msgspec.structs.replace(build_category_model("1.1", "1.10"), intercept=0.0)
+    frame = pd.DataFrame({"x": cells * ROW_COUNT}, dtype=dtype)
+    assert model.compute_margins(frame).tolist() == model.coefficients[:2] * ROW_COUNT
+
+
 @pytest.mark.parametrize("load_export", [load_onnx, load_skops])
 def test_export_gives_nan_for_an_identifier_that_a_float_has_rounded(tmp_path, load_export):
     model = build_category_model("7", str(10**17 + 1))
