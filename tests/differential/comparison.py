@@ -6,8 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from detnewton.data.cells import convert_to_float
 from detnewton.errors import InputError
+from detnewton.formats.conventions import is_rounded_range
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from tests.differential.absences import SCHEDULES
@@ -119,10 +119,18 @@ def _solve_cold(hour):
     return solve_newton(hour.shards, hour.l2)
 
 
+def _convert_to_float(values, name):
+    """The driver has no leader, which refuses such integers."""
+    smallest, largest = values.min().item(), values.max().item()
+    if values.dtype.kind in "iu" and smallest < largest and is_rounded_range(smallest, largest):
+        raise InputError(f"column {name!r} has integers whose differences float64 cannot represent")
+    return values.astype(np.result_type(values.dtype, np.float32), copy=False)
+
+
 def _load_shard(hour, shard):
     columns = zip(hour.feature_names, hour.feature_types, shard.features.T, strict=True)
     features = [
-        convert_to_float(values.astype(feature_type), name) for name, feature_type, values in columns if len(values)
+        _convert_to_float(values.astype(feature_type), name) for name, feature_type, values in columns if len(values)
     ]
     return Shard(
         np.array(features, np.float64).T.reshape(shard.features.shape),
