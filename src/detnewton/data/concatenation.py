@@ -11,8 +11,12 @@ from detnewton.errors import InputError
 _MIN_FILE_BYTES = 16
 _PARQUET_TRAILER_BYTES = 8
 _VARINT = rb"[\x80-\xff]{0,9}[\x00-\x7f]"
-_CHUNK_PATTERN = rb"\x15[\x00-\x7f]\x16V\x16V\x16(V)\x26(V)(?:(?:\x16V\x16|\x26)(V))?".replace(b"V", _VARINT)
-"""Thrift's `ColumnMetaData` from `codec` on. The groups are the chunk's size, and its data and dictionary offsets."""
+_CHUNK_FIELDS = rb"\x15V\x16V\x16V\x16(V)(?:\x26|\x19[\x00\x0c]\x16)(V)(?:(?:\x16V\x16|\x26)(V))?"
+_CHUNK_PATTERN = _CHUNK_FIELDS.replace(b"V", _VARINT)
+"""Thrift's `ColumnMetaData` from `codec` on. The groups are the chunk's size, and its data and dictionary offsets.
+
+fastparquet writes an empty list before the offsets. Without a match, the whole file is searched.
+"""
 
 
 def check_single_file(file: DataFile, tail: bytes, magic: bytes, gap_bytes: int, min_file_bytes: int = 0) -> None:

@@ -89,7 +89,9 @@ def _list_alternatives(category: str) -> Iterator[_Alternative]:
 @np.errstate(over="ignore")
 def _list_number_alternatives(value: float) -> Iterator[_Alternative]:
     """A text with more digits than float64 holds has the leading digits of one of the adjacent floats."""
-    numbers = [value, *[float(np.float32(value))] * isinstance(value, float)]
+    numbers = [value]
+    if isinstance(value, float):
+        numbers += [float(np.float32(value)), *([int(value)] if value.is_integer() else [])]
     sign = "[+-]?" if value == 0 else "-" if value < 0 else r"\+?"
     context = Context(_SIGNIFICANT_DIGIT_COUNT, ROUND_DOWN)
     for number in map(abs, filter(math.isfinite, numbers)):
