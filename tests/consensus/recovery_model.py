@@ -92,7 +92,7 @@ class RestartModel:
 
     def decides_to_resume(self, index, visible, starting, blocked=()):
         reports = {self.names[i]: self.reports[i, i in starting, i in blocked] for i in (index, *visible)}
-        return plan_start(self.names[index], self.names, reports) == Resume()
+        return isinstance(plan_start(self.names[index], self.names, reports), Resume)
 
     def group_interchangeable(self, indexes, running):
         groups = {}

@@ -224,9 +224,38 @@ def test_invalid_file_waits_only_for_its_own_shards_copies_until_the_timeout(pen
     assert not retrain.advance_time(TIMING.straggler_timeout_seconds).is_included[index]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a shard with an exact size has every holder's files")
 def test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders_earlier_files():
     retrain = Retrain(is_upper_bound=False)
     retrain.set_files("a", CURRENT)
     retrain.set_files("b", STALE, is_marked=False)
     assert retrain.get_readers() == {"s/new-0": ["a"], "s/new-1": ["a"]}
+
+
+def test_file_that_the_complete_listing_of_a_shard_with_an_exact_size_lacks_is_read_from_a_superset():
+    retrain = Retrain(is_upper_bound=False)
+    retrain.set_files("a", FIRST)
+    retrain.set_files("b", CURRENT, is_marked=False)
+    assert retrain.get_readers() == {"s/new-0": ["a", "b"], "s/new-1": ["b"]}
+
+
+def list_awaited_names(retrain, seconds):
+    retrain.advance_time(seconds)
+    return [worker.name for worker in retrain.members.copies.list_awaited_workers(retrain.now)]
+
+
+@pytest.mark.parametrize("shard", ["s", None])
+def test_slow_listing_is_awaited_until_the_straggler_timeout_if_it_may_contradict_a_standby(shard):
+    retrain = Retrain()
+    retrain.members.connect_worker(WorkerIdentity("slow", "site", shard), retrain.now)
+    retrain.set_files("standby", CURRENT)
+    assert list_awaited_names(retrain, TIMING.straggler_timeout_seconds - 1) == ["slow"]
+    assert list_awaited_names(retrain, 2) == []
+
+
+@pytest.mark.parametrize("has_manifest", [False, True])
+def test_slow_listing_that_can_contradict_nothing_is_awaited_only_briefly(has_manifest):
+    retrain = Retrain(file_fingerprints=CURRENT if has_manifest else None)
+    retrain.members.connect_worker(WorkerIdentity("slow", "site", "s"), retrain.now)
+    if has_manifest:
+        retrain.set_files("standby", CURRENT)
+    assert list_awaited_names(retrain, TIMING.minor_timeout_seconds + 1) == []

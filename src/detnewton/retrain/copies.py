@@ -11,6 +11,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.scheduler.comparison import ShardVerdict, SnapshotComparison
 from detnewton.scheduler.messages import FingerprintReport, SnapshotFingerprints
+from detnewton.scheduler.readers import list_shard_names
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
 
@@ -28,6 +29,7 @@ class CopyCheck:
         known_reports: dict[str, dict[str, SnapshotFingerprints]],
         workers: dict[str, Worker],
         timing: TimingSettings,
+        submit_time: float,
     ) -> None:
         """`comparisons` are by age. `known_reports` are by worker and snapshot, and spare sending one again."""
         self.comparisons = comparisons
@@ -38,6 +40,7 @@ class CopyCheck:
         self._known_reports = known_reports
         self._workers = workers
         self._timing = timing
+        self._deadline = submit_time + timing.deadline_seconds
         self._has_unlisted_shards = any(not s.files for item in comparisons for s in item.catalog.shards)
         self._changed_workers: set[Worker] = set()
         self._pending_times: dict[Worker, float] = {}
@@ -119,7 +122,7 @@ class CopyCheck:
         if sum(file.byte_count for _, file in items) > MAX_ROOT_BYTE_COUNT:
             items = dict.fromkeys(self._iterate_files_without_root_reader(items))
             if (byte_count := sum(file.byte_count for _, file in items)) > MAX_ROOT_BYTE_COUNT:
-                if self._list_unlisted_workers(now):
+                if self._list_unlisted_workers(now, self._timing.minor_timeout_seconds):
                     return []
                 raise InputError(
                     f"the workers have their own copies of {byte_count / 2**30:.1f} GiB that no manifest verifies, and "
@@ -151,8 +154,17 @@ class CopyCheck:
         return False
 
     def list_awaited_workers(self, now: float) -> set[Worker]:
-        """Return the connected workers that may yet contradict copies whose only authority is their agreement."""
-        return self._unreported_workers.union(self._list_unlisted_workers(now) if self._has_unlisted_shards else ())
+        """Return the connected workers that may yet contradict copies whose only authority is their agreement.
+
+        A slow listing is awaited as long as a slow reader, but not past the deadline: a yield reconnects workers.
+        """
+        if not self._has_unlisted_shards:
+            return self._unreported_workers
+        timing = self._timing
+        slow_workers = self._list_unlisted_workers(now, timing.straggler_timeout_seconds if now < self._deadline else 0)
+        return self._unreported_workers.union(
+            self._list_unlisted_workers(now, timing.minor_timeout_seconds), filter(self._may_contradict, slow_workers)
+        )
 
     def compute_expected_digest(self, worker: Worker, age: int, split: Split) -> int:
         """Return `Task.fingerprint_digest`. No copy matches it while an authority is unknown."""
@@ -206,9 +218,17 @@ class CopyCheck:
                 paths.update((age, file.path) for file in holding.files or ())
         return ((age, file) for age, file in items if (age, file.site) not in sites and (age, file.path) not in paths)
 
-    def _list_unlisted_workers(self, now: float) -> list[Worker]:
+    def _may_contradict(self, worker: Worker) -> bool:
+        """Return whether it may hold a file whose only authority is the copy of another worker."""
+        for comparison in self.comparisons:
+            verdicts = map(comparison.verdicts.get, list_shard_names(worker) or comparison.verdicts)
+            if any(item and item.agreed_paths and item.verified_paths.keys() - {worker} for item in verdicts):
+                return True
+        return False
+
+    def _list_unlisted_workers(self, now: float, timeout_seconds: float) -> list[Worker]:
         """Return the connected workers whose inventory is still expected."""
-        start_time = now - self._timing.minor_timeout_seconds
+        start_time = now - timeout_seconds
         return [
             w for w in self._workers.values() if w.is_connected and not w.inventory and w.connection_time > start_time
         ]

@@ -37,7 +37,7 @@ class Members:
         now: float,
     ) -> None:
         self.workers: dict[str, Worker] = {}
-        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing)
+        self.copies = CopyCheck(comparisons, planner.known_reports, self.workers, timing, submit_time)
         self.supervisor: Supervisor | None = None
         self.profiles: ProfileRound | None = None
         self.reporter = ProgressReporter(self.workers, timing, submit_time, now)

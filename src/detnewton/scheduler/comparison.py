@@ -279,6 +279,7 @@ class _ShardComparison:
         shard, verdict, copies, listings = self._shard, self._verdict, defaultdict(list), {}
         holders = dict(sorted(holders.items(), key=lambda item: item[0].name))
         expected_paths, manifest_conflict = self._find_expected_paths(holders), ""
+        partial_listings = []
         file_count = len(expected_paths or {file.path for files in holders.values() for file in files})
         for worker, held_files in holders.items():
             report, is_marked = self._get_report(worker), self._snapshot.holdings[worker].is_marked
@@ -308,10 +309,17 @@ class _ShardComparison:
                 if is_complete and first_files and not expected_paths:
                     verdict.has_new_files |= _count_unchanged_files(files, first_files) < len(files)
                     files = files if self._snapshot.has_new_files else first_files | files
-                if is_complete or expected_paths or not shard.is_upper_bound:
+                if is_complete or expected_paths:
                     verdict.files |= files
+                elif not shard.is_upper_bound:
+                    partial_listings.append(files)
                 if is_complete and files.keys() >= expected_paths:
                     listings[worker] = files
+        for (
+            files
+        ) in partial_listings:  # One that lacks a file of a complete listing may have that file's rows in others.
+            if all(files.keys() >= listing.keys() for listing in listings.values()):
+                verdict.files |= files
         for path in () if self._root_files else sorted(self._manifest.keys() - verdict.files.keys()):
             verdict.files[path] = FileEntry(0, shard.shard, path, 0, False)
         for path, items in copies.items():

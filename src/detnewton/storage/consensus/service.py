@@ -110,11 +110,12 @@ async def _open_replicated(
     with lock_directory(directory):
         async with (
             open_store(minimum_voter_count=len(config.replicas) - 1) as store,
-            open_comparer(config, member, store, certificates) as comparer,
+            open_comparer(config, member, store, certificates, peers.query_witness) as comparer,
         ):
+            store.has_copied_database = member.database_origin.is_copy
             supervisor = MemberSupervisor(config, member, store, peers, comparer, before_voting)
             admissions = Admissions(store, peers, comparer)
-            routes = build_routes(supervisor.read_report, admissions, peers, config.timeouts.write)
+            routes = build_routes(supervisor.read_report, admissions, comparer, peers, config.timeouts.write)
             detection = FailureDetection(open_store, peers.is_refusing_connections)
             election = Election(store, name, config.timeouts, detection)
             separator = LeaderSeparator(config, store.gateway, peers, supervisor.state)

@@ -2,11 +2,15 @@
 
 etcd checksums only its log, and each member evaluates a transaction's conditions on its own database. So a member with
 a damaged database gives other answers than the rest, and nothing in etcd notices.
+
+A member that is behind its leader's log receives the leader's database, with any damage. So a member is a witness only
+if it has built its database itself, or that database has been confirmed since it arrived. One witness suffices if it
+has run since its own confirmation and can still read every value: its index in memory reveals any lost record.
 """
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
@@ -33,10 +37,20 @@ class _DatabaseHash(msgspec.Struct, frozen=True):
     compact_revision: int = 0
 
 
+class WitnessRequest(msgspec.Struct, frozen=True):
+    is_sole: bool
+    """Whether the member must suffice as the only witness."""
+
+
+WitnessQuery = Callable[[str, WitnessRequest], Awaitable[bool]]
+"""Returns `DatabaseComparer.is_witness` of the named replica, or False if it does not answer."""
+
+
 @dataclass
 class DatabaseComparison:
     is_confirmed: bool = False
-    """Whether a majority of the configured replicas, and every required member, has the local member's database."""
+    """Whether a majority of the configured replicas, and every required member, has the local member's database,
+    with enough witnesses."""
     differing_names: list[str] = field(default_factory=list)
 
     def describe_failure(self) -> str:
@@ -47,18 +61,26 @@ class DatabaseComparison:
 
 class DatabaseComparer:
     def __init__(
-        self, config: ConsensusConfig, member: EtcdMember, store: EtcdStore, session: aiohttp.ClientSession
+        self,
+        config: ConsensusConfig,
+        member: EtcdMember,
+        store: EtcdStore,
+        session: aiohttp.ClientSession,
+        query_witness: WitnessQuery,
     ) -> None:
+        self._query_witness = query_witness
         self._member = member
         self._config = config
         self._store = store
         self._session = session
 
-    async def compare_databases(self, required_ids: Collection[int] = ()) -> DatabaseComparison:
+    async def compare_databases(
+        self, required_ids: Collection[int] = (), witness_names: Collection[str] = ()
+    ) -> DatabaseComparison:
         """Raises `StoreError` if the local member has no quorum.
 
         The hashes cover a random value that is written first, so a member that has skipped a write cannot pass for one
-        that is merely behind.
+        that is merely behind. `witness_names` cannot have copied the local member's own database, and need no query.
         """
         header = await self._store.write_unchecked(_NONCE_KEY, secrets.token_bytes(16))
         members = await self._store.list_members()
@@ -66,21 +88,52 @@ class DatabaseComparer:
         local_hash = await self._fetch_local_hash(header.revision)
         voter_ids = {member.member_id for member in members if not member.is_learner}
         comparison, equal_ids = DatabaseComparison(), {header.member_id}
-        requests = {asyncio.create_task(self._wait_for_hash(m, header.revision, local_hash)): m for m in others}
-        pending = set(requests)
+        is_copy = self._member.database_origin.is_copy()
+        witness_ids = set() if is_copy else {header.member_id}
+
+        async def compare_member(member: Member) -> None:
+            if await self._wait_for_hash(member, header.revision, local_hash) != local_hash:
+                comparison.differing_names.append(member.name)
+                return
+            equal_ids.add(member.member_id)
+            is_known = member.name in witness_names and not is_copy
+            if is_known or await self._query_witness(member.name, WitnessRequest(is_sole=False)):
+                witness_ids.add(member.member_id)
+
+        def has_majority(member_ids: set[int]) -> bool:
+            return len(member_ids & voter_ids) >= self._config.majority and equal_ids.issuperset(required_ids)
+
+        pending = {asyncio.create_task(compare_member(member)) for member in others}
         try:
             with suppress(TimeoutError):
                 async with asyncio.timeout(self._config.timeouts.read):
-                    while pending and not comparison.is_confirmed:
-                        finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-                        equal_ids.update(requests[task].member_id for task in finished if task.result() == local_hash)
-                        comparison.differing_names += [requests[t].name for t in finished if t.result() != local_hash]
-                        has_majority = len(equal_ids & voter_ids) >= self._config.majority
-                        comparison.is_confirmed = has_majority and equal_ids.issuperset(required_ids)
+                    while pending and not has_majority(witness_ids):
+                        _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         finally:
             for task in pending:
                 task.cancel()
+        comparison.is_confirmed = has_majority(witness_ids) or (
+            has_majority(equal_ids)
+            and not comparison.differing_names
+            and await self._has_sole_witness(
+                [item.name for item in others if item.member_id in witness_ids & voter_ids]
+            )
+        )
         return comparison
+
+    async def is_witness(self, request: WitnessRequest) -> bool:
+        """Answer for the local member, after its hash has been read."""
+        if request.is_sole:
+            try:
+                self._store.check_ready()
+                await self._store.verify_checksums()
+            except StoreUnavailableError:
+                return False
+        return not self._member.database_origin.is_copy()
+
+    async def _has_sole_witness(self, peer_names: list[str]) -> bool:
+        request = WitnessRequest(is_sole=True)
+        return await self.is_witness(request) or any([await self._query_witness(name, request) for name in peer_names])
 
     async def wait_for_local_member(self) -> None:
         """Return once the local member has opened its data. Its peer port then answers, also without a quorum."""
@@ -119,9 +172,9 @@ class DatabaseComparer:
 
 @asynccontextmanager
 async def open_comparer(
-    config: ConsensusConfig, member: EtcdMember, store: EtcdStore, tls: TlsFiles
+    config: ConsensusConfig, member: EtcdMember, store: EtcdStore, tls: TlsFiles, query_witness: WitnessQuery
 ) -> AsyncIterator[DatabaseComparer]:
     context = create_client_context(tls.ca_certificate_path)
     context.load_cert_chain(tls.certificate_path, tls.key_path)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-        yield DatabaseComparer(config, member, store, session)
+        yield DatabaseComparer(config, member, store, session, query_witness)

@@ -25,6 +25,7 @@ from detnewton.security.tls import TlsFiles
 from detnewton.storage.consensus.binary import find_etcd
 from detnewton.storage.consensus.directory import MEMBER_DIRECTORY_NAME
 from detnewton.storage.consensus.etcd.gateway import SOCKET_NAME, GatewayError, open_gateway
+from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
 from detnewton.storage.consensus.etcd.versions import EtcdRelease, read_etcd_release
 
 logger = logging.getLogger(__name__)
@@ -103,6 +104,7 @@ class EtcdMember:
         assert replica.etcd_peer_url is not None
         self.peer_url = replica.etcd_peer_url
         self.data_directory = directory / MEMBER_DIRECTORY_NAME
+        self.database_origin = DatabaseOrigin(self.data_directory)
         self.listen_url = replica.etcd_listen_url or _get_default_listen_url(self.peer_url)
         self._replica = replica
         self._name = replica.name

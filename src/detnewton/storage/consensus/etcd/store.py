@@ -1,7 +1,7 @@
 """The store of several replicas, on the local etcd member."""
 
 import asyncio
-from collections.abc import AsyncGenerator, AsyncIterator, Coroutine, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -47,6 +47,7 @@ _PAGE_SIZE = 256
 _OVERTAKING_LIMIT = 4
 """Without an election, a single read may overtake a proposal that is merely slow."""
 _RECONNECT_INTERVAL = 0.05
+COPY_PROBLEM = "etcd has received the database of another replica, which no majority has confirmed yet"
 
 # etcd appends a transaction to the Raft log if either branch contains a write. This one deletes a key that never
 # exists, so it creates no revision. It avoids ReadIndex, which can return stale data after a pause before etcd 3.5.28.
@@ -59,6 +60,8 @@ class EtcdStore(Store):
         self.gateway = gateway
         self.corruption: str | None = None
         """Set when a read finds a corrupt value. The supervisor then replaces the member."""
+        self.has_copied_database: Callable[[], bool] = lambda: False
+        """While this holds, no request is confirmed. A copy can arrive between two probes of the supervisor."""
         self._timeouts = timeouts
         self._problem: str | None = None
         self._problem_changes = ChangeNotifier()
@@ -91,13 +94,14 @@ class EtcdStore(Store):
         await self._read_pages(*get_key_bounds(""), limit=None, reverse=False)
 
     async def get_many(self, keys: Sequence[str], *, allow_stale: bool = False) -> list[StoreEntry | None]:
-        self._check_ready()
+        self.check_ready()
         async with self._limit_read():
             if allow_stale:
                 response = await self._send_transaction({"success": _encode_reads(keys)})
             else:
                 response = await self._reads.read_shared(tuple(keys))
                 await self._check_voter_count()
+            self._check_database_origin()
         ranges = (item.response_range for item in response.responses)
         return [self._decode_entry(result.kvs[0]) if result and result.kvs else None for result in ranges]
 
@@ -110,13 +114,14 @@ class EtcdStore(Store):
         reverse: bool = False,
         allow_stale: bool = False,
     ) -> list[StoreEntry]:
-        self._check_ready()
+        self.check_ready()
         if not allow_stale:
             await self.confirm_quorum()
         entries = await self._read_pages(*get_key_bounds(prefix, after, reverse), limit, reverse)
-        if not allow_stale:
-            async with self._limit_read():
+        async with self._limit_read():
+            if not allow_stale:
                 await self._check_voter_count()
+            self._check_database_origin()
         return entries
 
     async def watch_prefix(self, prefix: str) -> AsyncGenerator[None, None]:
@@ -137,7 +142,7 @@ class EtcdStore(Store):
                 changed.set()
 
     async def _apply_transaction(self, conditions: Sequence[Condition], operations: Sequence[Operation]) -> int | None:
-        self._check_ready()
+        self.check_ready()
         body = {
             "compare": list(map(encode_condition, conditions)),
             "success": list(map(encode_operation, operations)),
@@ -146,6 +151,7 @@ class EtcdStore(Store):
 
         async def send_and_check() -> TransactionResponse:
             response = await self._send_transaction(body)
+            self._check_database_origin()
             try:
                 await self._check_voter_count()
             except NotConnectedError as error:
@@ -154,6 +160,11 @@ class EtcdStore(Store):
 
         response = await self.submit_proposal(send_and_check())
         return response.header.revision if response.succeeded else None
+
+    def _check_database_origin(self) -> None:
+        """Call this after a request."""
+        if self.has_copied_database():
+            raise GatewayError(COPY_PROBLEM)
 
     async def _check_voter_count(self) -> None:
         """Call this after a request. A quorum of too few voters is no majority of the configured replicas.
@@ -229,7 +240,7 @@ class EtcdStore(Store):
             self.corruption = str(error)
             raise
 
-    def _check_ready(self) -> None:
+    def check_ready(self) -> None:
         if self._problem is not None:
             raise StoreUnavailableError(self._problem)
 

@@ -29,6 +29,8 @@ class Disk(msgspec.Struct, frozen=True):
     """Why the member cannot start although its data may be intact, such as a full disk."""
     is_continuous: bool = False
     """Whether the supervisor has run since the member last voted, so that the disk cannot be an old copy."""
+    has_copied_database: bool = False
+    """Whether the database came from another member, and has not been confirmed since."""
 
     @property
     def is_blank(self) -> bool:

@@ -14,6 +14,7 @@ from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
 from detnewton.security.http import describe_request_error
 from detnewton.storage.consensus.compatibility import INCOMPATIBLE_STATUSES, PEER_PREFIX, describe_incompatibility
+from detnewton.storage.consensus.etcd.comparison import WitnessRequest
 from detnewton.storage.consensus.recovery.messages import Caller, Report
 
 logger = logging.getLogger(__name__)
@@ -89,6 +90,13 @@ class Peers:
                 cause.os_error, ConnectionRefusedError
             )
         return False
+
+    async def query_witness(self, name: str, request: WitnessRequest) -> bool:
+        try:
+            return name in self.urls and await self.call_peer(name, "witness", request, bool, self._timeouts.write)
+        except PeerError as error:
+            logger.debug("%s", error)
+            return False
 
     async def call_peer(
         self, name: str, method: str, body: msgspec.Struct, response_type: type[T], timeout_seconds: float

@@ -17,11 +17,14 @@ starting member may acknowledge writes, so its log is read again for every repor
 If the started members have different databases, every member that may start by rule 2 does, so that a majority decides.
 That excludes a member that would receive a copy of one of those databases, because it would only repeat that vote. If
 such a member is continuous, it gives that up, as a restart of its replica would, so that the others need not count it.
+
+A copied database confirms nothing, unless the reports show that too few disks remain for a majority of witnesses. The
+faulty minority is then among the other disks, so the remaining ones are intact if they agree.
 """
 
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from detnewton.config.consensus import compute_majority
 from detnewton.storage.consensus.compatibility import describe_incompatibility
@@ -40,6 +43,11 @@ class Bootstrap:
 @dataclass(frozen=True, slots=True)
 class Resume:
     """Start the member from its own disk."""
+
+    accepts_copy: bool = False
+    """Whether a database that it has received, or will receive, counts as its own."""
+    witness_names: frozenset[str] = field(default=frozenset(), compare=False)
+    """The replicas that can follow the log with their own databases, so that this start sends them no copy."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -142,9 +150,13 @@ def _plan_restart(
         return Wait(f"no quorum: {quorum_size} replicas with data are needed, but {summary}")
     continuous = {other for other in voters if disks[other].is_continuous}
     needs_all = any(report.is_unconfirmed for report in reports.values())
-    if len(usable_continuous := continuous.intersection(usable)) >= majority:
+    snapshot_index = max(voters[other].snapshot_index for other in usable)
+    lagging = {other for other, log in voters.items() if log.last_index < snapshot_index}
+    copies = {other for other in voters if disks[other].has_copied_database}
+    witness_names = frozenset(other for other in voters.keys() - copies if voters[other].commit_index >= snapshot_index)
+    if len(usable_continuous := continuous.intersection(usable) - lagging) >= majority:
         if name in usable_continuous:
-            return Resume()
+            return Resume(witness_names=witness_names)
         if not needs_all:
             return _wait_for_quorum(usable_continuous)
 
@@ -162,8 +174,7 @@ def _plan_restart(
             f"no quorum, and the disks of {_format_names(ranking)} cannot prove that they are current: {summary}"
         )
 
-    snapshot_index = max(voters[other].snapshot_index for other in usable)
-    if name in continuous and len(continuous) < majority and voters[name].commit_index < snapshot_index:
+    if name in continuous and voters[name].commit_index < snapshot_index:
         return Wait("this disk is too far behind to confirm another replica's database", ends_continuity=True)
     older = {other for other, log in voters.items() if log.position < best.position}
     # A continuous member counts even if it cannot start now, because it may start later without seeing this replica.
@@ -178,7 +189,11 @@ def _plan_restart(
             f"the databases of {_format_names(selected)} are unconfirmed, and this disk is too far behind to decide"
         )
     is_safe = name not in older - continuous or not _has_quorum([voters[member] for member in older & selected])
-    return Resume() if name in selected and is_safe else _wait_for_quorum(selected - {name}, summary)
+    if name not in selected or not is_safe:
+        return _wait_for_quorum(selected - {name}, summary)
+    # An intact disk can fall behind while a copy completes the quorum.
+    originals = voters.keys() - (copies or lagging)
+    return Resume(name in copies | lagging and (is_forced or len(originals) < majority), witness_names)
 
 
 def _has_quorum(logs: Collection[LogState]) -> bool:

@@ -10,6 +10,7 @@ from aiohttp import web
 from detnewton.concurrency.tasks import start_task
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.compatibility import build_refusal_route
+from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, WitnessRequest
 from detnewton.storage.consensus.recovery.admissions import Admissions
 from detnewton.storage.consensus.recovery.messages import AdmissionRequest, Caller, PromotionRequest, Report
 from detnewton.storage.consensus.recovery.peers import ROUTE_PREFIX, Peers
@@ -18,7 +19,11 @@ T = TypeVar("T")
 
 
 def build_routes(
-    read_report: Callable[[], Awaitable[Report]], admissions: Admissions, peers: Peers, timeout_seconds: float
+    read_report: Callable[[], Awaitable[Report]],
+    admissions: Admissions,
+    comparer: DatabaseComparer,
+    peers: Peers,
+    timeout_seconds: float,
 ) -> list[web.RouteDef]:
     moves: dict[str, asyncio.Task[bool]] = {}
 
@@ -50,5 +55,6 @@ def build_routes(
         build_route("report", Caller, exchange_report),
         build_route("admission", AdmissionRequest, admissions.admit_learner),
         build_route("promotion", PromotionRequest, promote_learner),
+        build_route("witness", WitnessRequest, comparer.is_witness),
         build_refusal_route(peers.caller.name),
     ]

@@ -12,7 +12,7 @@ from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess, lacks_space
-from detnewton.storage.consensus.etcd.store import EtcdStore
+from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, EtcdStore
 from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
 from detnewton.storage.consensus.recovery.peers import PeerError, Peers
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Resume, must_stop_for_restart
@@ -64,6 +64,10 @@ class MemberRunner:
         if initial_cluster := self._get_initial_cluster(start):
             self._state.voter_status = self._state.defect = self._state.start_failure = None
             await asyncio.to_thread(self._member.delete_data)
+        elif isinstance(start, Resume) and start.accepts_copy:
+            self._member.database_origin.stop_tracking()
+        else:
+            self._member.database_origin.start_tracking()
         self._store.corruption = None
         try:
             with suppress(_StalledLearnerError):
@@ -137,20 +141,29 @@ class MemberRunner:
                 await self._wait_for_quorum()
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
-        await self._verify_database()
-        await asyncio.to_thread(self._member.record_data_release)
-        self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
-        await wait_for_first(self._monitor_member(), self._monitor_database())
+        witness_names = start.witness_names if isinstance(start, Resume) else frozenset()
+        while True:
+            await self._verify_database(witness_names)
+            await asyncio.to_thread(self._member.record_data_release)
+            self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
+            await wait_for_first(self._monitor_member(), self._monitor_database())
+            self._state.update_report(phase=Phase.STARTING, has_quorum=False)
+            self._state.set_problem(COPY_PROBLEM)
+            with suppress(TimeoutError):  # etcd answers no read while it opens the copy.
+                async with asyncio.timeout(self._timeouts.unresponsive_member):
+                    await self._wait_for_quorum()
 
-    async def _verify_database(self) -> None:
+    async def _verify_database(self, witness_names: frozenset[str]) -> None:
         """Return once a majority of the configured replicas has the same database."""
         await self._store.verify_checksums()
         try:
             async with asyncio.timeout(self._timeouts.unresponsive_member):
                 while True:
+                    self._member.database_origin.link_candidate()
                     with suppress(StoreError):
-                        if (comparison := await self._comparer.compare_databases()).is_confirmed:
-                            return
+                        comparison = await self._comparer.compare_databases(witness_names=witness_names)
+                        if comparison.is_confirmed:
+                            return self._member.database_origin.adopt_candidate()
                         if len(comparison.differing_names) >= self._config.majority:
                             raise MemberError(comparison.describe_failure())
                         self._state.update_report(is_unconfirmed=True)
@@ -184,6 +197,7 @@ class MemberRunner:
         """etcd creates its log after it has queried the other initial members, so the next one can start then."""
         while not self._member.has_log():
             await asyncio.sleep(_POLL_INTERVAL)
+        self._member.database_origin.start_tracking()
         self._state.update_report(founders=start.founders)
 
     async def _wait_until_serving(self) -> MemberStatus:
@@ -218,12 +232,17 @@ class MemberRunner:
                 return await self._store.gateway.get_status()
         return None
 
-    async def _monitor_member(self) -> NoReturn:
-        """Time is counted in probes, so that a pause of this process is not taken for a failure of the member."""
+    async def _monitor_member(self) -> None:
+        """Return if the member has received another member's database.
+
+        Time is counted in probes, so that a pause of this process is not taken for a failure of the member.
+        """
         interval = self._timeouts.raft_election / 4
         silent_seconds = leaderless_seconds = 0.0
         while not self._store.corruption:
             status = await self._probe_member()
+            if self._member.database_origin.is_copy():
+                return
             has_quorum = bool(status and status.leader)
             silent_seconds = 0.0 if status else silent_seconds + self._timeouts.read
             leaderless_seconds = 0.0 if has_quorum else leaderless_seconds + interval

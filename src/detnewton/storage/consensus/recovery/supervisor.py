@@ -86,6 +86,7 @@ class MemberSupervisor:
     async def _prepare_start(self) -> Start:
         self.state.begin_incarnation(Phase.PREPARING)
         self._log_reader = LogReader(self._member.data_directory)
+        await asyncio.to_thread(self._member.database_origin.restore_link)
         disk = await asyncio.to_thread(self._inspect_disk)
         cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
         if not disk.is_continuous:
@@ -122,6 +123,8 @@ class MemberSupervisor:
             return Disk(None, f"etcd's log is unreadable: {error}")
         if log is None:
             return Disk(None)
+        if self._member.database_origin.is_copy():
+            return Disk(log, self.state.defect, has_copied_database=True)
         status = self.state.voter_status
         is_continuous = bool(
             status and log.member_id == status.header.member_id and log.last_index >= status.raft_index
@@ -157,11 +160,11 @@ class MemberSupervisor:
         self.state.update_report(phase=Phase.WAITING, disk=disk, etcd_version=etcd_version, etcd_release=release)
         if machine_problem:
             return Wait(machine_problem)
-        if (plan := await self._plan_from_reports()) != Resume():
+        if not isinstance(plan := await self._plan_from_reports(), Resume):
             return plan
         # The second plan makes concurrent decisions safe: see `planning`.
         self.state.update_report(phase=Phase.STARTING)
-        if (plan := await self._plan_from_reports()) != Resume():
+        if not isinstance(plan := await self._plan_from_reports(), Resume):
             self.state.update_report(phase=Phase.WAITING)
         return plan
 
