@@ -30,8 +30,8 @@ class NodeProcess:
         """Not None if the process has exited by itself."""
         return self._child and self._child.exitcode
 
-    async def start(self):
-        self.control.armed_stage = 0
+    async def start(self, armed_stage=0):
+        self.control.armed_stage = armed_stage
         self._child = CONTEXT.Process(target=launcher.run_node, args=self._arguments, daemon=True)
         self._child.start()
         for listener in self.listeners:

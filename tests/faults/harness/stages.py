@@ -1,4 +1,4 @@
-"""Breakpoints at the stages of a commit. A leader that reaches its armed stage stops itself with SIGSTOP."""
+"""Breakpoints at the stages of a commit or a recovery. A replica stops itself with SIGSTOP at its armed stage."""
 
 import asyncio
 import enum
@@ -9,6 +9,8 @@ from detnewton.nodes.transport.hub import Hub
 from detnewton.scheduler.messages import TaskRole
 from detnewton.storage.archive import appender
 from detnewton.storage.archive.log import VersionLog
+from detnewton.storage.consensus.recovery.runner import MemberRunner
+from detnewton.storage.consensus.recovery.supervisor import MemberSupervisor
 
 _IN_FLIGHT_SECONDS = 0.001
 
@@ -29,6 +31,20 @@ class BackupStage(enum.IntEnum):
 
     BACKUP_DECIDED = len(Stage) + 1
     BACKUP_SENT = enum.auto()
+
+
+class RecoveryStage(enum.IntEnum):
+    """The stages of a replica's return. Those of an admission and a promotion need a running quorum."""
+
+    ARCHIVE_IN_REPAIR = len(Stage) + len(BackupStage) + 1
+    ARCHIVE_REPAIRED = enum.auto()
+    ADMISSION_IN_FLIGHT = enum.auto()
+    START_DECIDED = enum.auto()
+    MEMBER_STARTED = enum.auto()
+    LEARNER_SERVING = enum.auto()
+    LEARNER_PROMOTED = enum.auto()
+    QUORUM_REACHED = enum.auto()
+    DATABASE_VERIFIED = enum.auto()
 
 
 class ShieldedTransaction(enum.IntEnum):
@@ -97,4 +113,18 @@ def install_breakpoints(control):
     wrap_coroutine(appender, "replicate_blobs", during=Stage.BLOBS_IN_FLIGHT, after=Stage.BLOBS_STORED)
     wrap_coroutine(
         appender.Appender, "_transact_with_retries", during=Stage.TRANSACTION_IN_FLIGHT, after=Stage.TRANSACTION_APPLIED
+    )
+    wrap_coroutine(
+        MemberSupervisor,
+        "_repair_other_data",
+        during=RecoveryStage.ARCHIVE_IN_REPAIR,
+        after=RecoveryStage.ARCHIVE_REPAIRED,
+    )
+    wrap_coroutine(MemberSupervisor, "_request_admission", during=RecoveryStage.ADMISSION_IN_FLIGHT)
+    wrap_coroutine(MemberRunner, "run_member", before=RecoveryStage.START_DECIDED)
+    wrap_coroutine(MemberRunner, "_start_and_monitor", before=RecoveryStage.MEMBER_STARTED)
+    wrap_coroutine(MemberRunner, "_wait_until_serving", after=RecoveryStage.LEARNER_SERVING)
+    wrap_coroutine(MemberRunner, "_request_promotion", after=RecoveryStage.LEARNER_PROMOTED)
+    wrap_coroutine(
+        MemberRunner, "_verify_database", before=RecoveryStage.QUORUM_REACHED, after=RecoveryStage.DATABASE_VERIFIED
     )
