@@ -138,3 +138,22 @@ def test_write_that_a_starting_member_acknowledged_survives_an_old_disk(start_re
     with contextlib.suppress(psutil.NoSuchProcess):
         member.resume()
     assert [replicas.read_version(name) for name in "abc"] == [2] * 3
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_delayed_admission_request_does_not_remove_a_running_voter(start_replica_set, is_paused):
+    """A paused sponsor reads the request after the caller has rejoined through another one."""
+    replicas = start_replica_set()
+    voters, replica = list_voters(replicas, "a"), replicas.replicas["c"]
+    etcd_version = int(replicas.call_member("a", "maintenance/status")["version"].split(".")[1])
+    request = {"caller": {"name": "c", "url": replica.url}, "peer_url": replica.etcd_peer_url}
+    replicas.kill_replicas("b")
+    if is_paused:
+        suspend_process(replicas.get_process("c"))
+
+    replicas.fetch_refusal(
+        "a", f"{ROUTE_PREFIX}admission", request | {"etcd_version": etcd_version, "incarnation": "earlier"}
+    )
+
+    assert list_voters(replicas, "a") == voters
+    assert replicas.read_version("a") == 1

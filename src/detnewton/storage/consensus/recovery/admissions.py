@@ -42,6 +42,7 @@ class Admissions:
                 raise PeerError(conflict)
             if any(member.is_learner for member in members):
                 await self._check_learner_slot(name)
+            await self._require_current_request(request)
             # The caller is about to discard its database for that of etcd's leader.
             await self._require_equal_database((await self._store.gateway.get_status()).leader)
             for member in [member for member in members if member.is_learner]:
@@ -82,6 +83,16 @@ class Admissions:
 
     async def _remove_member(self, member: Member) -> list[Member]:
         return await self._call_cluster("remove", {"ID": str(member.member_id)})
+
+    async def _require_current_request(self, request: AdmissionRequest) -> None:
+        """A request can be delayed until its caller votes again. A stopped replica has no member to lose."""
+        name = request.caller.name
+        if report := await self._peers.fetch_report(name):
+            is_current = report.incarnation == request.incarnation
+        else:
+            is_current = await self._peers.is_refusing_connections(name)
+        if not is_current:
+            raise PeerError(f"replica {name} has not confirmed that it still waits for this admission")
 
     async def _require_equal_database(self, member_id: int) -> None:
         if not (comparison := await self._comparer.compare_databases([member_id])).is_confirmed:

@@ -68,6 +68,8 @@ class AdmissionRequest(msgspec.Struct, frozen=True):
     caller: Caller
     peer_url: str
     etcd_version: int
+    incarnation: str = ""
+    """The caller's, which it replaces for every request."""
 
 
 class LearnerAdmission(msgspec.Struct, frozen=True):

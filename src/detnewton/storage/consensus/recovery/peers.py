@@ -50,7 +50,7 @@ class Peers:
 
     async def collect_reports(self) -> dict[str, Report]:
         """Return the reports of the replicas that answer. Each request also announces this replica's URL."""
-        reports = await asyncio.gather(*map(self._fetch_report, self.urls))
+        reports = await asyncio.gather(*map(self.fetch_report, self.urls))
         return {report.name: report for report in reports if report}
 
     def get_round_trip(self, name: str) -> float:
@@ -72,7 +72,7 @@ class Peers:
         if caller.name not in self.urls:
             return False
         if self.urls[caller.name] != caller.url:
-            if await self._fetch_report(caller.name):
+            if await self.fetch_report(caller.name):
                 return False
             self.check_caller(caller)  # Another move may have been adopted meanwhile.
             self._move_counts[caller.name] = caller.move_count
@@ -115,7 +115,7 @@ class Peers:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise PeerError(f"{name} did not answer {method}: {describe_request_error(error)}") from error
 
-    async def _fetch_report(self, name: str) -> Report | None:
+    async def fetch_report(self, name: str) -> Report | None:
         start_time = time.monotonic()
         try:
             report = await self.call_peer(name, "report", self.caller, Report, self._timeouts.read)

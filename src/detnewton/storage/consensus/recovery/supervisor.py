@@ -176,7 +176,8 @@ class MemberSupervisor:
     async def _request_admission(self, sponsor: str) -> LearnerAdmission | None:
         # The request can remove the member that this incarnation would start as an initial member.
         self.state.begin_incarnation(Phase.WAITING)
-        request = AdmissionRequest(self._peers.caller, self._member.peer_url, (await self._member.read_release())[1])
+        etcd_version, incarnation = (await self._member.read_release())[1], self.state.report.incarnation
+        request = AdmissionRequest(self._peers.caller, self._member.peer_url, etcd_version, incarnation)
         try:
             return await self._peers.call_peer(
                 sponsor, "admission", request, LearnerAdmission, 2 * self._timeouts.write
