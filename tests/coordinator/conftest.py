@@ -30,4 +30,4 @@ def deployment(tmp_path):
         token = (directory / "credentials/operator.token").read_text().strip()
         pool = ReplicaPool([Endpoint(f"https://{address}", token, str(directory / "credentials/ca.crt"))], 60, 60)
         config = load_config(directory / "deployment.toml")
-        yield SimpleNamespace(config=config, write_snapshot=write_snapshot, send_write=send_write)
+        yield SimpleNamespace(config=config, pool=pool, write_snapshot=write_snapshot, send_write=send_write)

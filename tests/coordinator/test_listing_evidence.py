@@ -110,3 +110,19 @@ def test_train_accepts_a_manifest_that_was_written_for_another_weight(tmp_path):
     assert run_command("manifest", tmp_path / "hour", "--write").returncode == 0
     result = run_command("train", tmp_path / "hour", "--weight", "weight", "--output", tmp_path / "model.json")
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("form", ["part-{:05}-of-00004.parquet", "k={0}/train-{0:05}-of-00004-{0}ab.parquet"])
+@pytest.mark.parametrize("first_index", [0, 1])
+def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, form, first_index):
+    *names, last_name = (form.format(first_index + index) for index in range(4))
+    config = SnapshotSettings(root=str(tmp_path), require_marker=False)
+    create_files(tmp_path / "hour-1", *names, "week-53-of-52.parquet")
+    with pytest.raises(DataUnavailableError, match="has 3 of the 4 files"):
+        run_listing(config)
+    assert len(describe_shards(replace(config, trust_listing=True))) == 4
+    create_files(tmp_path / "hour-1", "_SUCCESS")
+    assert len(describe_shards(config)) == 4
+    (tmp_path / "hour-1/_SUCCESS").unlink()
+    create_files(tmp_path / "hour-1", last_name)
+    assert len(describe_shards(config)) == 5

@@ -253,7 +253,26 @@ def test_delta_with_descending_numbers_is_a_shard(tmp_path, names):
     assert list_shards(str(tmp_path)) == names
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="Impala's write ids have the same form as years")
-def test_bases_named_by_year_are_shards(tmp_path):
-    create_files(tmp_path, "base_2025/rows.parquet", "base_2026/rows.parquet")
-    assert list_shards(str(tmp_path)) == ["base_2025", "base_2026"]
+@pytest.mark.parametrize(
+    "names", [["base_2025", "base_2026"], ["base_202511", "base_202512"], ["base_2025", "delta_2025_2026"]]
+)
+@pytest.mark.parametrize("file_name", ["rows.parquet", "part-00000.snappy.parquet"])
+def test_bases_named_by_year_are_shards(tmp_path, names, file_name):
+    create_files(tmp_path, *(f"{name}/{file_name}" for name in names))
+    assert list_shards(str(tmp_path)) == names
+    assert len(find_shard_files(str(tmp_path), names[0])) == 1
+
+
+@pytest.mark.parametrize(
+    "paths",
+    [
+        ["base_2025/5e1f-00_77_data.0.parq", "base_2026/6a2b-00_78_data.0.parq"],
+        ["base_2025/000000_0", "base_2026/loaded.parquet"],
+        ["base_2025/loaded.parquet", "base_2026/_empty"],
+        ["base_7/loaded.parquet", "base_2026/loaded.parquet"],
+    ],
+)
+def test_transactional_table_whose_write_ids_equal_years_is_refused(tmp_path, paths):
+    create_files(tmp_path, *paths)
+    with pytest.raises(InputError, match="Hive"):
+        list_shards(str(tmp_path))

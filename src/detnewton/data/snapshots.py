@@ -186,7 +186,8 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
     """Return the entries of `path` that may hold current rows, or those of them that belong to `shard`, by name."""
     with _translate_listing_errors(path):
         directory = list_directory(path)
-    table_formats.check_entry_names(path, directory)
+        dated_shards = table_formats.find_dated_shards(path, directory, list_directory)
+    table_formats.check_entry_names(path, [name for name in directory if name not in dated_shards])
     uncommitted_names = table_formats.find_uncommitted_names(directory)
     entries: Directory = {}
     for name in sort_names([name for name in directory if shard is None or parse_file_name(name)[0] == shard]):

@@ -6,7 +6,7 @@ The markers of Databricks' commit protocol are applied, and every other log is r
 import os
 import posixpath
 import re
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 import msgspec
 
@@ -28,6 +28,9 @@ _HIVE_DIRECTORY = re.compile(rf"(base|(delete_)?delta_(?P<first>\d+))_(?!{_DATE}
 """Hive pads a write id to 7 digits, and Impala does not."""
 _ORIGINAL_FILE = re.compile(r"\d{6}_\d+.*|.*_data\.\d+.*|part-.*")
 """Written by Hive, Impala or Spark before their table became transactional."""
+_YEAR_DIRECTORY = re.compile(r"(base|delta)(_(19|20)\d\d(0[1-9]|1[0-2])?){1,2}")
+_TRANSACTIONAL_FILE = re.compile(r"\d{6}_\d+.*|.*_data\.\d+.*|bucket_\d+.*|_empty|_.*acid.*")
+"""What Hive and Impala write into a base or a delta."""
 _STARTED_PREFIX, _COMMITTED_PREFIX = "_started_", "_committed_"
 TRANSACTION_ID = re.compile(r"-tid-(\d+)-")
 """In the name of a file that Databricks wrote."""
@@ -49,6 +52,15 @@ def check_entry_names(directory: str, names: Collection[str]) -> None:
                 f"{directory}/{name} belongs to {kind}, whose files may include removed or uncommitted rows: "
                 "export its current rows to a directory of plain Parquet files"
             )
+
+
+def find_dated_shards(path: str, directory: Directory, list_directory: Callable[[str], Directory]) -> set[str]:
+    """Return the names in `directory` that look like Hive's, if they all hold years and no file of Hive or Impala."""
+    names = set(filter(_is_hive_directory, directory))
+    if not all(map(_YEAR_DIRECTORY.fullmatch, names)):
+        return set()
+    children = (child for name in names if directory[name] is None for child in list_directory(f"{path}/{name}"))
+    return set() if any(map(_TRANSACTIONAL_FILE.fullmatch, children)) else names
 
 
 def _is_hive_directory(name: str) -> bool:

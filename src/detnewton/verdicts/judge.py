@@ -155,8 +155,13 @@ class _Judge:
         for age, check in checks.items():
             self._add_verdict(age, check.message, depends_on_columns=True)
         if self._verdicts:
-            raise UnfitSnapshotsError(self._verdicts)
+            raise UnfitSnapshotsError(self._verdicts, self._are_unfit_snapshots_complete())
         return []
+
+    def _are_unfit_snapshots_complete(self) -> bool:
+        """A verdict on a part of a snapshot's rows may not hold once the others can be read."""
+        snapshots = self._review.snapshots
+        return all(totals.is_complete for age, totals in self._totals.items() if snapshots[age] in self._verdicts)
 
     def _judge_loss_increase(self, comparison: LossComparison, check: FailedCheck) -> None:
         """A lack of rows is no older snapshot's fault, unless its weights cause it."""
@@ -335,7 +340,7 @@ class _Judge:
         if self._verdicts:
             # The next newest snapshot may lack an absent column too, and a verdict's key does not cover its columns.
             is_permanent = all(sums.absent_column is None for age, sums in self._review.columns.items() if age > 0)
-            raise UnfitSnapshotsError(self._verdicts, is_permanent)
+            raise UnfitSnapshotsError(self._verdicts, is_permanent and self._are_unfit_snapshots_complete())
         return observations, peers, traffic
 
     def _remove_closed_sites(self, added: Traffic, age: int) -> Traffic:

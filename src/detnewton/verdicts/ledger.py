@@ -30,6 +30,11 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "cause", self.cause[:MAX_CAUSE_LENGTH])
 
+    @property
+    def is_failure(self) -> bool:
+        """The snapshot's own retrain failed on its input. The cause may lie outside of what `key` covers."""
+        return self.is_replaced and bool(self.settings_digest)
+
     def applies_to(self, catalog: Catalog, settings: TrainingSettings) -> bool:
         is_same_content = self.key == compute_snapshot_key(catalog, settings)
         return is_same_content and self.settings_digest in ("", compute_settings_digest(settings))
@@ -52,6 +57,13 @@ def compute_snapshot_key(catalog: Catalog, settings: TrainingSettings) -> str:
     """The key changes with the files' identities. It ignores the manifest, unless nothing else describes the files."""
     content = sorted(catalog.site_digests.items()) or catalog.digest
     return compute_digest(encode_value((catalog.snapshot, content, settings.label, settings.weight)))[:16]
+
+
+def has_content_key(catalog: Catalog) -> bool:
+    """Return whether `compute_snapshot_key` changes if any shard is rewritten, also on the workers' own disks."""
+    if catalog.site_digests:
+        return all(shard.files for shard in catalog.shards)
+    return all(shard.fingerprint or shard.file_fingerprints for shard in catalog.shards)
 
 
 def compute_settings_digest(settings: TrainingSettings) -> str:

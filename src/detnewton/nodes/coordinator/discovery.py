@@ -1,18 +1,30 @@
 """Finding the next snapshot of a schedule that has no pattern. Every function blocks.
 
-Only names of one form have an order, so the schedule follows one form and ignores the other directories.
+Only names of one form have an order, so the schedule follows one form until another has replaced it.
 """
 
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+from typing import NamedTuple
 
+from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
 from detnewton.nodes.coordinator.snapshots import list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
+_EXAMINED_NAME_COUNT = 48
+"""`find_other_forms` reads the markers of at most this many names for each form of the root's directories."""
+
+
+class OtherForm(NamedTuple):
+    newest_snapshot: str
+    is_successor: bool
+    """None of its snapshots was completed while those of the followed form still were, unlike another model's."""
 
 
 def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: Sequence[str]) -> str | None:
@@ -31,6 +43,46 @@ def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: S
         if has_marker(location, name, marker):
             return name
     return None
+
+
+def find_other_forms(location: DataLocation, marker: str, last_snapshot: str) -> list[OtherForm]:
+    """Return the other forms whose newest snapshot was completed after those of the form of `last_snapshot`.
+
+    A directory inside one of the followed form is a shard. A sole directory of its form is no series.
+    """
+    top_names, followed_form = list_child_names(location, ""), get_form(last_snapshot)
+    top_groups: dict[tuple[str, ...], list[str]] = defaultdict(list)
+    for name in top_names:
+        top_groups[get_form(name)].append(name)
+    forms = list(map(get_form, last_snapshot.split("/")))
+    followed_names = _iterate_newest_first(location, "", top_names, forms, has_fixed_depth=True)
+    followed_times = _read_marker_times(location, marker, followed_names).values()
+    start_time, end_time = min(followed_times, default=0), max(followed_times, default=0)
+    series: dict[tuple[str, ...], dict[str, int]] = defaultdict(dict)
+    for form, group in top_groups.items():
+        if len(form) > 1 and (len(group) > 1 or _PARTITION_NAME.fullmatch(group[0])):
+            names = _iterate_newest_first(location, "", group, [form], has_fixed_depth=False)
+            unrelated = (name for name in names if get_form("/".join(name.split("/")[: len(forms)])) != followed_form)
+            for name, time_ns in _read_marker_times(location, marker, unrelated).items():
+                series[get_form(name)][name] = time_ns
+    return [
+        OtherForm(name, bool(followed_times) and not any(start_time <= item < end_time for item in times.values()))
+        for times in series.values()
+        if times[name := next(iter(times))] >= end_time
+        if not any(get_form(name[:index]) in series for index, character in enumerate(name) if character == "/")
+    ]
+
+
+def _read_marker_times(location: DataLocation, marker: str, names: Iterable[str]) -> dict[str, int]:
+    """Return when each complete snapshot among the first `names` got its last marker, in their order."""
+    times = {}
+    for name in islice(names, _EXAMINED_NAME_COUNT):
+        with translate_read_errors(f"marker {name}/{marker}"):
+            directories = map(resolve_uri, location.get_snapshot_uris(name).values())
+            files = [store.find_file(f"{directory}/{marker}") for store, directory in directories]
+        if all(files):
+            times[name] = max(file.modification_time_ns or 0 for file in files if file)
+    return times
 
 
 def _choose_form(form_counts: Counter[tuple[str, ...]]) -> tuple[str, ...]:

@@ -71,6 +71,8 @@ class LiveState(msgspec.Struct, frozen=True, kw_only=True):
     commit_problem: str
     workers: list[WorkerStatus] | None
     """Every expected worker, if they were requested."""
+    schedule_problems: dict[str, str] = {}
+    """By model: why its schedule cannot proceed."""
     is_inferred: bool = False
     """The leader holds its lease but has not answered, so this is what a follower knows."""
 
@@ -97,6 +99,7 @@ class Leader:
         self._consensus = consensus
         self._history = history
         self._metrics = metrics
+        self._schedule_problems: dict[str, str] = {}
         self._runner: RetrainRunner | None = None
         self._driver: MachineDriver | None = None
 
@@ -146,6 +149,7 @@ class Leader:
             progress=progress if runner else None,
             commit_problem=self.get_commit_problem(),
             workers=self.expected_workers.list_workers(progress) if includes_workers else None,
+            schedule_problems=dict(self._schedule_problems),
         )
 
     async def run(self, log: VersionLog) -> None:
@@ -188,7 +192,7 @@ class Leader:
                 self._consensus.separate_leaders(term.lock_queue),
                 self._run_queue(term),
                 resolve_waiting_retrains(term, self._config.snapshots),
-                run_schedules(term, self._config),
+                run_schedules(term, self._config, self._schedule_problems),
                 self.expected_workers.run(),
                 self.expected_workers.record_disconnect_revisions(term),
             )

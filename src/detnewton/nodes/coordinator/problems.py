@@ -19,10 +19,12 @@ def list_problems(
     yielded: RetrainStatus | None,
     unpublished: Mapping[str, tuple[RetrainRecord, Action]],
     mismatched_labels: Mapping[str, tuple[str, str]] = {},
+    schedule_problems: Mapping[str, str] = {},
 ) -> list[Problem]:
     """Return the critical problems first. `unpublished` has each model's last retrain, if it was rejected or failed.
 
     `mismatched_labels` has the label in service and the configured one, for each model where they differ.
+    `schedule_problems` has the cause for each model whose schedule cannot proceed.
     """
     problems = [*_check_replicas(status), *_check_retrain(status.retrain), *_check_retrain(yielded)]
     for model in status.models:
@@ -30,6 +32,8 @@ def list_problems(
             problems += _check_last_retrain(model, *unpublished[model.name])
         if model.name in mismatched_labels and model.schedule.settings.enabled:
             problems.append(_describe_blocked_schedule(model.name, *mismatched_labels[model.name]))
+        elif model.name in schedule_problems and model.schedule.settings.enabled:
+            problems.append(_describe_stalled_schedule(model.name, schedule_problems[model.name]))
         problems += _check_published_model(model)
     problems += [*_check_sites(status), *_check_workers(status)]
     return sorted(problems, key=lambda problem: problem.severity is not Severity.CRITICAL)
@@ -97,6 +101,16 @@ def _describe_blocked_schedule(model_name: str, label: str, configured_label: st
         message=f"The schedule{_qualify_model(model_name)} submits no retrain.",
         cause=cause,
         actions=[Action(f"Either {remedy}.")],
+        model=model_name,
+    )
+
+
+def _describe_stalled_schedule(model_name: str, cause: str) -> Problem:
+    return Problem(
+        severity=Severity.WARNING,
+        message=f"The schedule{_qualify_model(model_name)} cannot proceed.",
+        cause=cause,
+        actions=[Action("It continues once the cause is gone.")],
         model=model_name,
     )
 

@@ -26,7 +26,8 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.verdicts import discard_outdated_verdicts
+from detnewton.nodes.coordinator.verdicts import discard_outdated_verdicts, find_repeated_failures
+from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.nodes.coordinator.withdrawn_snapshots import list_withdrawn_snapshots
 from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.retrain.commit import CommitDraft
@@ -36,7 +37,7 @@ from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.retrain.silence import SilenceHistory
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.store import LocalReader
-from detnewton.verdicts.ledger import UnfitSnapshotsError
+from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict
 from detnewton.verdicts.review import ReviewContext
 
 RENEWAL_YIELD_SECONDS = 1.0
@@ -210,9 +211,17 @@ class RetrainRunner:
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
         files.request_check()  # A file that is being replaced looks invalid.
         if await self._confirm_files(files, []):
-            if outcome.damaged_snapshots and files.listing:
-                raise build_damage_error(files.listing, outcome.damaged_snapshots)
+            if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
+                raise UnfitSnapshotsError(verdicts, is_permanent=False)
             await self._term.finish_retrain(self.record, outcome)
+
+    def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
+        """Return the older snapshots without which the failed retrain may succeed."""
+        damaged = outcome.damaged_snapshots
+        verdicts = build_damage_error(listing, damaged).verdicts if damaged else {}
+        if self._config.snapshots.independent_windows:
+            return verdicts
+        return verdicts | find_repeated_failures(self._term.queue.control, listing, outcome)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""

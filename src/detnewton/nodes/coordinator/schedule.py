@@ -11,20 +11,23 @@ import math
 import re
 import time
 from collections import deque
+from functools import partial
 
 from detnewton.api import ScheduleStatus
-from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
+from detnewton.concurrency.tasks import start_task
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.data.listing import has_marker
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.discovery import find_newest_snapshot, find_other_forms
+from detnewton.nodes.coordinator.form_change import FormChange
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import create_location
+from detnewton.nodes.coordinator.storage_timeout import StorageTimeout
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.storage.archive.entry import Channel
 
@@ -69,27 +72,37 @@ def has_ordered_names(pattern: str) -> bool:
     return re.match(r"[^%]*%[YyFs]", pattern) is not None
 
 
-async def run_schedules(term: LeaderTerm, config: DeploymentConfig) -> None:
-    """Run every model's schedule in its own task, so that none waits for another's files, until the term ends."""
+async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
+    """Run every model's schedule in its own task, so that none waits for another's files, until the term ends.
+
+    Meanwhile, `problems` has the cause for each model whose schedule has failed in its latest step.
+    """
     tasks: dict[str, asyncio.Task[None]] = {}
     try:
         while True:
             changed = term.changes.get_next_change()
             for name in {DEFAULT_MODEL, *config.models, *term.queue.control.named_schedules} - tasks.keys():
-                tasks[name] = start_task(ScheduleRunner(term, config, name).run())
+                tasks[name] = start_task(ScheduleRunner(term, config, name, problems).run())
             await changed.wait()
     finally:
         for task in tasks.values():
             task.cancel()
+        problems.clear()
 
 
 class ScheduleRunner:
-    def __init__(self, term: LeaderTerm, config: DeploymentConfig, model_name: str) -> None:
+    def __init__(
+        self, term: LeaderTerm, config: DeploymentConfig, model_name: str, problems: dict[str, str] | None = None
+    ) -> None:
         self._term = term
         self._config = config
         self._location = create_location(config.snapshots)
         self._model_name = model_name
-        self._last_problem = ""
+        self._problems = {} if problems is None else problems
+        self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
+        self._form_timeout = StorageTimeout("the search for snapshots with other names in the data root")
+        self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
+        self._form_change: FormChange | None = None
         self._empty_due_times: deque[float] = deque(maxlen=2)
         """The last due times for which discovery found no new snapshot at first."""
         self._midpoint: tuple[float, str | None] | None = None
@@ -114,6 +127,7 @@ class ScheduleRunner:
             changed = self._term.changes.get_next_change()
             settings = self._get_settings()
             if not settings.enabled:
+                self._problems.pop(self._model_name, None)
                 await changed.wait()
                 continue
             now = time.time()
@@ -131,12 +145,13 @@ class ScheduleRunner:
                 await self._catch_up(settings, now)
             if self._model_name == DEFAULT_MODEL and next_due_at - now <= settings.preload_seconds:
                 await self._preload_snapshot(settings, next_due_at)
+            self._problems.pop(self._model_name, None)
         except UNAVAILABLE_ERRORS:
             raise
         except Exception as error:  # An unreadable data root or a full queue is retried at the next step.
-            if str(error) != self._last_problem:
+            if (problem := str(error) or repr(error)) != self._problems.get(self._model_name):
                 logger.warning("the schedule cannot proceed", extra={"model": self._model_name, "reason": repr(error)})
-            self._last_problem = str(error)
+            self._problems[self._model_name] = problem
 
     async def _catch_up(self, settings: ScheduleSettings, now: float) -> None:
         """Keep discovery from staying an interval behind, after a snapshot has used the due time of its successor."""
@@ -152,16 +167,32 @@ class ScheduleRunner:
             return snapshot
         known_snapshots = [self._state.last_snapshot, await self._read_published_snapshot()]
         known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
-        return await run_in_daemon_thread(
-            find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)]
-        )
+        search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
+        return await self._search_timeout.run_call(search, settings.interval_seconds)
+
+    async def _find_renamed_snapshot(self, settings: ScheduleSettings, due_at: float) -> str | None:
+        """Look for a new form of name, once for each due time whose predecessor has found no snapshot either."""
+        previous_due_at = compute_due_time(settings, due_at - settings.interval_seconds / 2)
+        is_idle = previous_due_at in self._empty_due_times and previous_due_at not in self._state.fired_due_times
+        if not (is_idle and self._config.snapshots.has_root):
+            return None
+        if not (last_snapshot := self._state.last_snapshot or await self._read_published_snapshot()):
+            return None
+        if self._form_change is None or self._form_change.last_snapshot != last_snapshot:
+            self._form_change = FormChange(last_snapshot)
+        if self._form_change.examined_due_at != due_at:
+            search = partial(find_other_forms, self._location, settings.marker, last_snapshot)
+            other_forms = await self._form_timeout.run_call(search, settings.interval_seconds)
+            self._form_change.add_observation(due_at, other_forms)
+        return self._form_change.choose_snapshot()
 
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None:
             if due_at > max(self._empty_due_times, default=-math.inf):
                 self._empty_due_times.append(due_at)
-            return
+            if (snapshot := await self._find_renamed_snapshot(settings, due_at)) is None:
+                return
         # A snapshot that has waited for over half an interval belongs to the previous due time.
         is_overdue = self._midpoint is not None and self._midpoint[1] == snapshot != self._state.last_snapshot
         published_snapshot = await self._read_published_snapshot()
@@ -207,5 +238,6 @@ class ScheduleRunner:
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None or snapshot in (self._state.preloaded_snapshot, self._state.last_snapshot):
             return
-        if not settings.marker or await run_in_daemon_thread(has_marker, self._location, snapshot, settings.marker):
+        check = partial(has_marker, self._location, snapshot, settings.marker)
+        if not settings.marker or await self._marker_timeout.run_call(check, settings.interval_seconds):
             await operations.preload_snapshot(self._term, snapshot)

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import re
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import groupby, islice
@@ -35,6 +35,8 @@ from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, i
 COMPARED_SNAPSHOT_COUNT = 24
 """Without `require_marker`, a snapshot is compared with at most this many predecessors, back to a marked one."""
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
+_NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
+"""As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -248,6 +250,8 @@ class SnapshotInspector:
         if not (config.require_marker or config.shards or is_sent):
             if staging_path := find_staging_path(self.location, name, files.entries):
                 raise IncompleteSnapshotError(_describe_staging(name, staging_path))
+            if not manifest:
+                _check_numbered_files(name, files.entries)
             self._compare_with_predecessors(name, files, manifest)
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
@@ -355,6 +359,21 @@ def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings 
         for prefix, file in files.items()
         for entry in file.decode_entries(settings)
     ]
+
+
+def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
+    """Raise `IncompleteSnapshotError` if file names state a file count that all directories together do not reach."""
+    indices: dict[tuple[str, int], set[int]] = defaultdict(set)
+    for entry in entries:
+        match = _NUMBERED_FILE_NAME.match(entry.path.rpartition("/")[2])
+        if match and int(match["index"]) <= int(match["count"]):
+            indices[match["prefix"], int(match["count"])].add(int(match["index"]))
+    for (prefix, expected_count), present in indices.items():
+        if len(present) < expected_count:
+            raise IncompleteSnapshotError(
+                f"snapshot {name!r} has {len(present)} of the {expected_count} files that the names beginning with "
+                f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
+            )
 
 
 def _describe_staging(name: str, path: str) -> str:

@@ -232,7 +232,9 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
         models=[_describe_model(replica, stored, control, name) for name in stored.published] if control else [],
     )
     yielded = describe_retrain(replica, stored.yielded, view.live) if stored.yielded else None
-    return replace(status, problems=list_problems(status, yielded, stored.unpublished, stored.mismatched_labels))
+    schedule_problems = view.live.schedule_problems if view.live else {}
+    problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems)
+    return replace(status, problems=problems)
 
 
 def _get_version(entry: Entry | None) -> int | None:

@@ -1,13 +1,17 @@
-"""Keeps each model's stored verdicts in step with its retrains, and applies them to a window."""
+"""Keeps each model's stored verdicts in step with its retrains, and applies them to a window.
+
+A stored verdict excludes a snapshot in advance only if it was judged on all rows, and its key covers those rows.
+"""
 
 from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.reports import GateMeasure, RetrainState
+from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
 from detnewton.nodes.coordinator.records import ControlState, RetrainInput, RetrainRecord
-from detnewton.verdicts.ledger import Verdict, store_verdicts
+from detnewton.nodes.coordinator.window import WindowListing
+from detnewton.verdicts.ledger import Verdict, has_content_key, store_verdicts
 
 _MODEL_MEASURES = GateMeasure.EXPECTED_LOG_LOSS, GateMeasure.BASELINE
 """A failure of these says nothing about the newest snapshot."""
@@ -17,13 +21,32 @@ def create_verdict_finder(
     control: ControlState, retrain: RetrainInput, is_independent: bool = False
 ) -> Callable[[Catalog], Verdict | None]:
     """The result may be called in any thread. If `is_independent`, only this submission's verdicts apply."""
-    ledgers = {} if is_independent else dict(control.get_model(retrain.spec.model).verdicts), retrain.verdicts
+    ledger = {} if is_independent else control.get_model(retrain.spec.model).verdicts
+    stored = {name: verdict for name, verdict in ledger.items() if not verdict.is_failure}
 
     def find_verdict(catalog: Catalog) -> Verdict | None:
-        verdicts = (ledger.get(catalog.snapshot) for ledger in ledgers)
+        name = catalog.snapshot
+        verdicts = stored[name] if name in stored and has_content_key(catalog) else None, retrain.verdicts.get(name)
         return next((item for item in verdicts if item and item.applies_to(catalog, retrain.spec.settings)), None)
 
     return find_verdict
+
+
+def find_repeated_failures(control: ControlState, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
+    """Return the verdicts of the older snapshots whose own retrains failed, and that may have caused `outcome` too.
+
+    Those are the damaged ones, or all of them if the input error names neither a snapshot nor a shard.
+    """
+    ledger, catalogs = control.get_model(listing.spec.model).verdicts, [item.catalog for item in listing.snapshots[1:]]
+    damaged = outcome.damaged_snapshots
+    is_unattributed = outcome.is_input_error and not (damaged or outcome.shard_errors)
+    return {
+        catalog.snapshot: replace(verdict, cause=damaged.get(catalog.snapshot, verdict.cause))
+        for catalog in catalogs
+        if is_unattributed or catalog.snapshot in damaged
+        if (verdict := ledger.get(catalog.snapshot)) and verdict.is_failure
+        if verdict.applies_to(catalog, listing.spec.settings)
+    }
 
 
 def discard_outdated_verdicts(control: ControlState, retrain: RetrainInput) -> RetrainInput:
@@ -52,7 +75,7 @@ def update_newest_verdict(control: ControlState, finished: RetrainRecord) -> Non
     causes = [check.message for check in checks if check.measure not in _MODEL_MEASURES]
     if finished.state == RetrainState.PUBLISHED:
         remove_verdict(control, finished)
-    elif finished.state == RetrainState.REJECTED and causes and key:
+    elif finished.state == RetrainState.REJECTED and causes and key and not finished.shard_errors:
         # Before the first publication, the older snapshots are the baseline. They may be wrong, and must age out.
         is_replaced = bool(model.publication_revision or model.label)
         add_verdicts(control, finished.model, {snapshot: Verdict(key, "; ".join(causes), is_replaced)})

@@ -1,0 +1,100 @@
+"""A snapshot whose own retrain failed or was rejected enters later windows once the cause has passed."""
+
+import asyncio
+
+import pytest
+
+from detnewton.retrain import copies
+from tests.coordinator.test_authority import write_file, write_manifest
+from tests.coordinator.test_follow_up import run_leader
+from tests.coordinator.test_snapshots import create_files
+from tests.support.commands import run_command
+from tests.support.deployment import run_deployment, run_node
+from tests.support.shards import build_columns
+from tests.support.waiting import wait_until, wait_until_async
+
+SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
+
+
+def run_retrain(client, snapshot, **settings):
+    return client.wait_for_retrain(client.submit_retrain(snapshot, window=2, **settings), timeout_seconds=120)
+
+
+def write_hours(root, numbers=(1, 2)):
+    for number in numbers:
+        write_file(root / f"hour-{number}/part/0.parquet", build_columns(seed=number))
+        (root / f"hour-{number}/_SUCCESS").touch()
+
+
+def test_snapshot_enters_the_next_window_after_its_conflicting_copies_are_repaired(tmp_path):
+    """The root has only the markers, so the workers' agreement is the authority."""
+    for name in ("primary", "standby"):
+        write_hours(tmp_path / name)
+    create_files(tmp_path / "data", "hour-1/_SUCCESS", "hour-2/_SUCCESS")
+    write_file(path := tmp_path / "standby/hour-1/part/0.parquet", build_columns(seed=0))
+    workers = [["--name", "part", "--data-directory", tmp_path / "primary"]]
+    config = "--config", tmp_path / "deployment.toml"
+    with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
+        assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
+        with run_node("worker", *config, "--name", "standby", "--data-directory", tmp_path / "standby"):
+            wait_until(lambda: len(client.get_status().workers) == 2)
+            failed = run_retrain(client, "hour-1")
+            assert failed.state == "failed" and "have different" in failed.reason, failed.reason
+            write_file(path, build_columns(seed=1))
+            status = run_retrain(client, "hour-2")
+            assert status.state == "published", status.reason
+            assert client.get_model().older_snapshots == ["hour-1"], status.skipped_snapshots
+
+
+@pytest.mark.parametrize("is_repaired", [True, False])
+async def test_snapshot_that_lacked_a_manifest_is_skipped_only_while_it_does(
+    deployment, tmp_path, monkeypatch, is_repaired
+):
+    def find_finished(snapshot):
+        records = (record for record in term.queue.records.values() if record.snapshot == snapshot)
+        return next((record for record in records if record.is_finished and not record.resolved_id), None)
+
+    async def run_window(snapshot):
+        await deployment.send_write("POST", "retrains", {"snapshot": snapshot, "window": 2})
+        return await wait_until_async(lambda: find_finished(snapshot))
+
+    monkeypatch.setattr(copies, "MAX_ROOT_BYTE_COUNT", 0)
+    for name in ("data", "disk"):
+        write_hours(tmp_path / name)
+    config = "--config", tmp_path / "deployment/deployment.toml"
+    with run_node("worker", *config, "--name", "pool-default", "--data-directory", tmp_path / "disk"):
+        async with run_leader(deployment.config) as term:
+            failed = await run_window("hour-1")
+            assert "that no manifest verifies" in failed.reason, failed.reason
+            for number in (1, 2) if is_repaired else (2,):
+                await asyncio.to_thread(write_manifest, tmp_path / f"data/hour-{number}")
+            record = await run_window("hour-2")
+    assert record.state == "published", record.reason
+    assert list(record.skipped_snapshots) == ([] if is_repaired else ["hour-1"])
+
+
+def test_failed_snapshot_that_is_still_damaged_is_replaced_by_the_next_older_one(start_cluster, tmp_path):
+    write_hours(tmp_path / "data", (1, 2, 3))
+    (tmp_path / "data/hour-2/part/0.parquet").write_bytes(b"PAR1" * 100)
+    client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
+    assert run_retrain(client, "hour-2").state == "failed"
+    status = run_retrain(client, "hour-3")
+    assert (status.state, list(status.skipped_snapshots)) == ("published", ["hour-2"])
+    assert client.get_model().older_snapshots == ["hour-1"]
+
+
+def test_rejected_snapshot_enters_the_next_window_after_a_rewrite_that_the_root_does_not_show(tmp_path):
+    write_hours(disk := tmp_path / "disk", (1, 2, 3, 4))
+    create_files(tmp_path / "data", *(f"hour-{number}/_SUCCESS" for number in (1, 2, 3, 4)))
+    columns = build_columns(seed=2)
+    lost_clicks = {"label": columns["label"] * (columns["label"].cumsum() % 10 == 0)}
+    write_file(path := disk / "hour-2/part/0.parquet", columns | lost_clicks)
+    workers = [["--name", "part", "--data-directory", disk]]
+    with run_deployment(tmp_path, ["--data", tmp_path / "data", *SHARD_OPTIONS], workers) as client:
+        assert run_retrain(client, "hour-1").state == "published"
+        assert run_retrain(client, "hour-2").state == "rejected"
+        assert "clicks are missing" in run_retrain(client, "hour-3").skipped_snapshots["hour-2"]
+        write_file(path, columns)
+        status = client.wait_for_retrain(client.submit_retrain("hour-4", window=3), timeout_seconds=120)
+        assert (status.state, status.skipped_snapshots) == ("published", {})
+        assert client.get_model().older_snapshots == ["hour-3", "hour-2"]

@@ -1,0 +1,94 @@
+"""A workload for a pool: an encoded model on many small files with a manifest, whose reads can hang."""
+
+import contextlib
+import functools
+import shutil
+import time
+from pathlib import Path
+
+import numpy as np
+from scipy.special import expit
+
+from detnewton.data.data_file import DataFile
+from detnewton.data.manifest import build_manifest, write_manifest
+from detnewton.formats.settings import DataSettings
+from tests.support.shards import write_columns
+
+SHARDS = [f"small-{index:03}" for index in range(400)]
+SETTINGS = {"missing": "indicator", "categorical": ["device"]}
+_DEVICES = ["desktop", "phone", "tablet"]
+_ROW_COUNT = 40
+_DISTINCT_HOUR_COUNT = 2
+
+
+class EncodedSnapshots:
+    """Has the interface of `Snapshots`. The checker gets files that hold the encoded features as plain columns."""
+
+    def __init__(self, cluster, seed):
+        self.root, self.hour_count = cluster.snapshots.root, 0
+        self._roots = [*(Path(worker.data_directory) for worker in cluster.workers.values()), self.root]
+        self._directory = cluster.directory / "encoded-contents"
+        settings = DataSettings(weight="weight")
+        for hour in range(_DISTINCT_HOUR_COUNT):
+            for index, shard in enumerate(SHARDS):
+                stored, encoded = _build_columns(np.random.default_rng((seed, hour, index)))
+                write_columns(self._directory / f"stored-{hour}" / f"{shard}.parquet", stored)
+                write_columns(self._directory / f"encoded-{hour}" / f"{shard}.parquet", encoded)
+            directory = str(self._directory / f"stored-{hour}")
+            write_manifest(directory, settings, build_manifest(directory, settings))
+
+    def create_snapshot(self, unreadable_shards=()):
+        snapshot, source = (
+            f"hour-{self.hour_count}",
+            self._directory / f"stored-{self.hour_count % _DISTINCT_HOUR_COUNT}",
+        )
+        self.hour_count += 1
+        for root in self._roots:
+            shutil.copytree(source, root / snapshot, copy_function=lambda path, link: Path(link).symlink_to(path))
+            (root / snapshot / "_SUCCESS").touch()
+        return snapshot
+
+    def get_paths(self, snapshot):
+        hour = int(snapshot.removeprefix("hour-")) % _DISTINCT_HOUR_COUNT
+        return {shard: self._directory / f"encoded-{hour}" / f"{shard}.parquet" for shard in SHARDS}
+
+
+def _build_columns(generator):
+    x0, x1 = generator.standard_normal((2, _ROW_COUNT), np.float32)
+    is_missing, devices = generator.random(_ROW_COUNT) < 0.1, generator.choice(_DEVICES, _ROW_COUNT)
+    labels = generator.random(_ROW_COUNT) < expit(0.8 * x0 - 0.5 * x1 + 0.4 * (devices == "phone") - 1.5)
+    weights = generator.uniform(0.5, 1.5, _ROW_COUNT).astype(np.float32)
+    shared = {"x0": x0, "label": labels.astype(np.int8), "weight": weights}
+    indicators = {f'device="{name}"': devices == name for name in _DEVICES} | {"device=other": devices == ""}
+    encoded = {"x1": np.where(is_missing, 0, x1), "x1=missing": is_missing} | indicators
+    return shared | {"x1": np.where(is_missing, np.nan, x1), "device": devices}, shared | encoded
+
+
+def install_hangs(directory):
+    """Make a node's reads of a shard block while `hang_reads` lasts."""
+
+    def wrap_method(method):
+        @functools.wraps(method)
+        def call_after_hang(file, *arguments):
+            flag = directory / f"hung-{Path(file.path).stem}"
+            while flag.exists():
+                flag.with_suffix(".blocked").touch()
+                time.sleep(0.05)
+            return method(file, *arguments)
+
+        return call_after_hang
+
+    for name in ("open_input", "open_stream", "read_blocks", "check_unchanged"):
+        setattr(DataFile, name, wrap_method(getattr(DataFile, name)))
+
+
+@contextlib.asynccontextmanager
+async def hang_reads(cluster, shard):
+    """Yield a function that returns whether a read of `shard` has blocked."""
+    flag = cluster.directory / f"hung-{shard}"
+    flag.with_suffix(".blocked").unlink(missing_ok=True)
+    flag.touch()
+    try:
+        yield flag.with_suffix(".blocked").exists
+    finally:
+        flag.unlink()
