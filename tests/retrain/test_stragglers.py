@@ -80,6 +80,17 @@ def test_a_slow_shard_that_can_meet_the_deadline_is_included(simulation, faults)
     assert TimingSettings().straggler_timeout_seconds < result.seconds < TimingSettings().deadline_seconds
 
 
+@pytest.mark.parametrize(("slowness", "missing_shards"), [(30, []), (32.6, NAMES[:1])])
+def test_a_slow_shard_leaves_time_to_publish_by_the_deadline(slowness, missing_shards):
+    """The disk needs 3 s times `slowness`, and the remaining rounds about 3 s."""
+    simulation = Simulation(timing=TimingSettings(deadline_seconds=100))
+    simulation.run_retrain(HOURS[0])
+    result = simulation.run_retrain(HOURS[1], faults=SlowMachines(NAMES[:1], disk=slowness))
+    assert_optimal(result, HOURS[1])
+    assert result.seconds < 100
+    assert result.model.missing_shards == missing_shards
+
+
 def test_a_shard_that_cannot_meet_the_deadline_is_excluded_early(simulation):
     result = simulation.run_retrain(HOURS[1], faults=SlowMachines(NAMES[:1], disk=1000))
     assert_optimal(result, HOURS[1])

@@ -22,6 +22,8 @@ from detnewton.scheduler.scheduler import Scheduler
 _MEASUREMENT_RETRY_SECONDS = 5.0
 _MAX_MEASUREMENT_COUNT = 256
 """At one time, so that a brief doubt about many splits does not make the leader open all their files."""
+_AWAITED_DEADLINE_SHARE = 0.95
+"""The rest of `deadline_seconds` is for the rounds that follow the arrival or the exclusion of slow data."""
 
 
 class Assessment(NamedTuple):
@@ -48,7 +50,7 @@ class Supervisor:
         self.measured_sizes: dict[int, SplitSize] = {}
         self.quorum_time = math.inf
         self._timing = timing
-        self._submit_time, self._deadline = submit_time, submit_time + timing.deadline_seconds
+        self._submit_time, self._deadline = submit_time, submit_time + _AWAITED_DEADLINE_SHARE * timing.deadline_seconds
         self._coverage = Coverage(self.table)
         self._is_settled = np.zeros(len(self.table), bool)
         self._activity_time = -math.inf
