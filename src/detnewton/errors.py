@@ -9,5 +9,9 @@ class InputError(DetnewtonError):
     """Invalid data, configuration or arguments. Commands exit with status 2."""
 
 
+class MissingClassError(InputError):
+    """The training rows lack one of the two labels, or both."""
+
+
 class AuditError(DetnewtonError):
     """A stored record violates a guarantee."""

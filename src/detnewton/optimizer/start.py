@@ -5,7 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.errors import InputError
+from detnewton.errors import InputError, MissingClassError
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
@@ -170,11 +170,11 @@ def compute_click_rate(moments: ColumnMoments) -> float:
 
 def check_classes(settings: TrainingSettings, moments: ColumnMoments) -> None:
     if moments.weight_sum == 0:
-        raise InputError("the snapshot has no training row with a positive sample weight")
+        raise MissingClassError("the snapshot has no training row with a positive sample weight")
     if moments.click_weight_sum == 0:
-        raise InputError(f"the snapshot has no clicks: column {settings.label!r} is 0 in every shard")
+        raise MissingClassError(f"the snapshot has no clicks: column {settings.label!r} is 0 in every shard")
     if moments.click_weight_sum >= moments.weight_sum * (1 - 1e-12):
-        raise InputError(f"the snapshot has only clicks: column {settings.label!r} is 1 in every shard")
+        raise MissingClassError(f"the snapshot has only clicks: column {settings.label!r} is 1 in every shard")
 
 
 def _get_zero_objective(settings: TrainingSettings) -> float | None:

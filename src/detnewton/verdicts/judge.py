@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from detnewton.errors import InputError
+from detnewton.errors import MissingClassError
 from detnewton.formats.reports import FailedCheck, GateMeasure, GateReport
 from detnewton.optimizer.loss_sums import LossField
 from detnewton.optimizer.request import compute_score_center
@@ -85,7 +85,7 @@ def judge_round(
 class _Judge:
     def __init__(self, review: Review, update: Update, totals: dict[int, SnapshotTotals]) -> None:
         if 0 not in totals:
-            raise InputError(f"snapshot {review.snapshots[0]!r} has no training row with a positive weight")
+            raise MissingClassError(f"snapshot {review.snapshots[0]!r} has no training row with a positive weight")
         self._review, self._update, self._totals = review, update, totals
         self._baseline, self._settings = review.baseline, update.state.settings
         self._window = sum_window(totals, self._settings.half_life, review.snapshot_ages)

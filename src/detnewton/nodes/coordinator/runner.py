@@ -16,7 +16,7 @@ from detnewton.concurrency.tasks import (
     wait_for_first,
 )
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator import operations
@@ -26,7 +26,7 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.verdicts import discard_outdated_verdicts, find_repeated_failures
+from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_repeated_failures
 from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.nodes.coordinator.withdrawn_snapshots import list_withdrawn_snapshots
 from detnewton.nodes.coordinator.yielding import YieldTimer
@@ -123,6 +123,23 @@ class RetrainRunner:
                 except UnfitSnapshotsError as error:
                     assert files.listing is not None
                     await skip_unfit_snapshots(term, record, retrain, files.listing, error)
+                except MissingClassError as error:
+                    await self._save_refusal(error)
+                    raise
+
+    async def _save_refusal(self, error: MissingClassError) -> None:
+        """Store a verdict if all rows were read. Unlike other input errors, this one then depends only on them."""
+        record = self.record
+
+        def has_all_splits(machine: RetrainMachine) -> bool:
+            return (supervisor := machine.members.supervisor) is not None and bool(supervisor.is_included.all())
+
+        if record.publish and record.snapshot_key and await self._driver.call_machine(has_all_splits):
+            async with self._term.lock_queue() as queue:
+                if self._term.is_active(record):
+                    verdict = Verdict(record.snapshot_key, str(error), is_replaced=True)
+                    add_verdicts(queue.control, record.model, {record.snapshot: verdict})
+                    await self._term.save_changes()
 
     async def _run_machine(self, retrain: RetrainInput, files: FileWatcher) -> None:
         """It writes nothing, so it may be cancelled."""

@@ -80,4 +80,6 @@ def update_newest_verdict(control: ControlState, finished: RetrainRecord) -> Non
         is_replaced = bool(model.publication_revision or model.label)
         add_verdicts(control, finished.model, {snapshot: Verdict(key, "; ".join(causes), is_replaced)})
     elif finished.publish and finished.is_input_error and key:
-        add_verdicts(control, finished.model, {snapshot: Verdict(key, finished.reason, True, finished.settings_digest)})
+        verdict = Verdict(key, finished.reason, True, finished.settings_digest)
+        if (stored := model.verdicts.get(snapshot)) is None or stored.key != key or stored.settings_digest:
+            add_verdicts(control, finished.model, {snapshot: verdict})
