@@ -9,12 +9,14 @@ manifest. After the repair, later windows still skipped its snapshot. Reading th
 **Cause.** A verdict's key covers the root's listing and some settings. These verdicts also depended on the workers, on their
 copies, on the manifest or on the window's other snapshots.
 
-**Fix.** A stored verdict excludes a snapshot in advance only if the gate judged all of its rows, and the key covers those rows.
-A failure only marks the snapshot. The next window tries it, and replaces it by the next older one if it is damaged again, or if
+**Fix.** A stored verdict excludes a snapshot in advance only if it rests on all of its rows, and the key covers those rows.
+That is a verdict of the gate, or the lack of a label. Any other failure only marks the snapshot.
+The next window tries it, and replaces it by the next older one if it is damaged again, or if
 the window fails on an input error that names no shard. That holds for the failures that earlier releases stored too.
 
-**Rejected.** Storing nothing would let one hour without a manifest fail every window that contains it. A list of the errors that
-are safe to store would be nearly empty, since even a corrupt file can be restored with its size and modification time.
+**Rejected.** Storing nothing would let one hour without a manifest fail every window that contains it. A corrupt file is
+not safe to store either, since it can be restored with its size and modification time. The first version stored no failure in
+advance. An empty snapshot then kept its position, which `test_window_skips_the_snapshots_that_are_empty_or_were_refused` showed.
 
 **Tests.** `tests/coordinator/test_repaired_snapshots.py` and `tests/verdicts/test_partial_verdicts.py`.
 
