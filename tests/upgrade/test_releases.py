@@ -8,6 +8,7 @@ import errno
 import json
 import re
 import socket
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -28,12 +29,12 @@ from tests.support.waiting import wait_until
 MODEL_PATH = Path(__file__).parent / "release_0_1/model.json"
 # The stored records and the unfinished retrain are older than the default retention and deadline.
 CLUSTER_OPTIONS = ["--sites", 2, "--set", "history.record_retention_hours=1e7", "--set", "timing.deadline_seconds=1e10"]
-FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3}
+FORMAT_VERSIONS = {"release_0_1": 1, "release_0_2": 2, "release_0_3": 3, "release_0_4": 4}
 RETRAIN_KEYS = ("id", "snapshot", "state", "reason", "round_count", "rounds", "version", "gate", "submitted_at")
 
-for_each_release = pytest.mark.parametrize("release", ["release_0_1", "release_0_2", "release_0_3"])
-since_release_0_2 = pytest.mark.parametrize("release", ["release_0_2", "release_0_3"])
-for_release_0_3 = pytest.mark.parametrize("release", ["release_0_3"])
+for_each_release = pytest.mark.parametrize("release", ["release_0_1", "release_0_2", "release_0_3", "release_0_4"])
+since_release_0_2 = pytest.mark.parametrize("release", ["release_0_2", "release_0_3", "release_0_4"])
+since_release_0_3 = pytest.mark.parametrize("release", ["release_0_3", "release_0_4"])
 
 
 def run_checked(*arguments):
@@ -165,7 +166,9 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
     assert status.state == "published", status.reason
     assert status.version > responses["/v1/models/latest"]["version"]
     assert_is_optimal(cluster.client.get_model(), data_directory, "hour-5")
-    if release != "release_0_1":  # A retrain with a checkpoint of format version 1 restarts.
+    # A retrain restarts with a checkpoint of format version 1. One of version 4 has the data files' `st_ctime`, which
+    # the extraction changes, so it restarts too.
+    if release in ("release_0_2", "release_0_3"):
         rounds = fetch_json(cluster, f"/v1/retrains/{unfinished['id']}")["rounds"]
         assert_contains(rounds[: unfinished["round_count"]], unfinished["rounds"], "the saved rounds")
 
@@ -191,11 +194,12 @@ def test_cluster_continues_from_a_state_directory(release, extract_fixture, stor
             assert blob_version == (4 if is_new else FORMAT_VERSIONS[release]), entry.version
 
 
-@for_release_0_3
-def test_retrain_ids_and_paused_schedule_continue(extract_fixture, stored_cluster, start_cluster):
+@since_release_0_3
+def test_retrain_ids_and_paused_schedule_continue(release, extract_fixture, stored_cluster, start_cluster):
     data_directory, (replica_count, directory) = extract_fixture("data"), stored_cluster
     assert (data_directory / "hour-6/shard-0.parquet").stat().st_size > 4 * 2**20
-    assert json.loads((data_directory / "hour-6/_manifest.json").read_text())["format_version"] == 2
+    manifest = json.loads((data_directory / "hour-6/_manifest.json").read_text())
+    assert manifest["format_version"] == {"release_0_3": 2, "release_0_4": 3}[release]
     statuses = read_responses(directory)["/v1/retrains"]["retrains"]
     ids = {(status["model"], status["snapshot"]): status["id"] for status in statuses if status["state"] != "candidate"}
     cluster = start_cluster(
@@ -291,8 +295,10 @@ def test_model_file_gives_the_documented_probabilities(extract_fixture):
 
 @pytest.mark.parametrize(
     ("release", "name"),
-    [(release, name) for release in ("release_0_2", "release_0_3") for name in ("default", "windowed", "encoded")]
-    + [("release_0_3", "conversion"), ("release_0_3", "lasso")],
+    [
+        *product(("release_0_2", "release_0_3", "release_0_4"), ("default", "windowed", "encoded")),
+        *product(("release_0_3", "release_0_4"), ("conversion", "lasso")),
+    ],
 )
 def test_model_file_gives_the_probabilities_of_its_release(extract_fixture, tmp_path, name):
     data_path, model_path = extract_fixture("data") / "hour-6/small.parquet", extract_fixture("models") / f"{name}.json"
