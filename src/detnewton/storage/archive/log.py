@@ -81,7 +81,8 @@ class VersionLog:
 
     async def read_version(self, version: int) -> Entry | None:
         await self._follower.confirm_head()
-        return await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
+        entry = await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
+        return None if entry is None or entry.is_lost else entry
 
     async def read_page(self, before: int | None, limit: int) -> list[Entry]:
         """Return up to `limit` entries with versions below `before`, newest first, with every model's state."""
@@ -172,6 +173,7 @@ class VersionLog:
         older_blobs = await self.read_blobs(encoded.entry.get_blob_digests() - stored_digests - commit.blobs.keys())
         if older_blobs is None:
             raise InvalidCommitError(f"version {next_version} depends on a blob that no replica has")
+        stored_digests -= self._archive.index.state.lost_digests
         new_blobs = {digest: blob for digest, blob in commit.blobs.items() if digest not in stored_digests}
         await self._appender.append_entry(encoded, new_blobs | older_blobs, fence, writes or {})
         return encoded.entry
