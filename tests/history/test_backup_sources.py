@@ -7,6 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.config.history import HistoryConfig
 from detnewton.errors import AuditError, InputError
@@ -16,7 +17,7 @@ from detnewton.storage.archive.audit import audit_directory
 from detnewton.storage.archive.audit_chain import check_entry
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.blobs import BlobDirectory
-from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.entry import Channel, build_placeholder_entry, build_round_entry
 from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import FENCE, build_commit, flip_byte
@@ -190,6 +191,7 @@ async def test_skipped_checkpoint_is_required_by_no_later_version(
 
     (restored,) = await start_replicas(1, name="restored")
     assert (await restored.log.read_channel(Channel.PUBLISHED)).version > minimum_version
+    assert create_backup(restored.data_directory, tmp_path / "first-backup").version > minimum_version
     baseline = commits[1].blobs[commits[1].checkpoint_digest] if is_candidate else b""
     assert (await restored.log.load_resume_state("next")).previous_checkpoint == baseline
     commit = build_commit(version := await restored.log.get_next_version(), state=PUBLISHED)
@@ -198,20 +200,55 @@ async def test_skipped_checkpoint_is_required_by_no_later_version(
     assert restored.index.read_state().complete_version == version
     assert create_backup(restored.data_directory, tmp_path / "backup").version == version
     (index,) = offline.open_indexes(tmp_path / "backup")
-    assert index.state.expired_version == 2 and index.blobs.has_blob(commit.record_digest)
+    assert index.state.expired_version == 1 and index.blobs.has_blob(commit.record_digest)
     entries = [encoded.entry for encoded in offline.iterate_chain([index])]
     for parent, entry in pairwise(entries[1:-1]):
         check_entry(entry, parent, lambda version: entries[version - 1])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the placeholder depends on the local damage")
-async def test_restores_of_an_intact_and_a_damaged_copy_have_one_history(start_replicas, tmp_path):
+@pytest.mark.parametrize("damaged_count", [1, 2, 3])
+@pytest.mark.parametrize("minimum_version", [1, 9])
+async def test_restores_of_intact_and_damaged_copies_have_one_history(
+    start_replicas, tmp_path, minimum_version, damaged_count
+):
     (replica,) = await start_replicas(1)
-    commit = await replica.append_commit(state=PUBLISHED)
-    await replica.log.confirm_head()
+    (commit,) = await publish_versions(replica, 1)
     await replica.stop()
-    restore_backup(replica.data_directory, tmp_path / "intact", 9)
-    flip_byte(replica.index.blobs.get_path(commit.checkpoint_digest))
-    restore_backup(replica.data_directory, tmp_path / "damaged", 9, skips_damaged=True)
-    (intact,), (damaged,) = (offline.open_indexes(tmp_path / name) for name in ("intact", "damaged"))
-    assert intact.state.digest == damaged.state.digest
+    for number in (2, 1, 0):
+        if number == damaged_count - 1:
+            flip_byte(replica.index.blobs.get_path(commit.checkpoint_digest))
+        target = tmp_path / f"restored/replica-{number}"
+        restore_backup(replica.data_directory, target, minimum_version, skips_damaged=number < damaged_count)
+    assert len({index.state.digest for index in offline.open_indexes(tmp_path / "restored")}) == 1
+
+    leader, *_, emptied = replicas = await start_replicas(name="restored")
+    version = (await leader.log.confirm_head()).version
+    baseline = b"" if damaged_count == 3 else commit.blobs[commit.checkpoint_digest]
+    assert (await leader.log.load_resume_state("next")).previous_checkpoint == baseline
+    await emptied.stop()
+    shutil.rmtree(emptied.data_directory)
+    await emptied.start()
+    for replica in replicas:
+        await replica.wait_until_complete(version)
+        report = create_backup(replica.data_directory, tmp_path / f"backup-{replica.name}")
+        assert ["gate's baseline" in omission for omission in report.omissions] == [True] * (damaged_count == 3)
+
+
+async def test_skipped_blob_is_stored_when_a_round_produces_it_again(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    commit = await replica.append_commit(state=PUBLISHED, reference=b"reference")
+    await replica.stop()
+    flip_byte(replica.index.blobs.get_path(commit.reference_digest))
+    restore_backup(replica.data_directory, tmp_path / "restored/replica-0", 1, skips_damaged=True)
+    (restored,) = await start_replicas(1, name="restored")
+    assert restored.has_blobs(await restored.append_commit(reference=b"reference"))
+
+
+def test_placeholder_that_marks_lost_blobs_passes_the_audit():
+    """Commit 1497da8 wrote such entries."""
+    commit = build_commit(1, state=PUBLISHED)
+    parent = build_round_entry(commit, None, committed_at=0.0)
+    models = {name: state.mark_lost_blobs({commit.checkpoint_digest}) for name, state in parent.entry.models.items()}
+    entry = replace(build_placeholder_entry(parent).entry, models=models)
+    check_entry(entry, parent.entry, lambda _: parent.entry)
+    assert not entry.get_blob_digests()

@@ -25,7 +25,7 @@ def add_skip_damaged_option(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--skip-damaged",
         action="store_true",
-        help="copy the models although records or other files are missing or corrupt, and list what is omitted",
+        help="copy the models although files are missing or corrupt or the replica is behind, and list what is omitted",
     )
 
 

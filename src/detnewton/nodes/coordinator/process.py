@@ -20,6 +20,7 @@ from detnewton.security.certificates import read_expiry_time
 from detnewton.security.credentials import load_replica_credentials
 from detnewton.security.http import create_peer_session, create_runner
 from detnewton.security.tls import create_server_context
+from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.service import History
 from detnewton.storage.consensus.service import open_consensus
 
@@ -76,6 +77,9 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
             )
         )
         history = History(identity.data_directory, consensus.peer_urls, session, config.history)
+        ca_certificate = credentials.tls.ca_certificate_path.read_text() if credentials.tls else None
+        urls = {coordinator.name: coordinator.url for coordinator in config.coordinators}
+        await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))
         opened_history.set_result(history)
         metrics = CoordinatorMetrics()
         metrics.record_certificate_expiry(read_expiry_time(credentials.etcd_tls))

@@ -102,6 +102,7 @@ class Replica:
             is_leader=self.leader.term is not None,
             has_live_leader=self.leader.term is not None or self.consensus.election.has_live_leader,
             latest_version=self.history.get_statistics().version or None,
+            schedule_revision=self.history.get_statistics().schedule_revision,
         )
 
     async def confirm_health(self) -> Health:

@@ -118,7 +118,7 @@ class Archive:
                 task.cancel()
 
     async def store_fetched_blob(self, digest: str, data: bytes) -> None:
-        await self.local.store_blobs({digest: data})
+        await self.local.store_blobs({digest: data}, is_upload=False)
         self.repaired_count += 1
 
     async def _fetch_page(self, version: int) -> list[EncodedEntry] | None:

@@ -77,8 +77,10 @@ def _check_placeholder(entry: Entry, parent: Entry | None) -> None:
 
 
 def _check_republish(entry: Entry, parent: Entry, source: Entry) -> None:
-    check_equal(entry.version, "the model's name", entry.model_name, source.model_name)
     _check_publication(entry, parent, published_checkpoint=entry.get_state(entry.model_name).published_checkpoint)
+    if source.is_lost:
+        return
+    check_equal(entry.version, "the model's name", entry.model_name, source.model_name)
     if entry.decode_model() != msgspec.structs.replace(source.decode_model(), version=entry.version):
         raise AuditError(f"version {entry.version}: the model differs from its source, version {source.version}")
 

@@ -68,7 +68,7 @@ def _replay_version(states: dict[Path, IndexState], version: int) -> bool:
             verified = _verify_record(entry.record_digest, get_dependency)
     except AuditError as error:
         raise AuditError(f"version {version}: {error}") from error
-    _compare_with_entry(verified, entry, indexes[0].read_resolved_entry(version - 1).entry if version > 1 else None)
+    _compare_with_entry(verified, entry, indexes[0])
     return True
 
 
@@ -91,7 +91,7 @@ def _is_served(recorded: object, served_json: msgspec.Raw) -> bool:
     return False
 
 
-def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None) -> None:
+def _compare_with_entry(verified: _Verified, entry: Entry, index: VersionIndex) -> None:
     version = entry.version
     if not _is_served(verified.model, entry.model):
         raise AuditError(f"version {version} violates P5: the served model differs from the replayed one")
@@ -100,10 +100,16 @@ def _compare_with_entry(verified: _Verified, entry: Entry, parent: Entry | None)
     checkpoint_digest = entry.checkpoint.digest if entry.checkpoint else None
     check_equal(version, "the checkpoint's digest", checkpoint_digest, verified.checkpoint_digest)
     if verified.parent_checkpoint_digest is not None:
+        parent = index.read_resolved_entry(version - 1).entry if version > 1 else None
         state = parent.get_state(entry.model_name) if parent else ModelState()
         previous = state.published_checkpoint if entry.is_renewal else state.get_checkpoint(entry.is_candidate)
         is_resumable = previous and previous.is_final == entry.is_renewal and previous.retrain_id == entry.retrain_id
         expected_digest = previous.digest if previous is not None and is_resumable else None
+        versions_between = range(previous.version + 1 if previous else 1, version)
+        if verified.parent_checkpoint_digest != expected_digest and any(
+            index.read_entry(other_version).entry.is_lost for other_version in versions_between
+        ):
+            return
         check_equal(
             version, "the checkpoint that the round resumed", verified.parent_checkpoint_digest, expected_digest
         )

@@ -10,13 +10,15 @@ import msgspec
 from detnewton.errors import InputError
 from detnewton.files import create_directory, sync_path
 from detnewton.storage.archive.entry import EncodedEntry, build_placeholder_entry, build_republish_entry
-from detnewton.storage.archive.errors import CorruptFileError
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
 from detnewton.storage.archive.history_copy import OPTION_HINT, HistoryCopy, append_in_batches
 from detnewton.storage.archive.index import HISTORY_DIRECTORY_NAME, VersionIndex
 from detnewton.storage.archive.offline import open_indexes
 from detnewton.storage.archive.schedules import ScheduleCopy
+from detnewton.storage.archive.staleness import check_sources_current
 
 MAX_VERSION_GAP = 100_000
+_STALE_SOURCE_HINT = "back up a ready replica. If there can be none, stop all replicas first, or pass --skip-damaged"
 
 
 class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,18 +27,25 @@ class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
     byte_count: int
     """The size of the blobs."""
     omissions: list[str]
-    """What the source lacks: with `skips_damaged`, or if an earlier release wrote it."""
+    """What the source lacks, with `skips_damaged` or from an earlier release, or may lack if no replica answers."""
 
 
 def create_backup(directory: Path, output_directory: Path, *, skips_damaged: bool = False) -> BackupReport:
     """Copy the history under `directory`, whose replicas may be running, into the empty `output_directory`.
 
     Every file is verified as it is read. One that is absent or corrupt is taken from another replica, or else fails
-    the backup. With `skips_damaged`, only an entry does.
+    the backup, as does a source that is behind its deployment. With `skips_damaged`, they are listed as omissions.
     """
     sources = _open_sources(directory, skips_damaged)
     with _create_history(output_directory) as target:
-        return _build_report(target, HistoryCopy(sources, target, skips_damaged).run())
+        try:
+            omissions = check_sources_current(sources)
+        except (HistoryUnavailableError, CorruptFileError) as error:
+            if not skips_damaged:
+                raise HistoryUnavailableError(f"{error}; {_STALE_SOURCE_HINT}") from error
+            omissions = [str(error)]
+        omissions += HistoryCopy(sources, target, skips_damaged, skips_entries=skips_damaged).run()
+        return _build_report(target, omissions)
 
 
 def restore_backup(
@@ -45,7 +54,7 @@ def restore_backup(
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
     Readers refuse to go back, so if they have seen `minimum_version` and the backup ends before it, each published
-    model is republished above it. The result is the same on every replica.
+    model is republished above it. The chain is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
     sources = _open_sources(backup_directory, skips_damaged)
@@ -56,11 +65,10 @@ def restore_backup(
             f"{newest_version}"
         )
     with _create_history(data_directory) as target:
-        omissions = HistoryCopy(sources, target, skips_damaged).run()
+        copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
+        omissions = copy.run()
         target.adopt_schedules(ScheduleCopy())
-        has_gap = minimum_version > target.state.version
-        _record_lost_blobs(target)
-        if has_gap:
+        if minimum_version > target.state.version or _may_lack_publication(target, copy.lost_versions):
             append_in_batches(target, _build_gap_entries(target, minimum_version))
         target.update_state(is_authoritative=True)
         return _build_report(target, omissions)
@@ -96,13 +104,10 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
     sync_path(data_directory)
 
 
-def _record_lost_blobs(target: VersionIndex) -> None:
-    """If the newest version lacks blobs, append a placeholder, so that no later version requires them."""
-    newest = target.read_resolved_entry(target.state.version)
-    if lost_digests := target.blobs.select_absent(newest.entry.get_blob_digests()):
-        target.append_entries([build_placeholder_entry(newest, lost_digests)])
-        target.expire_records(newest.entry.version)
-        target.mark_complete(target.state.version)
+def _may_lack_publication(target: VersionIndex, lost_versions: list[int]) -> bool:
+    """Readers may hold a lost version that had replaced one of the published models."""
+    states = target.read_resolved_entry(target.state.version).entry.models.values()
+    return any(0 < state.published_version < max(lost_versions, default=0) for state in states)
 
 
 def _build_gap_entries(target: VersionIndex, minimum_version: int) -> Iterator[EncodedEntry]:
@@ -111,7 +116,8 @@ def _build_gap_entries(target: VersionIndex, minimum_version: int) -> Iterator[E
     published_versions = [state.published_version for state in parent.entry.models.values()]
     published = [target.read_entry(version).entry for version in published_versions if version > 0]
     sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
-    gap_length, committed_at = minimum_version - parent.entry.version, parent.entry.committed_at
+    sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
+    gap_length, committed_at = max(minimum_version - parent.entry.version, 0), parent.entry.committed_at
     for _ in range(0 if sources else gap_length):
         parent = build_placeholder_entry(parent)
         yield parent

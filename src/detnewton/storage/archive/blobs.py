@@ -56,6 +56,9 @@ class BlobDirectory:
         except FileNotFoundError:
             return 0
 
+    def get_largest_size(self) -> int:
+        return max(map(self.get_size, self.list_digests()), default=0)
+
     def check_free_space(self, required_bytes: int) -> None:
         free_bytes = shutil.disk_usage(self.path).free
         if free_bytes < required_bytes:

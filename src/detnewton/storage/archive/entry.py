@@ -17,7 +17,7 @@ from detnewton.storage.archive.files import Digest, Document
 from detnewton.storage.archive.migration import migrate_version_1_entry
 
 ENTRY_FORMAT_VERSION = 4
-"""Version 3 has more values than version 2. Version 4 adds partial entries, placeholders and lost blobs."""
+"""Version 3 has more values than version 2. Version 4 adds partial entries, placeholders, lost blobs and versions."""
 
 
 class Channel(enum.StrEnum):
@@ -38,7 +38,7 @@ class CheckpointReference(msgspec.Struct, frozen=True, kw_only=True, omit_defaul
     input_digests: list[Digest] = []
     """Unless `is_final`, the other blobs on which the retrain's next round can depend."""
     lost_digests: list[Digest] = []
-    """Those of the above that a restore has skipped. No replica must hold them."""
+    """Those of the above that no replica must hold. Only read: a restore writes `IndexState.lost_digests`."""
 
     def get_blob_digests(self) -> set[str]:
         return {self.digest, *filter(None, [self.reference_digest]), *self.input_digests}.difference(self.lost_digests)
@@ -91,6 +91,8 @@ class Entry(Document, frozen=True, kw_only=True):
     """A round of a retrain that does not publish. It moves no channel."""
     is_renewal: bool = False
     """The round after a publication, or a placeholder. It moves no channel, and is not listed."""
+    is_lost: bool = False
+    """A placeholder for an entry that was damaged on the disk from which a backup was taken."""
     is_partial: bool = False
     """`models` lacks the other models, whose states are those of the parent. See `resolve_entry`."""
     models: dict[str, ModelState]
@@ -295,22 +297,27 @@ def build_republish_entry(
     )
 
 
-def build_placeholder_entry(parent: EncodedEntry, lost_digests: Set[str] = frozenset()) -> EncodedEntry:
-    """Take the next version number, and change no state but to mark `lost_digests`. Its model cannot be published."""
-    version = parent.entry.version + 1
-    entry = replace(
-        parent.entry,
+def build_empty_entry(template: Entry, parent: EncodedEntry | None) -> Entry:
+    """Take the next version number and change no state. The model is that of `template`, and cannot be published."""
+    version = parent.entry.version + 1 if parent else 1
+    return replace(
+        template,
         format_version=ENTRY_FORMAT_VERSION,
         version=version,
-        parent_digest=parent.digest,
+        parent_digest=parent.digest if parent else None,
         is_candidate=False,
         is_renewal=True,
-        models={name: state.mark_lost_blobs(lost_digests) for name, state in parent.entry.models.items()},
+        is_lost=False,
+        is_partial=False,
+        models=parent.entry.models if parent else {},
         source_version=None,
         record_digest=None,
         dependency_digests=[],
         outcome=None,
         summary=msgspec.Raw(b"null"),
-        model=msgspec.Raw(msgspec.json.encode(replace(parent.entry.decode_model(), version=version, converged=False))),
+        model=msgspec.Raw(msgspec.json.encode(replace(template.decode_model(), version=version, converged=False))),
     )
-    return EncodedEntry.encode_entry(entry) if lost_digests else _encode_child(entry, parent)
+
+
+def build_placeholder_entry(parent: EncodedEntry) -> EncodedEntry:
+    return _encode_child(build_empty_entry(parent.entry, parent), parent)

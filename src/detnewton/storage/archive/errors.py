@@ -7,6 +7,10 @@ class HistoryUnavailableError(DetnewtonError):
     """This replica cannot confirm, read or store the history at present. An append may or may not have been saved."""
 
 
+class UploadTooLargeError(HistoryUnavailableError):
+    """A replica has no room for a new version's blobs, although it has room for any blob that it already holds."""
+
+
 class CommitRejectedError(DetnewtonError):
     """The version was not saved and cannot be saved later: the fence is superseded, or the version number is taken."""
 

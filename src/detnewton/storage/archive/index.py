@@ -22,6 +22,7 @@ from detnewton.storage.archive.files import (
     read_checksummed_file,
     write_checksummed_file,
 )
+from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.schedules import ScheduleCopy
 
 logger = logging.getLogger(__name__)
@@ -43,6 +44,11 @@ class IndexState(Document, frozen=True, kw_only=True):
     """The replica holds the blobs of every version above `expired_version` up to this one."""
     is_authoritative: bool = False
     """Set by a restore or a forced recovery: the replica advances a store that is behind it."""
+    lost_digests: frozenset[Digest] = frozenset()
+    """Blobs that a backup or a restore has skipped and no peer had. No version requires them.
+
+    They are not recorded in an entry, because the chain must not depend on the damage of one replica's copy.
+    """
 
     def get_retained_versions(self) -> range:
         return range(self.expired_version + 1, self.version + 1)
@@ -55,6 +61,7 @@ class VersionIndex:
         self.path = data_directory / HISTORY_DIRECTORY_NAME
         self.state_path = self.path / "state"
         self.schedules_path = self.path / "schedules"
+        self.replica_list_path = self.path / "replicas"
         self.versions_path = self.path / "versions"
         self._outcomes_path = self.path / "outcomes"
         self._temporary_directory = self.path / "incoming"
@@ -62,6 +69,7 @@ class VersionIndex:
         self.state = state or IndexState()
         self.schedules: ScheduleCopy | None = None
         """None if the file is absent or corrupt, or the index is not open for writing."""
+        self._replica_list: ReplicaList | None = None
         self._lock = threading.RLock()
 
     def get_entry_path(self, version: int) -> Path:
@@ -78,6 +86,9 @@ class VersionIndex:
 
     def read_schedules(self) -> ScheduleCopy:
         return decode_document(read_checksummed_file(self.schedules_path), ScheduleCopy, self.schedules_path)
+
+    def read_replica_list(self) -> ReplicaList:
+        return decode_document(read_checksummed_file(self.replica_list_path), ReplicaList, self.replica_list_path)
 
     def read_resolved_entry(self, version: int) -> EncodedEntry:
         return resolve_entry(self.read_entry(version), self.read_entry)
@@ -151,6 +162,13 @@ class VersionIndex:
             sync_path(self.path)
             self.schedules = schedules
 
+    def write_replica_list(self, replicas: ReplicaList) -> None:
+        """After a failure, `repair_metadata` writes it."""
+        with self._lock:
+            self._replica_list = replicas
+            write_checksummed_file(self.replica_list_path, msgspec.json.encode(replicas), self._temporary_directory)
+            sync_path(self.path)
+
     def adopt_schedules(self, schedules: ScheduleCopy) -> None:
         """Store another replica's copy if it is newer."""
         with self._lock:
@@ -158,17 +176,21 @@ class VersionIndex:
                 self.write_schedules(schedules)
 
     def repair_metadata(self) -> None:
-        """Rewrite the files `state` and `schedules` from memory if one of them is corrupt."""
+        """Rewrite the files `state`, `schedules` and `replicas` from memory if one of them is corrupt."""
         with self._lock:
             try:
                 self.read_state()
                 if self.schedules is not None:
                     self.read_schedules()
+                if self._replica_list is not None and self.read_replica_list() != self._replica_list:
+                    self.write_replica_list(self._replica_list)
             except CorruptFileError as error:
                 logger.warning("repairing from memory: %s", error)
                 self._write_state(self.state)
                 if self.schedules is not None:
                     self.write_schedules(self.schedules)
+                if self._replica_list is not None:
+                    self.write_replica_list(self._replica_list)
 
     def repair_entry(self, encoded: EncodedEntry) -> None:
         self.record_outcome(encoded.entry)
@@ -199,7 +221,7 @@ class VersionIndex:
             complete_version = max(self.state.complete_version, expired_version)
             self.update_state(expired_version=expired_version, complete_version=complete_version)
 
-    def update_state(self, **changes: int) -> None:
+    def update_state(self, **changes: int | frozenset[str]) -> None:
         with self._lock:
             state = msgspec.structs.replace(self.state, **changes)
             if state != self.state:
@@ -220,7 +242,7 @@ class VersionIndex:
                 f"but {self.path} ends at version {state.version} with digest {state.digest}"
             )
         is_complete = state.complete_version == state.version and all(
-            map(self.blobs.has_blob, entry.get_blob_digests())
+            map(self.blobs.has_blob, entry.get_blob_digests() - state.lost_digests)
         )
         return msgspec.structs.replace(
             state,

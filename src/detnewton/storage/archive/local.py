@@ -6,11 +6,12 @@ import uuid
 from collections import deque
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.history import HistoryConfig
-from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.archive.files import Buffer
 from detnewton.storage.archive.index import IndexState, VersionIndex
 from detnewton.storage.archive.wire import BlobInventory, ReplicaState
@@ -56,7 +57,8 @@ class LocalArchive:
         if process_id not in self._recovering_process_ids:
             self._recovering_process_ids.append(process_id)
             self.inventory_token = uuid.uuid4().hex
-        return BlobInventory(self.catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests))
+        catch_up_id, lost_digests = self.catch_up_id, self.index.state.lost_digests
+        return BlobInventory(catch_up_id, await asyncio.to_thread(self.index.blobs.list_digests), lost_digests)
 
     async def run_write(self, write: Callable[[], T]) -> T:
         """Run `write` in a thread. Cancelling the caller does not stop it; `close` waits for it."""
@@ -83,24 +85,40 @@ class LocalArchive:
             self.disk_problem = problem
             raise HistoryUnavailableError(problem) from error
 
-    async def store_chunks(self, chunks_by_digest: Mapping[str, Iterable[Buffer]], byte_count: int) -> ReplicaState:
-        """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread."""
+    async def store_chunks(
+        self, chunks_by_digest: Mapping[str, Iterable[Buffer]], byte_count: int, *, is_upload: bool = True
+    ) -> ReplicaState:
+        """Store blobs durably, and return the acknowledgement. The chunks are consumed in another thread.
+
+        An upload may never be committed, so one that is refused only for its unusual size sets no `disk_problem`.
+        """
+        blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
+        required_bytes = byte_count
 
         def write_blobs() -> None:
-            self.index.blobs.check_free_space(byte_count + self._config.min_free_bytes)
-            self.index.blobs.write_blobs(chunks_by_digest)
+            nonlocal required_bytes
+            try:
+                blobs.check_free_space(byte_count + min_free_bytes)
+            except OSError as error:
+                if not is_upload:
+                    raise
+                required_bytes = min(byte_count, blobs.get_largest_size())
+                blobs.check_free_space(required_bytes + min_free_bytes)
+                raise UploadTooLargeError(f"no room for {byte_count} bytes in {blobs.path}: {error.strerror}") from None
+            blobs.write_blobs(chunks_by_digest)
 
         try:
             await self.run_write(write_blobs)
+        except UploadTooLargeError:
+            raise
         except HistoryUnavailableError:
-            self._refused_bytes = byte_count
+            self._refused_bytes = required_bytes
             raise
         return self.get_state()
 
-    async def store_blobs(self, blobs: Mapping[str, bytes]) -> ReplicaState:
-        return await self.store_chunks(
-            {digest: [data] for digest, data in blobs.items()}, sum(map(len, blobs.values()))
-        )
+    async def store_blobs(self, blobs: Mapping[str, bytes], *, is_upload: bool = True) -> ReplicaState:
+        chunks_by_digest = {digest: [data] for digest, data in blobs.items()}
+        return await self.store_chunks(chunks_by_digest, sum(map(len, blobs.values())), is_upload=is_upload)
 
     async def read_blob(self, digest: str) -> bytes | None:
         """Return a verified blob, or None if it is absent or corrupt."""
@@ -110,8 +128,11 @@ class LocalArchive:
             return None
 
     async def recheck_disk(self) -> None:
-        """Clear `disk_problem` once a write succeeds and the last refused blobs would fit."""
-        if self.disk_problem is not None:
+        """Set `disk_problem` below `min_free_bytes`. Clear it once a write succeeds and the refused blobs would fit."""
+        if self.disk_problem is None:
+            with suppress(HistoryUnavailableError):
+                await self._run_in_thread(partial(self.index.blobs.check_free_space, self._config.min_free_bytes))
+        else:
             with suppress(OSError):
                 await asyncio.to_thread(
                     self.index.blobs.check_writable, self._refused_bytes + self._config.min_free_bytes

@@ -5,9 +5,11 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from detnewton.storage.archive.entry import EncodedEntry, Entry
 from detnewton.storage.archive.errors import CorruptFileError
-from detnewton.storage.archive.index import HISTORY_DIRECTORY_NAME, VersionIndex
+from detnewton.storage.archive.index import HISTORY_DIRECTORY_NAME, IndexState, VersionIndex
 from detnewton.storage.archive.schedules import ScheduleCopy
 
 ARRIVAL_TIMEOUT_SECONDS = 10.0
@@ -28,8 +30,20 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
     local_cluster = [index for index in started if index.path.parent.parent == directory / "replicas"]
     indexes = local_cluster or own or started or [index for level in nested for index in level]
     for index in indexes:
-        index.state = index.recover_state() if rebuilds_state else index.read_state()
+        index.state = _rebuild_state(index) if rebuilds_state else index.read_state()
     return indexes
+
+
+def _rebuild_state(index: VersionIndex) -> IndexState:
+    """The state ends before a damaged entry if it is derived from the entries, so extend it to the last file."""
+    state = index.recover_state()
+    with suppress(CorruptFileError):
+        index.read_state()
+        return state
+    version = max((int(path.name) for path in index.versions_path.glob("[0-9]" * 12)), default=0)
+    with suppress(CorruptFileError):
+        return replace(state, version=version, digest=index.read_entry(version).digest)
+    return replace(state, version=version, digest=None)
 
 
 def _find_indexes(directory: Path, prefix: str) -> list[VersionIndex]:
@@ -43,20 +57,33 @@ def _has_files(index: VersionIndex) -> bool:
 
 def iterate_chain(indexes: Sequence[VersionIndex]) -> Iterator[EncodedEntry]:
     """Yield the longest chain from version 1 on, resolved, taking each entry from the first replica that has it."""
-    longest = max(indexes, key=lambda index: index.state.version)
     parent = None
-    for version in range(1, longest.state.version + 1):
-        encoded = _read_linked_entry([longest, *indexes], version, parent.digest if parent else None)
+    for encoded in filter(None, iterate_stored_entries(indexes, skips_damaged=False)):
         parent = encoded.merge_parent(parent.entry) if parent else encoded
         yield parent
-    if (digest := parent.digest if parent else None) != longest.state.digest:
+
+
+def iterate_stored_entries(indexes: Sequence[VersionIndex], *, skips_damaged: bool) -> Iterator[EncodedEntry | None]:
+    """Yield the longest chain, unresolved. With `skips_damaged`, None stands for an entry that no replica has."""
+    longest = max(indexes, key=lambda index: index.state.version)
+    sources, last_version = [longest, *indexes], longest.state.version
+    encoded = None
+    for version in range(1, last_version + 1):
+        try:
+            encoded = _read_linked_entry(sources, version, encoded.digest) if encoded else read_entry(sources, version)
+        except CorruptFileError:
+            if not skips_damaged:
+                raise
+            encoded = None
+        yield encoded
+    if encoded is not None and encoded.digest != longest.state.digest:
         raise CorruptFileError(
-            f"{longest.get_entry_path(longest.state.version)} has digest {digest}, "
+            f"{longest.get_entry_path(last_version)} has digest {encoded.digest}, "
             f"but {longest.state_path} names digest {longest.state.digest}"
         )
 
 
-def _read_linked_entry(indexes: Sequence[VersionIndex], version: int, parent_digest: str | None) -> EncodedEntry:
+def _read_linked_entry(indexes: Sequence[VersionIndex], version: int, parent_digest: str) -> EncodedEntry:
     failures = []
     for index in indexes:
         try:
@@ -100,12 +127,14 @@ def find_blob(indexes: Sequence[VersionIndex], digest: str) -> bytes | None:
 
 
 def read_blob(indexes: Sequence[VersionIndex], version: int, digest: str) -> bytes | None:
-    """Return a verified blob of `version`, or None if it has expired. Otherwise raise `CorruptFileError`.
+    """Return a verified blob of `version`, or None if it has expired or is lost. Otherwise raise `CorruptFileError`.
 
     A replica that has not received the blob yet is given `ARRIVAL_TIMEOUT_SECONDS` if no other should have it.
     """
     deadline = time.monotonic() + ARRIVAL_TIMEOUT_SECONDS
     while (data := find_blob(indexes, digest)) is None:
+        if any(digest in index.state.lost_digests for index in indexes):
+            return None
         for index in indexes:
             if is_required(index, version):
                 raise CorruptFileError(f"version {version}: {index.blobs.get_path(digest)} is missing or altered")

@@ -15,7 +15,7 @@ from detnewton.config.history import HistoryConfig
 from detnewton.formats.codec import compute_digest
 from detnewton.storage.archive import wire
 from detnewton.storage.archive.entry import EncodedEntry
-from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.archive.schedules import ScheduleCopy
 from detnewton.storage.archive.upload_body import UploadBody
 from detnewton.storage.consensus.compatibility import RECIPIENT_HEADER, describe_incompatibility
@@ -165,7 +165,9 @@ class PeerArchive:
             ):
                 if response.status not in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):
                     text = (await response.content.read(_MAX_ERROR_BYTES)).decode(errors="replace")
-                    raise HistoryUnavailableError(f"replica {self.name} answered {response.status}: {text}")
+                    is_too_large = response.status == HTTPStatus.REQUEST_ENTITY_TOO_LARGE
+                    error_type = UploadTooLargeError if is_too_large else HistoryUnavailableError
+                    raise error_type(f"replica {self.name} answered {response.status}: {text}")
                 header_timeout.reschedule(None)
                 yield response
         except TimeoutError as error:

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Collection
+from functools import partial
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
@@ -36,6 +37,8 @@ async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
     inventories = await _fetch_inventories(archive, is_forced, failures)
     holder_counts = Counter(digest for inventory in inventories.values() for digest in inventory.digests)
     deferred_digests = {digest for digest, count in holder_counts.items() if count >= compute_majority(replica_count)}
+    lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in inventories.values()))
+    deferred_digests -= lost_digests
     for peer, inventory in inventories.items():
         try:
             await archive.copy_blobs(peer, inventory.digests - deferred_digests)
@@ -53,6 +56,8 @@ async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
             f"waiting to copy the archive from all peers, or from {compute_majority(replica_count)} that have "
             f"caught up: {'; '.join(failures) or 'a peer has restarted'}"
         )
+    lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
+    await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
     archive.local.catch_up_id = archive.local.process_id
 
 

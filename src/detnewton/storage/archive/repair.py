@@ -92,7 +92,7 @@ class Repairer:
     async def _complete_versions(self, versions: list[RetainedVersion]) -> list[int]:
         """Return those of `versions` that still lack a blob."""
         archive, select_absent = self._archive, self._index.blobs.select_absent
-        digests = await asyncio.to_thread(select_absent, collect_digests(versions))
+        digests = await asyncio.to_thread(select_absent, collect_digests(versions) - self._index.state.lost_digests)
         for peer in archive.peers:
             if len(digests) > _BULK_BLOB_COUNT and peer.state and archive.local.disk_problem is None:
                 with suppress(HistoryUnavailableError):

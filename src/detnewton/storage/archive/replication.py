@@ -11,7 +11,7 @@ from collections.abc import Mapping, Sequence
 
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.consensus import compute_majority
-from detnewton.storage.archive.errors import HistoryUnavailableError, InvalidCommitError
+from detnewton.storage.archive.errors import HistoryUnavailableError, InvalidCommitError, UploadTooLargeError
 from detnewton.storage.archive.local import LocalArchive
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.archive.wire import MAX_BLOB_BYTES, ReplicaState
@@ -33,24 +33,30 @@ async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers
 
 
 async def _attempt_replication(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> bool:
-    """Return False if an inventory token changed. Raise if too many replicas failed."""
+    """Return False if an inventory token changed. Raise if too many replicas failed.
+
+    If the blobs are too large for a majority, no leader could save them, which is an `InvalidCommitError`.
+    """
     local_write = start_task(local.store_blobs(blobs))
     expected_tokens: dict[asyncio.Task[ReplicaState], str | None] = {local_write: local.inventory_token}
     expected_tokens |= {peer.start_upload(blobs): peer.inventory_token for peer in peers}
     majority = compute_majority(len(expected_tokens))
     pending = set(expected_tokens)
-    acknowledgement_count = 0
+    acknowledgement_count = too_large_count = 0
     failures: list[str] = []
     # The local write is awaited even after a majority, because the leader indexes the entry next.
     while acknowledgement_count < majority or local_write in pending:
         if acknowledgement_count + len(pending) < majority:
-            raise HistoryUnavailableError(
-                f"{majority} of {len(expected_tokens)} replicas must store the version: {'; '.join(failures)}"
-            )
+            message = f"{majority} of {len(expected_tokens)} replicas must store the version: {'; '.join(failures)}"
+            if too_large_count >= majority:
+                raise InvalidCommitError(message)
+            if too_large_count + len(pending) < majority or not too_large_count:
+                raise HistoryUnavailableError(message)
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
             if task.cancelled() or isinstance(task.exception(), HistoryUnavailableError):
                 failures.append("an upload was superseded" if task.cancelled() else str(task.exception()))
+                too_large_count += not task.cancelled() and isinstance(task.exception(), UploadTooLargeError)
             elif task.result().inventory_token == expected_tokens[task]:
                 acknowledgement_count += 1
             else:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator
 from concurrent.futures import Future
+from http import HTTPStatus
 
 import msgspec
 from aiohttp import ClientPayloadError, StreamReader, web
@@ -10,7 +11,7 @@ from aiohttp import ClientPayloadError, StreamReader, web
 from detnewton.config.history import HistoryConfig
 from detnewton.storage.archive import wire
 from detnewton.storage.archive.blobs import verify_chunks
-from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError, UploadTooLargeError
 from detnewton.storage.archive.files import DIGEST_PATTERN, convert_read_error
 from detnewton.storage.archive.local import LocalArchive
 
@@ -92,6 +93,8 @@ class PeerRoutes:
             return _build_response(await self._local.store_chunks(chunks_by_digest, sum(sizes.values())))
         except (CorruptFileError, msgspec.DecodeError) as error:
             raise web.HTTPBadRequest(text=str(error)) from error
+        except UploadTooLargeError as error:
+            return web.Response(status=HTTPStatus.REQUEST_ENTITY_TOO_LARGE, text=str(error))
         except HistoryUnavailableError as error:
             raise web.HTTPInsufficientStorage(text=str(error)) from error
         finally:

@@ -24,6 +24,7 @@ from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.archive.recovery import copy_from_peers
 from detnewton.storage.archive.repair import Repairer
+from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.routes import PeerRoutes
 from detnewton.storage.archive.schedules import ScheduleCodec
 from detnewton.storage.consensus.store import Store
@@ -41,6 +42,7 @@ class HistoryStatistics(msgspec.Struct, frozen=True, kw_only=True):
     expired_version: int
     record_bytes: int
     repaired_count: int
+    schedule_revision: int
 
 
 class History:
@@ -78,7 +80,13 @@ class History:
             expired_version=self._index.state.expired_version,
             record_bytes=self._collector.record_bytes if self._collector else 0,
             repaired_count=self._archive.repaired_count,
+            schedule_revision=self._index.schedules.revision if self._index.schedules else 0,
         )
+
+    async def store_replica_list(self, replicas: ReplicaList) -> None:
+        """Tell backups of this replica whom to ask. A failed write is repeated by the repair."""
+        with suppress(HistoryUnavailableError):
+            await self._local.run_write(partial(self._index.write_replica_list, replicas))
 
     async def catch_up(self, *, force: bool = False) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.

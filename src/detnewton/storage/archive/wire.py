@@ -41,3 +41,5 @@ class BlobInventory(msgspec.Struct, frozen=True):
     catch_up_id: str | None
     """As in `ReplicaState`, before the blobs were listed."""
     digests: set[Digest]
+    lost_digests: frozenset[Digest]
+    """As in `IndexState`."""

@@ -1,0 +1,84 @@
+"""Builds a valid chain from one with damaged entries, for a backup of the last disk.
+
+A damaged entry becomes a lost version that changes no model's state. Each later entry keeps its number and its model,
+and its own change is applied to the new parent. So the digests differ from the original ones after the first loss.
+"""
+
+from collections.abc import Iterable, Iterator
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from detnewton.storage.archive.entry import CheckpointReference, EncodedEntry, Entry, ModelState, build_empty_entry
+from detnewton.storage.archive.errors import CorruptFileError
+
+_FIRST_UNMIGRATED_FORMAT_VERSION = 2
+
+
+def salvage_chain(chain: Iterable[EncodedEntry | None]) -> Iterator[EncodedEntry]:
+    """Yield a resolved entry for each of `chain`, which starts at version 1 and has None for a damaged entry."""
+    parent: EncodedEntry | None = None
+    lost_count, is_rewritten = 0, False
+    for encoded in chain:
+        if encoded is None:
+            lost_count, is_rewritten = lost_count + 1, True
+            continue
+        for _ in range(lost_count):
+            yield (parent := _build_lost_entry(parent or encoded, parent))
+        lost_count = 0
+        if is_rewritten and parent is not None:
+            encoded = EncodedEntry.encode_entry(_rebase_entry(encoded.entry, parent))
+        yield (parent := encoded.merge_parent(parent.entry) if parent else encoded)
+    if parent is None:
+        raise CorruptFileError("every entry in history/versions is missing or altered")
+    for _ in range(lost_count):
+        yield (parent := _build_lost_entry(parent, parent))
+
+
+def _build_lost_entry(template: EncodedEntry, parent: EncodedEntry | None) -> EncodedEntry:
+    return EncodedEntry.encode_entry(replace(build_empty_entry(template.entry, parent), is_lost=True))
+
+
+def _rebase_entry(entry: Entry, parent: EncodedEntry) -> Entry:
+    previous = parent.entry.get_state(entry.model_name)
+    state = _apply_change(entry, previous)
+    published_version = entry.get_state(entry.model_name).published_version
+    if entry.is_renewal and entry.record_digest is not None and published_version != previous.published_version:
+        # The publication is lost, but its renewal has the same model, and takes its place.
+        state = replace(state, latest_version=entry.version, published_version=entry.version)
+        entry = replace(
+            entry,
+            is_renewal=False,
+            is_restored=True,
+            source_version=published_version,
+            record_digest=None,
+            dependency_digests=[],
+            summary=msgspec.Raw(b"null"),
+        )
+    return replace(
+        entry,
+        format_version=max(entry.format_version, _FIRST_UNMIGRATED_FORMAT_VERSION),
+        parent_digest=parent.digest,
+        models=({} if entry.is_partial else parent.entry.models) | {entry.model_name: state},
+    )
+
+
+def _apply_change(entry: Entry, previous: ModelState) -> ModelState:
+    """Return `previous` with those fields of the entry's own model that the entry has set."""
+    stored = entry.get_state(entry.model_name)
+    select_checkpoint = partial(_select_checkpoint, entry.version)
+    published_checkpoint = select_checkpoint(stored.published_checkpoint, previous.published_checkpoint)
+    return ModelState(
+        latest_version=entry.version if stored.latest_version == entry.version else previous.latest_version,
+        published_version=entry.version if entry.is_published else previous.published_version,
+        checkpoint=select_checkpoint(stored.checkpoint, previous.checkpoint),
+        published_checkpoint=stored.published_checkpoint if entry.is_published else published_checkpoint,
+        candidate_checkpoint=select_checkpoint(stored.candidate_checkpoint, previous.candidate_checkpoint),
+    )
+
+
+def _select_checkpoint(
+    version: int, stored: CheckpointReference | None, previous: CheckpointReference | None
+) -> CheckpointReference | None:
+    return stored if stored is not None and stored.version == version else previous

@@ -1,0 +1,105 @@
+"""A backup's check that its source lacks nothing that the deployment has saved.
+
+The disk of a stopped or cut-off replica does not show whether the others have continued, so they are asked.
+"""
+
+import asyncio
+import ssl
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+
+import aiohttp
+import msgspec
+
+from detnewton.api import Health
+from detnewton.storage.archive import offline
+from detnewton.storage.archive.errors import CorruptFileError, HistoryUnavailableError
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.replica_list import ReplicaList
+
+_TIMEOUT = aiohttp.ClientTimeout(total=15, sock_connect=5)
+"""A replica without a quorum takes up to 10 s to answer."""
+_POLL_INTERVAL_SECONDS = 0.05
+_RETRY_INTERVAL_SECONDS = 0.5
+
+
+def check_sources_current(sources: Sequence[VersionIndex]) -> list[str]:
+    """Raise `HistoryUnavailableError` if a running replica has, or may have, a change that `sources` lack.
+
+    Advances the states of running sources. Returns a notice if no replica answers, so that nothing can be compared.
+    """
+    lists = [source.read_replica_list() for source in sources if source.replica_list_path.exists()]
+    if not lists or len(lists) >= len(lists[0].urls):
+        return []
+    answers = _collect_answers(lists[0])
+    if not answers:
+        version = max(source.state.version for source in sources)
+        return [f"no replica answers: if one continued after the source had stopped, it has versions above {version}"]
+    for health in answers:
+        _wait_for_changes(sources, health)
+    return []
+
+
+def _collect_answers(replicas: ReplicaList) -> list[Health]:
+    """Return the answers once one is ready, or all replicas or none answer. An election can delay that."""
+    deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
+    while True:
+        answers = asyncio.run(_fetch_healths(replicas))
+        silent_names = sorted(replicas.urls.keys() - {health.replica for health in answers})
+        if not answers or not silent_names or answers[-1].is_ready:
+            return answers
+        if time.monotonic() >= deadline:
+            raise HistoryUnavailableError(
+                f"the source may lack versions that {' or '.join(silent_names)} has saved: no answer came from there, "
+                f"and {answers[0].replica} is running but not ready ({answers[0].reason})"
+            )
+        time.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+async def _fetch_healths(replicas: ReplicaList) -> list[Health]:
+    """Return the answers of `/readyz` up to the first ready one, which covers everything that was saved before it."""
+    connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cadata=replicas.ca_certificate))
+    answers = []
+    async with aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as session, asyncio.TaskGroup() as group:
+        tasks = [group.create_task(_fetch_health(session, name, url)) for name, url in replicas.urls.items()]
+        for answer in asyncio.as_completed(tasks):
+            if (health := await answer) is not None:
+                answers.append(health)
+                if health.is_ready:
+                    break
+        for task in tasks:
+            task.cancel()
+    return answers
+
+
+async def _fetch_health(session: aiohttp.ClientSession, name: str, url: str) -> Health | None:
+    with suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+        async with session.get(url.rstrip("/") + "/readyz", allow_redirects=False) as response:
+            health = msgspec.json.decode(await response.read(), type=Health)
+            return health if health.replica == name else None
+    return None
+
+
+def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
+    deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
+    while missing := _describe_missing_changes(sources, health):
+        if time.monotonic() >= deadline:
+            raise HistoryUnavailableError(
+                f"the source lacks {missing}, which {health.replica} has: it is stopped, cut off or still catching up"
+            )
+        time.sleep(_POLL_INTERVAL_SECONDS)
+        for source in sources:
+            with suppress(CorruptFileError):
+                source.state = source.read_state()
+
+
+def _describe_missing_changes(sources: Sequence[VersionIndex], health: Health) -> str | None:
+    version = max(source.state.version for source in sources)
+    if version < (health.latest_version or 0):
+        return f"versions {version + 1} to {health.latest_version}"
+    revisions = []
+    for source in sources:
+        with suppress(CorruptFileError):  # The copy reports a damaged file.
+            revisions.append(source.read_schedules().revision)
+    return "a change of a schedule" if revisions and max(revisions) < health.schedule_revision else None

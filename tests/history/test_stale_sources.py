@@ -1,0 +1,61 @@
+"""A backup of a replica that is behind its deployment fails, on replica processes."""
+
+import json
+from pathlib import Path
+
+import pytest
+
+from detnewton.storage.archive import offline
+from detnewton.storage.archive.backup import create_backup
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.index import VersionIndex
+from tests.history.test_commands import publish_snapshot, write_snapshots
+from tests.support.commands import run_command
+from tests.support.http import send_request
+from tests.support.waiting import wait_until
+
+
+def get_data_directory(cluster, name):
+    return Path(cluster.get_node(name)["data_directory"])
+
+
+@pytest.mark.parametrize("options", [[], ["--tls"]])
+def test_backup_of_a_stopped_replica_names_what_it_lacks(start_cluster, tmp_path, monkeypatch, options):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 2), *options)
+    version = publish_snapshot(cluster, "hour-0").version
+    source = get_data_directory(cluster, "replica-2")
+    wait_until(lambda: VersionIndex(source).read_state().complete_version > version)  # The renewal is the last version.
+    assert create_backup(source, tmp_path / "running").omissions == []
+    cluster.kill_node("replica-2")
+    assert create_backup(source, tmp_path / "current").omissions == []
+
+    monkeypatch.setattr(offline, "ARRIVAL_TIMEOUT_SECONDS", 0.1)
+    with monkeypatch.context() as patch:
+        patch.setenv("SSL_CERT_FILE", cluster.ca_file or "")
+        url = f"{cluster.urls[0]}/v1/schedule"
+        wait_until(lambda: send_request(url, cluster.operator_token, "PUT", {"enabled": False})[0] == 200)
+    for name in ("replica-0", "replica-1"):
+        wait_until(lambda name=name: VersionIndex(get_data_directory(cluster, name)).read_schedules().revision)
+    with pytest.raises(HistoryUnavailableError, match="lacks a change of a schedule"):
+        create_backup(source, tmp_path / "refused")
+    publish_snapshot(cluster, "hour-1")
+    with pytest.raises(HistoryUnavailableError, match=f"lacks versions {version + 2} to"):
+        create_backup(source, tmp_path / "refused")
+    assert not any((tmp_path / "refused").iterdir())
+    assert "lacks versions" in create_backup(source, tmp_path / "forced", skips_damaged=True).omissions[0]
+
+
+def test_replica_without_a_quorum_is_a_source_only_once_all_are_stopped(start_cluster, tmp_path):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 1))
+    version = publish_snapshot(cluster, "hour-0").version
+    source = get_data_directory(cluster, "replica-2")
+    wait_until(lambda: VersionIndex(source).read_state().complete_version > version)
+    for name in ("replica-0", "replica-1"):
+        cluster.kill_node(name)
+    arguments = ["backup", "--state-directory", source, "--output", tmp_path / "backup", "--json"]
+    result = run_command(*arguments)
+    assert result.returncode == 1 and "versions that replica-0 or replica-1 has saved" in result.stderr
+    cluster.stop()
+    result = run_command(*arguments)
+    assert result.returncode == 0 and "no replica answers" in json.loads(result.stdout)["omissions"][0]
+    assert create_backup(cluster.state_directory, tmp_path / "whole").omissions == []
