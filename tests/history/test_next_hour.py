@@ -107,7 +107,7 @@ def test_each_backup_fails_or_restores_the_next_hour(start_cluster, tmp_path):
         for name, path in paths.items():
             if (result := backups[name].result()).returncode != 0:
                 assert name == faulty_name and fault != "none", result.stderr
-                assert re.search("lack|history/|no saved version|is not a directory", result.stderr), result.stderr
+                assert re.search("lack|history/|no saved version|does not exist", result.stderr), result.stderr
                 assert "Traceback" not in result.stderr and not list(path.glob("*"))
                 continue
             state_directory = tmp_path / f"restored-{hour}-{name}"

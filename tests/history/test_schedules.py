@@ -92,3 +92,15 @@ async def test_emptied_replica_has_the_schedules_before_it_reads_the_store(start
     await emptied.history.catch_up()
     emptied.index.blobs.write_blobs({digest: [data] for digest, data in commit.blobs.items()})
     assert await read_restored_overrides(start_replicas, tmp_path, emptied) == [PAUSED, None]
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+async def test_pause_without_a_revision_is_restored(start_replicas, tmp_path, replica_count):
+    """Release 0.1.0 stored no `override_revision`."""
+    (replica,) = await start_replicas(1)
+    control = await read_control(replica.store)
+    control.schedule.override = PAUSED
+    await replica.store.transact([], [Put(CONTROL_KEY, encode_stored(control))])
+    await replica.append_commit(state=RetrainState.PUBLISHED)
+    await replica.log.confirm_head()
+    assert await read_restored_overrides(start_replicas, tmp_path, replica, replica_count) == [PAUSED, None]

@@ -167,7 +167,7 @@ class Follower:
         codec, schedules = self._schedule_codec, self._index.schedules
         stored = await self._store.get(codec.key)
         value = stored.value if stored else None
-        if schedules is None or schedules.revision <= codec.extract_schedules(value).revision:
+        if schedules is None or not schedules.is_newer_than(codec.extract_schedules(value)):
             return await replace_head(self._store, head, new_head)
         conditions = [head.build_condition(), RevisionEquals(codec.key, stored.revision if stored else 0)]
         put = Put(codec.key, codec.insert_schedules(value, schedules))

@@ -172,7 +172,7 @@ class VersionIndex:
     def adopt_schedules(self, schedules: ScheduleCopy) -> None:
         """Store another replica's copy if it is newer."""
         with self._lock:
-            if self.schedules is None or self.schedules.revision < schedules.revision:
+            if self.schedules is None or schedules.is_newer_than(self.schedules):
                 self.write_schedules(schedules)
 
     def repair_metadata(self) -> None:

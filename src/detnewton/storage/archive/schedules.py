@@ -14,6 +14,10 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     overrides: dict[str, dict[str, Any]] = {}  # noqa: RUF012
     """The settings that replace the configured ones, by model name."""
 
+    def is_newer_than(self, other: "ScheduleCopy") -> bool:
+        """An override that release 0.1.0 stored has revision 0, like an empty store."""
+        return (self.revision, bool(self.overrides)) > (other.revision, bool(other.overrides))
+
 
 class ScheduleCodec(Protocol):
     """Converts the value of the store key `key`, which is None while the key does not exist."""
