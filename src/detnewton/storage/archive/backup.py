@@ -54,7 +54,8 @@ def restore_backup(
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
     Readers refuse to go back, so if they have seen `minimum_version` and the backup ends before it, each published
-    model is republished above it. The chain is the same on every replica, whichever blobs its copy lacks.
+    model is republished above it, as it is above a lost version that may have replaced it.
+    The chain is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
     sources = _open_sources(backup_directory, skips_damaged)
@@ -68,7 +69,7 @@ def restore_backup(
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
         target.adopt_schedules(ScheduleCopy())
-        if minimum_version > target.state.version or _may_lack_publication(target, copy.lost_versions):
+        if minimum_version > target.state.version or copy.may_lack_publication:
             append_in_batches(target, _build_gap_entries(target, minimum_version))
         target.update_state(is_authoritative=True)
         return _build_report(target, omissions)
@@ -102,12 +103,6 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
         yield target
         target.path.rename(data_directory / HISTORY_DIRECTORY_NAME)
     sync_path(data_directory)
-
-
-def _may_lack_publication(target: VersionIndex, lost_versions: list[int]) -> bool:
-    """Readers may hold a lost version that had replaced one of the published models."""
-    states = target.read_resolved_entry(target.state.version).entry.models.values()
-    return any(0 < state.published_version < max(lost_versions, default=0) for state in states)
 
 
 def _build_gap_entries(target: VersionIndex, minimum_version: int) -> Iterator[EncodedEntry]:

@@ -36,8 +36,10 @@ class HistoryCopy:
     def __init__(
         self, sources: Sequence[VersionIndex], target: VersionIndex, skips_damaged: bool, skips_entries: bool
     ) -> None:
-        self.lost_versions: list[int] = []
-        """Those of this copy and of earlier ones, in ascending order."""
+        self.may_lack_publication = False
+        """Whether a lost version, of this copy or an earlier one, may have replaced one of the published models."""
+        self._lost_versions: list[int] = []
+        self._has_skipped_entry = False
         self._sources = list(sources)
         self._target = target
         self._skips_damaged = skips_damaged
@@ -52,9 +54,11 @@ class HistoryCopy:
         append_in_batches(self._target, map(self._copy_version, salvage_chain(self._iterate_entries())))
         newest = self._target.read_resolved_entry(self._target.state.version).entry
         omissions = []
-        if self.lost_versions:
+        lost_version = max(self._lost_versions, default=0)
+        self.may_lack_publication = any(0 < state.published_version < lost_version for state in newest.models.values())
+        if self._has_skipped_entry or self.may_lack_publication:
             omissions.append(
-                f"the entries of these versions are lost: {', '.join(map(str, self.lost_versions))}. "
+                f"the entries of these versions are lost: {', '.join(map(str, self._lost_versions))}. "
                 "Each model is as its other entries left it, so check which one is published"
             )
         if not self._copy_schedules(newest):
@@ -88,7 +92,9 @@ class HistoryCopy:
     def _iterate_entries(self) -> Iterator[EncodedEntry | None]:
         try:
             for encoded in iterate_stored_entries(self._sources, skips_damaged=self._skips_entries):
-                if encoded is not None:
+                if encoded is None:
+                    self._has_skipped_entry = True
+                else:
                     self._check_same_history(encoded)
                 yield encoded
         except CorruptFileError as error:
@@ -123,7 +129,7 @@ class HistoryCopy:
     def _copy_version(self, encoded: EncodedEntry) -> EncodedEntry:
         version = encoded.entry.version
         if encoded.entry.is_lost:
-            self.lost_versions.append(version)
+            self._lost_versions.append(version)
         if version > self._expired_version and not self._copy_blobs(encoded.entry):
             self._expired_version = version
         return encoded

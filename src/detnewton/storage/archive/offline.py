@@ -70,7 +70,10 @@ def iterate_stored_entries(indexes: Sequence[VersionIndex], *, skips_damaged: bo
     encoded = None
     for version in range(1, last_version + 1):
         try:
-            encoded = _read_linked_entry(sources, version, encoded.digest) if encoded else read_entry(sources, version)
+            if encoded is None and version > 1:
+                encoded = read_entry(sources, version)
+            else:
+                encoded = _read_linked_entry(sources, version, encoded.digest if encoded else None)
         except CorruptFileError:
             if not skips_damaged:
                 raise
@@ -83,7 +86,7 @@ def iterate_stored_entries(indexes: Sequence[VersionIndex], *, skips_damaged: bo
         )
 
 
-def _read_linked_entry(indexes: Sequence[VersionIndex], version: int, parent_digest: str) -> EncodedEntry:
+def _read_linked_entry(indexes: Sequence[VersionIndex], version: int, parent_digest: str | None) -> EncodedEntry:
     failures = []
     for index in indexes:
         try:

@@ -85,8 +85,8 @@ class History:
 
     async def store_replica_list(self, replicas: ReplicaList) -> None:
         """Tell backups of this replica whom to ask. A failed write is repeated by the repair."""
-        with suppress(HistoryUnavailableError):
-            await self._local.run_write(partial(self._index.write_replica_list, replicas))
+        with suppress(OSError):
+            await asyncio.to_thread(self._index.write_replica_list, replicas)
 
     async def catch_up(self, *, force: bool = False) -> None:
         """Copy whatever this replica may have acknowledged and lost, retrying until enough peers have answered.

@@ -29,16 +29,23 @@ def check_sources_current(sources: Sequence[VersionIndex]) -> list[str]:
 
     Advances the states of running sources. Returns a notice if no replica answers, so that nothing can be compared.
     """
-    lists = [source.read_replica_list() for source in sources if source.replica_list_path.exists()]
-    if not lists or len(lists) >= len(lists[0].urls):
+    listing_sources = [source for source in sources if source.replica_list_path.exists()]
+    if not listing_sources or len((replicas := _read_replica_list(listing_sources)).urls) <= len(listing_sources):
         return []
-    answers = _collect_answers(lists[0])
+    answers = _collect_answers(replicas)
     if not answers:
         version = max(source.state.version for source in sources)
         return [f"no replica answers: if one continued after the source had stopped, it has versions above {version}"]
     for health in answers:
         _wait_for_changes(sources, health)
     return []
+
+
+def _read_replica_list(sources: Sequence[VersionIndex]) -> ReplicaList:
+    for source in sources[:-1]:
+        with suppress(CorruptFileError):
+            return source.read_replica_list()
+    return sources[-1].read_replica_list()
 
 
 def _collect_answers(replicas: ReplicaList) -> list[Health]:
