@@ -19,5 +19,5 @@ a routine backup must fail when its source is damaged.
 
 ## Cost
 
-Intact records before a damaged one are not audited afterwards, because expiry is a prefix. A damaged entry on the last disk
-still fails the backup: the hash chain cannot omit it.
+Intact records before a damaged one are not audited afterwards, because expiry is a prefix. A damaged entry has
+[its own fix](damaged-entry-blocks-rebuild.md).
