@@ -13,6 +13,8 @@ not necessarily the oldest such.
 
 **Tests.** `tests/test_dependencies.py`. About 1,500 tests of the readers, numerics, exports, commands, client, transport,
 relay, worker and HTTP API ran with every dependency at its lower bound (those of the readers with pyarrow 18, and their two
-failures again with 21). The suites of consensus, history, retrains and faults did not.
+failures again with 21). Later, with every dependency at its lower bound, pyarrow 21 included, the 2,180 tests in the directories
+`encoding`, `export`, `data`, `retrain`, `worker`, `verdicts`, `history`, `cli` and `consensus` passed, and so did 343 in `coordinator`
+before that run's time ended. It found [one bug](pandas-merges-cells-of-long-frame.md). The other directories, among them `cluster` and `faults`, were not in that run.
 
 **Cost.** Older installations must upgrade those packages.
