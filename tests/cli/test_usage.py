@@ -24,6 +24,18 @@ def test_help_of_every_command_loads_no_heavy_library():
     assert not {"numpy", "numba", "pyarrow", "scipy", "aiohttp", "cryptography"} & set(modules)
 
 
+@pytest.mark.parametrize("command", ["coordinator", "audit"])
+def test_a_command_that_computes_steps_has_one_blas_thread(command, monkeypatch):
+    monkeypatch.delenv("OPENBLAS_NUM_THREADS", raising=False)
+    script = (
+        "import contextlib, threadpoolctl; from detnewton import cli\n"
+        f"with contextlib.suppress(SystemExit): cli.main([{command!r}, '--help'])\n"
+        "import numpy; print(max(library['num_threads'] for library in threadpoolctl.threadpool_info()))"
+    )
+    output = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, check=True).stdout
+    assert output.split()[-1] == "1"
+
+
 @pytest.mark.parametrize(
     ("node", "unused_modules"), [("coordinator", {"scipy", "llvmlite", "pyarrow.compute"}), ("worker", {"scipy"})]
 )

@@ -33,8 +33,8 @@ COMMANDS = {
     "replica": "Prepare a new machine to replace a replica",
 }
 
-# The others need no BLAS threads, which spin for a while after they start.
-MULTI_THREADED_BLAS_COMMANDS = ("coordinator", "audit", "generate")
+# BLAS threads busy-wait for each other, so on contended cores they make a step's many small products far slower.
+MULTI_THREADED_BLAS_COMMANDS = ("generate",)
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
