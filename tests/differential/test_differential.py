@@ -58,7 +58,6 @@ def test_columns_that_cancel_converge_with_either_penalty(seed):
     assert_converged([*compare_lasso(problem, 1e-3), *compare_problem(problem, "random")])
 
 
-@pytest.mark.xfail(strict=True, reason="rounding errors repeat with a column's few values, so they do not average out")
 def test_the_scoring_error_of_counts_beside_timestamps_is_within_the_bound():
     for comparison in compare_lasso(generate_problem(62), 1e-3):
         assert "wrong_convergence" not in comparison.violations, comparison.description

@@ -61,7 +61,6 @@ def test_an_optimum_that_float64_scoring_would_miss_is_not_converged():
     assert result.model.round_count <= 10
 
 
-@pytest.mark.xfail(strict=True, reason="the bound on a reader's rounding exceeds 1e-8 with terms of 1e10 on these rows")
 def test_timestamps_that_differ_by_a_short_delay_converge():
     generator = np.random.default_rng(0)
     starts, delays = generator.integers(1.8e12, 1.803e12, 20_000), generator.exponential(size=20_000)

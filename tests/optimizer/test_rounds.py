@@ -75,6 +75,12 @@ def test_determinantal_only_on_unlike_shards_says_why_it_stops():
     assert losses == sorted(losses, reverse=True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sum of the workers' Hessians bounds the gap")
+def test_determinantal_only_converges_on_time_ordered_shards():
+    shards = generate_hour(layout=Layout.TIME_ORDERED, feature_count=10, rows_per_shard=2000, site_count=1)
+    assert Driver().run_retrain(shards, curvature=Curvature.DETERMINANTAL).model.converged
+
+
 def test_no_worker_dominates_with_log_determinants_hundreds_apart():
     shards = generate_hour(shard_count=8, rows_per_shard=3000, feature_count=400)
     shards[0].features *= 1.3

@@ -73,6 +73,16 @@ class RowBlock:
             held_out_weights=self.held_out_weights[held_out],
         )
 
+    def restore_column(self, column: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the raw values of the padded rows, and the resolution with which their rounding errors are stored."""
+        values = self.tiles[:, column].astype(np.float64).ravel()
+        resolutions = np.zeros_like(values)
+        for position in np.flatnonzero(self.error_columns == column):
+            errors = self.error_tiles[:, position].ravel()
+            values += errors
+            resolutions += np.spacing(np.abs(errors)) * (errors != 0)
+        return self.shifts[column] + self.units[column] * values, self.units[column] * resolutions
+
     def compute_basis_map(self, centers: np.ndarray, scales: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
         """Return (multipliers, addends) such that `(raw - centers) / scales = multipliers * stored + addends`."""
         return self.units / scales, (self.shifts - centers) / scales

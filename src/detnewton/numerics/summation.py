@@ -40,6 +40,21 @@ def _split_mantissas(values: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
     return high, values - high
 
 
+def add_with_error(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the rounded sum, and the exact sum less that (Knuth's TwoSum)."""
+    total = left + right
+    right_part = total - left
+    return total, (left - (total - right_part)) + (right - right_part)
+
+
+def multiply_with_error(left: np.ndarray, right: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+    """Return the rounded product, and the exact product less that (Dekker's TwoProduct)."""
+    (left_high, left_low), (right_high, right_low) = _split_mantissas(left), _split_mantissas(right)
+    product = left * right
+    error = (left_high * right_high - product) + left_high * right_low + left_low * right_high
+    return product, error + left_low * right_low
+
+
 def compute_exact_dot(left: np.ndarray, right: np.ndarray) -> float:
     """Return the correctly rounded dot product, however much its terms cancel."""
     products = [a * b for a in _split_mantissas(left) for b in _split_mantissas(right)]

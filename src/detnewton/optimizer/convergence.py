@@ -93,16 +93,3 @@ def bound_gap(model: CurvatureModel, point: Point) -> float:
     # The series of the bound is 1/2 + m/6 + m**2/12 + ..., and sums to 1 at m = 1.
     excess += float(decrement * (1 / 2 + margin_change / 6 + margin_change**2 / 3))
     return excess / (objective - excess) if margin_change <= _MAX_MARGIN_CHANGE and excess < objective else math.inf
-
-
-def bound_scoring_error(model: CurvatureModel, point: Point, row_count: float) -> float:
-    """Return the share of the loss by which a reader's float64 margins may change it, in any order of summation.
-
-    Each addition rounds a partial sum. The errors are independent of the labels, so their first-order effect averages
-    over the rows, and is counted at twice this upper bound on its deviation.
-    """
-    diagonal, terms = model.raw_diagonal, sum_terms(point)
-    magnitudes = diagonal + diagonal[-1] * np.append(model.frame.basis.origins, 0.0) ** 2
-    variance = model.dimension / 6 * float(magnitudes @ np.square(2.0**-53 * point.coefficients))
-    objective = terms[Term.LOSS] / terms[Term.WEIGHT] + model.frame.penalty.compute_value(point.coefficients)
-    return float((2 * math.sqrt(variance / row_count) + variance / 2) / objective)

@@ -46,4 +46,5 @@ def build_task(state: OptimizerState) -> RoundTask:
         held_out_unit=state.moments.weight_sum if settings.holdout_fraction > 0 else None,
         snapshot_query=state.snapshot_query,
         added_offset=state.added_offset,
+        scoring_query=plan.scoring_query,
     )

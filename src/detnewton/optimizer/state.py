@@ -6,6 +6,7 @@ import numpy as np
 from detnewton.formats.reports import RoundKind
 from detnewton.formats.settings import TrainingSettings
 from detnewton.numerics.moments import ColumnMoments
+from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.snapshot_sums import AddedOffset, SnapshotQuery
 from detnewton.optimizer.task import Frame
 
@@ -47,6 +48,8 @@ class Point(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     scores: dict[str, np.ndarray] = {}
     """Validation statistics by site."""
     is_start: bool = False
+    scoring_error: float | msgspec.UnsetType = msgspec.UNSET
+    """The share of the objective by which a reader's rounding can change it, once the workers have measured it."""
 
     @property
     def is_complete(self) -> bool:
@@ -74,6 +77,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     targets: dict[str, list[np.ndarray]] = {}
     is_awaited: bool = False
     """The round waits for every included split."""
+    scoring_query: ScoringQuery | msgspec.UnsetType = msgspec.UNSET
 
 
 class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):

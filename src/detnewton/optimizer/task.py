@@ -13,6 +13,7 @@ from detnewton.numerics.metrics import MarginBins, get_bins
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.objective.basis import Basis
 from detnewton.objective.penalty import Penalty
+from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.snapshot_sums import AddedOffset, SnapshotQuery, SnapshotSums
 
 MOMENT_VECTOR_COUNT = 5
@@ -30,7 +31,7 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     moments: np.ndarray
     """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
     curvature: np.ndarray
-    """`CurvatureField` values, if the task asks for a new Hessian."""
+    """`CurvatureField` values if the task asks for a new Hessian, or the sums that its `scoring_query` asks for."""
     steps: np.ndarray
     """In a determinantal round, its local Newton step at each candidate, then the log-determinant of its estimate."""
     scores: np.ndarray
@@ -122,6 +123,8 @@ class RoundTask(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """If set, the held-out rows are scored, with weights in this unit to keep their sums in float32's range."""
     snapshot_query: SnapshotQuery | msgspec.UnsetType = msgspec.UNSET
     added_offset: AddedOffset | msgspec.UnsetType = msgspec.UNSET
+    scoring_query: ScoringQuery | msgspec.UnsetType = msgspec.UNSET
+    """Only in a round without a new Hessian."""
 
     @property
     def score_bins(self) -> MarginBins:
@@ -174,10 +177,11 @@ class ContributionLayout:
         has_moments = task.base is None or any(task.pending[index].is_start for index in owed)
         scored_count = len(task.candidates) + (task.current_point is not None)
         has_steps = task.kind is RoundKind.DETERMINANTAL and not is_supplement
+        curvature_count = len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement))
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
-            (len(CurvatureField) * (task.is_hessian_new and task.needs_curvature(is_supplement)), 8),
+            (task.scoring_query.sum_count if task.scoring_query else curvature_count, 8),
             ((len(task.candidates) * task.dimension + 1) * has_steps, 8),
             (scored_count * task.score_bins.statistic_count * (task.score_center is not None), 4),
         ]

@@ -13,7 +13,7 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import compute_digest, encode_value
 from detnewton.formats.reports import RoundKind, WeightDiagnostics
 from detnewton.numerics.linear_solver import REPRODUCIBLE_ARITHMETIC
-from detnewton.numerics.summation import compute_dot
+from detnewton.numerics.summation import compute_dot, sum_rows
 from detnewton.optimizer import convergence, line_search, missing_splits, planning, precision, standard_errors, start
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.methods import get_method
@@ -21,6 +21,7 @@ from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
 from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
+from detnewton.optimizer.scoring_error import ScoringQuery, bound_measured_change, bound_worst_case
 from detnewton.optimizer.selection import compare_points, select_candidate
 from detnewton.optimizer.state import GradientRounding, OptimizerState, Point, SecantPair
 from detnewton.optimizer.step import (
@@ -37,6 +38,8 @@ from detnewton.optimizer.tempering import choose_exponents
 _PAIR_COUNT = 4
 _BLOCKED_LENGTH = 1e-3
 _LBFGS_PAIR_COUNT = 20
+_MAX_RETRIED_SCORING_ERROR = 2 * GAP_TOLERANCE
+"""A further step changes the last bits of the coefficients, and so the scoring error, but not its typical size."""
 _MAX_MISSED_ROUND_COUNT = 4
 """With a random 2% absent in each round, one of 800 workers misses 3 rounds in a row too often, and 4 rarely."""
 
@@ -97,6 +100,8 @@ class _RoundUpdate:
             origin = self._state.accepted or self._state.points[0]
             self._state = start.restart_optimizer(self._state, "late splits need other origins", awaits_all=True)
             return self._stay_at(origin)
+        if self._task.scoring_query and not self._responses.inputs.absent_splits:
+            self._record_scoring_error(self._task.scoring_query)
         # An older point is verified with the reference that its certificate is relative to.
         if update := self._accept_points(self._state.points[:-1]):
             return update
@@ -149,12 +154,25 @@ class _RoundUpdate:
             gap_bound = convergence.bound_gap(self._model, point)
             if gap_bound > GAP_TOLERANCE:
                 continue
-            scoring_error = convergence.bound_scoring_error(self._model, point, self._row_count)
+            scoring_error = point.scoring_error
+            if scoring_error is msgspec.UNSET:
+                has_offset = self._state.settings.offset is not None
+                scoring_error = bound_worst_case(point.coefficients, self._moments, has_offset)
             if gap_bound + scoring_error <= GAP_TOLERANCE:
                 return self._finish_at(point, gap_bound + scoring_error)
-            if scoring_error > GAP_TOLERANCE:
+            if point.scoring_error is msgspec.UNSET:
+                self._state = planning.plan_scoring_round(self._state, self._model, point)
+                self._gap_estimate = gap_bound
+                return self._stay_at(point)
+            if scoring_error > _MAX_RETRIED_SCORING_ERROR:
                 self._update_state(max_length=0.0)
         return None
+
+    def _record_scoring_error(self, query: ScoringQuery) -> None:
+        (point,) = self._state.points
+        change = bound_measured_change(query, sum_rows(self._responses.stack_curvatures()))
+        objective_sum = self._compute_objective(point) * missing_splits.sum_terms(point)[Term.WEIGHT]
+        self._update_state(points=[replace(point, scoring_error=float(change / objective_sum))])
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
         state, task = replace(self._state, points=[optimum], pairs=[]), self._task

@@ -26,6 +26,7 @@ from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
 from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
 from detnewton.optimizer.task import Contribution, CurvatureField, Frame, RoundTask, Term, encode_moments
 from detnewton.optimizer.validation import SliceScores, compute_scores, score_slice
@@ -49,6 +50,7 @@ class _SliceResult(NamedTuple):
     hessian: SliceHessian | None
     validation: SliceScores | None
     decay: float
+    scoring_sums: np.ndarray | float
 
 
 class WorkerStep:
@@ -95,11 +97,11 @@ class WorkerStep:
         snapshots = SnapshotAccumulator(
             task.snapshot_query or None, window_row_count, task.score_center, task.added_offset or None
         )
-        terms, moments, validation = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
+        terms, moments, validation, curvature = self._sum_splits(task, splits, row_count, hessian_sum, snapshots)
         if hessian_sum is not None:
             self._hessian, self._hessian_row_count = hessian_sum.finish(terms[0, Term.WEIGHT]), row_count
             self._hessian_key, self._hessian_source, self._solvers = key, source, {}
-        curvature = steps = np.zeros(0)
+        steps = np.zeros(0)
         if model is not None and self._hessian is not None:
             if task.kind is RoundKind.DETERMINANTAL:
                 steps = self._solve_locally(task, model, terms, row_count)
@@ -139,7 +141,8 @@ class WorkerStep:
         row_count: int,
         hessian_sum: LocalHessianSum | None,
         snapshots: SnapshotAccumulator,
-    ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores]]:
+    ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores], np.ndarray]:
+        """The last result has the sums of `task.scoring_query`, or is empty."""
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
@@ -170,13 +173,15 @@ class WorkerStep:
         moments = combine_moments(parts, task.dimension - 1) if parts or task.base is None else None
         origins = choose_origins(moments) if moments and not task.frame else task.frame and task.frame.basis.origins
         terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
+        scoring_sums = np.zeros(task.scoring_query.sum_count if task.scoring_query else 0)
         for result in results:
+            scoring_sums += result.decay * result.scoring_sums
             movements = np.maximum(terms[:, Term.MOVEMENT], result.terms[:, Term.MOVEMENT])
             result.terms[:, Term.GRADIENT : -1] += result.terms[:, -1:] * (result.shifts - origins)
             terms += result.decay * result.terms
             terms[:, Term.MOVEMENT] = movements
         sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(owed_indices))]
-        return terms[sent_rows], moments, [result.validation for result in results if result.validation]
+        return terms[sent_rows], moments, [result.validation for result in results if result.validation], scoring_sums
 
     def _solve_locally(self, task: RoundTask, model: CurvatureModel, terms: np.ndarray, row_count: int) -> np.ndarray:
         """Return the step at each candidate, in the basis, then the log-determinant of the estimate."""
@@ -237,4 +242,5 @@ def _evaluate_slice(
         current = [] if task.current_point is None else [evaluations[id(task.current_point)].margins]
         validation = score_slice(task, part.block, [*candidates, *current], decay, row_count)
         add_margins(evaluations[id(task.base)].margins, candidates, current)
-    return _SliceResult(terms, part.block.shifts, hessian, validation, decay)
+    scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block) if task.scoring_query else 0.0
+    return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums)
