@@ -8,8 +8,9 @@ from scipy.special import expit
 
 from detnewton.numerics.summation_orders import list_orders
 from detnewton.optimizer.request import build_task
-from tests.optimizer.datasets import generate_rows, split_rows
+from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
 from tests.optimizer.driver import Driver, Shard
+from tests.optimizer.test_replay import assert_documented_replay
 
 ROW_COUNT = 4000
 
@@ -57,11 +58,23 @@ def count_scoring_rounds(result):
 def test_the_bound_covers_columns_with_few_values_beside_large_terms(kind, feature_count, term_size):
     features, labels = generate_timestamp_rows(kind, feature_count, term_size)
     result = Driver().run_retrain(split_rows(features, labels, 2))
-    if term_size < 1e8 or result.model.converged:
+    if kind != "fractions" or term_size < 1e8 or result.model.converged:
         assert result.model.converged
         assert compute_largest_error(result.model, features, labels) <= result.model.gap_bound
     else:
         assert "subtract its offset" in result.updates[-1].failure
+
+
+def test_a_restart_with_quantized_coefficients_replays_and_never_raises_the_loss():
+    features, labels = generate_timestamp_rows("counts", 8, 1e9)
+    driver, shards = Driver(), split_rows(features, labels, 2)
+    cold, warm = driver.run_retrain(shards), driver.run_retrain(shards)
+    assert any("integer columns are rounded" in entry.state.plan.reason for entry in cold.rounds)
+    losses = [update.loss for update in cold.updates]
+    assert losses == sorted(losses, reverse=True)
+    assert_optimal(cold, shards)
+    assert_optimal(warm, shards)
+    assert_documented_replay(cold.rounds)
 
 
 def test_the_bound_covers_a_large_offset_column():

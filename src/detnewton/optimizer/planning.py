@@ -20,7 +20,6 @@ from detnewton.optimizer.line_search import (
 )
 from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
-from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT
 from detnewton.optimizer.responses import Responses
 from detnewton.optimizer.scoring_error import build_query
@@ -66,17 +65,14 @@ def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) ->
     return replace(state, plan=plan, pooling_reason=state.pooling_reason or reason, awaits_all=True, gap_estimates=[])
 
 
-def plan_scoring_round(state: OptimizerState, model: CurvatureModel, point: Point) -> OptimizerState:
+def plan_scoring_round(state: OptimizerState, point: Point, term_sizes: np.ndarray) -> OptimizerState:
     """Plan a round in which every split is scored at the complete `point` as a reader would score it."""
-    assert state.moments is not None
-    squares = model.raw_diagonal / model.raw_diagonal[-1] + np.append(model.frame.basis.origins, 0.0) ** 2
-    offset_size = None if state.settings.offset is None else abs(state.moments.offset_mean)
     plan = Plan(
         kind=RoundKind.GRADIENT,
         reason="the margins have large terms, so the error of scoring them in float64 is measured",
         candidates=[point.coefficients],
         is_awaited=True,
-        scoring_query=build_query(point.coefficients, np.sqrt(squares), offset_size),
+        scoring_query=build_query(point.coefficients, term_sizes),
     )
     return replace(state, plan=plan, points=[point])
 

@@ -22,6 +22,8 @@ _MAX_MEASURED_ERROR = 1e-3
 """Up to this error of a margin, the second-order expansion of a row's loss is accurate."""
 _CHUNK_VALUE_COUNT, _MAX_CHUNK_ROW_COUNT = 2**21, 2**14
 _FREQUENT_VALUE_SHARE = 1 / 128
+_MAX_QUANTIZATION_SHIFT = 3e-5
+"""Of a margin. It adds about a twentieth of its square to the gap."""
 
 
 class ScoringField(enum.IntEnum):
@@ -61,7 +63,7 @@ def bound_worst_case(coefficients: np.ndarray, moments: ColumnMoments, has_offse
     magnitude = compute_dot(np.abs(coefficients), magnitudes)
     if has_offset:  # It is the margin less the other terms.
         magnitude = 2 * magnitude + MAX_MARGIN
-    return float(np.expm1(_bound_margin_error(np.count_nonzero(coefficients) + has_offset, magnitude)))
+    return float(np.expm1(_bound_margin_error(int(np.count_nonzero(coefficients)) + has_offset, magnitude)))
 
 
 def _bound_margin_error(term_count: np.ndarray | int, magnitude: np.ndarray | float) -> np.ndarray | float:
@@ -69,11 +71,22 @@ def _bound_margin_error(term_count: np.ndarray | int, magnitude: np.ndarray | fl
     return (term_count + 2) * _UNIT_ROUNDOFF * magnitude
 
 
-def build_query(coefficients: np.ndarray, column_sizes: np.ndarray, offset_size: float | None) -> ScoringQuery:
-    """`column_sizes` are the typical absolute values of the columns, then 1 for the intercept."""
-    sizes, is_term = np.abs(coefficients) * column_sizes, np.append(coefficients[:-1] != 0, True)
-    if offset_size is not None:
-        sizes, is_term = np.append(sizes, offset_size), np.append(is_term, True)
+def estimate_term_sizes(coefficients: np.ndarray, squares: np.ndarray, offset_mean: float | None) -> np.ndarray:
+    """Return the typical size of each term, then the offset's if there is one. `squares` are the mean squared cells."""
+    sizes = np.abs(coefficients) * np.sqrt(squares)
+    return sizes if offset_mean is None else np.append(sizes, abs(offset_mean))
+
+
+def quantize_coefficients(coefficients: np.ndarray, sizes: np.ndarray, moments: ColumnMoments) -> np.ndarray:
+    """Round the coefficients of small integer columns so that adding their terms to the large ones is exact."""
+    quantum, magnitudes = np.spacing(sizes.sum()), np.maximum(np.abs(moments.minima), np.abs(moments.maxima))
+    is_integer = (moments.minima % 1 == 0) & (moments.maxima % 1 == 0)
+    is_quantized = is_integer & (quantum * magnitudes * np.sqrt(is_integer.sum()) < _MAX_QUANTIZATION_SHIFT)
+    return np.where(np.append(is_quantized, False), np.rint(coefficients / quantum) * quantum, coefficients)
+
+
+def build_query(coefficients: np.ndarray, sizes: np.ndarray) -> ScoringQuery:
+    is_term = np.append(coefficients[:-1] != 0, [True, True])
     indices = [index for index in np.argsort(-sizes, kind="stable").tolist() if is_term[index]]
     return ScoringQuery(indices, int((sizes[indices] >= _LARGE_TERM_SHARE * sizes.max()).sum()))
 
@@ -132,8 +145,11 @@ def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock) -> n
     sums[ScoringField.INEXACT_CHUNK_COUNT] = scorer.is_inexact
     if not query.has_every_order:
         # No partial sum exceeds the sum of the positive terms, or that of the negative ones.
-        half_spacings = np.spacing((magnitudes[rows] + np.abs(exact_margins)) / 2) / 2
-        sums[ScoringField.ALLOWANCE] += _bound_group_change(terms[query.large_count :], slopes * half_spacings)
+        spacings = np.spacing((magnitudes[rows] + np.abs(exact_margins)) / 2)
+        rounded_terms = [
+            term for term in terms[query.large_count :] if (np.rint(term / spacings) != term / spacings).any()
+        ]
+        sums[ScoringField.ALLOWANCE] += _bound_group_change(rounded_terms, slopes * spacings / 2)
     return sums
 
 
@@ -177,4 +193,4 @@ class _ChunkScorer:
             shifts = shifts + self._factors[index] * (drawn - cells)
         for widths in self._conversion_errors:
             shifts = shifts + widths * generator.uniform(-0.5, 0.5, len(widths))
-        return order.sum_terms(terms, errors) - shifts
+        return np.asarray(order.sum_terms(terms, errors) - shifts)

@@ -21,7 +21,13 @@ from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
 from detnewton.optimizer.result import Convergence, find_failure, summarize_optimum
-from detnewton.optimizer.scoring_error import ScoringQuery, bound_measured_change, bound_worst_case
+from detnewton.optimizer.scoring_error import (
+    ScoringQuery,
+    bound_measured_change,
+    bound_worst_case,
+    estimate_term_sizes,
+    quantize_coefficients,
+)
 from detnewton.optimizer.selection import compare_points, select_candidate
 from detnewton.optimizer.state import GradientRounding, OptimizerState, Point, SecantPair
 from detnewton.optimizer.step import (
@@ -161,12 +167,38 @@ class _RoundUpdate:
             if gap_bound + scoring_error <= GAP_TOLERANCE:
                 return self._finish_at(point, gap_bound + scoring_error)
             if point.scoring_error is msgspec.UNSET:
-                self._state = planning.plan_scoring_round(self._state, self._model, point)
+                self._state = planning.plan_scoring_round(self._state, point, self._estimate_term_sizes(point))
                 self._gap_estimate = gap_bound
                 return self._stay_at(point)
+            if scoring_error > GAP_TOLERANCE / 2 and (update := self._restart_quantized(point)):
+                return update
             if scoring_error > _MAX_RETRIED_SCORING_ERROR:
                 self._update_state(max_length=0.0)
         return None
+
+    def _estimate_term_sizes(self, point: Point) -> np.ndarray:
+        """Rows count by their curvature, so that a saturated sentinel does not."""
+        diagonal = self._model.raw_diagonal
+        squares = diagonal / diagonal[-1] + np.append(self._frame.basis.origins, 0.0) ** 2
+        offset_mean = None if self._state.settings.offset is None else self._moments.offset_mean
+        return estimate_term_sizes(point.coefficients, squares, offset_mean)
+
+    def _restart_quantized(self, point: Point) -> Update | None:
+        """The quantized point may have a slightly higher objective, so it can be accepted only as a new start."""
+        state = self._state
+        quantized = quantize_coefficients(point.coefficients, self._estimate_term_sizes(point), self._moments)
+        if np.array_equal(quantized, point.coefficients):
+            return None
+        reason = "the coefficients of integer columns are rounded, so that float64 adds their terms exactly"
+        restarted = start.restart_optimizer(state, reason, awaits_all=True)
+        self._state = replace(
+            restarted,
+            plan=replace(restarted.plan, candidates=[quantized]),
+            known_objective=self._compute_loss(),
+            pooling_reason=state.pooling_reason,
+            rejected_step_count=state.rejected_step_count,
+        )
+        return self._stay_at(point)
 
     def _record_scoring_error(self, query: ScoringQuery) -> None:
         (point,) = self._state.points
