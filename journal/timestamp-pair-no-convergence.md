@@ -1,54 +1,63 @@
-# Optima with large terms: still open
+# A reader's rounding of large terms
 
-**Found by** a review of release 0.3.0 and its tests.
+**Found by** a review of release 0.3.0 and its tests, and by the differential tests. A model that wrote none of the code confirmed the
+first symptom with its own solver.
 
-**Symptom.** Two millisecond timestamps whose difference of about 200 predicts the label end unconverged on 20,000 rows. 0.2.0 reported
-convergence, but did not count a reader's rounding. A test of 27 lasso seeds had been replaced by 4, and one that accepted failures.
+**Symptoms.** Two millisecond timestamps whose difference of about 200 predicts the label ended unconverged on 20,000 rows, although the
+last point met 1e-8. And lasso seed 62 was `converged` with a bound of 5e-9, although scoring in float64 changed its loss by 3.1e-8.
 
-**Cause.** The optimum has terms of 9e9, whose last bit is 1e-6 or 2e-6. `converged` promises 1e-8 for a reader that sums a margin in any order.
+**Cause.** `converged` holds for a reader that sums a margin in any order. The leader estimated that error by a formula which assumed
+that it averages over the rows. Rows with equal values have equal errors, so beside a badly fitted count the formula was too small. For the
+timestamps it was twice the real error.
 
-**Why a tighter bound cannot fix it.** On 8 seeds, all 24 orders of summation were scored at the last accepted point. The worst order changed
-the loss by 1.4e-9 to 1.3e-8: by 9.4e-9 on the reported seed, and beyond the tolerance on one. Only scoring every order could tell
-those apart. The cure is a model format that stores each column's origin, so that readers subtract it first. That was not built.
-Subtracting the offset from the columns avoids the large terms.
+**Fix.** `optimizer/scoring_error.py`, described in [the method](../docs/method.md#rounding):
 
-The same limit stops hours of 3,000 rows with a timestamp, the second of the day and a request number that is proportional to both. With
-`l2 = 1e-6`, their optimum fits the request number's rounding with terms of 1e10.
+1. A worst-case bound without assumptions decides ordinary retrains.
+2. Otherwise the workers score their rows in float64, in every order if there are few terms, and else in a sample of orders.
+3. If that error is too large, the coefficients of integer columns are rounded so that their additions are exact, and the retrain restarts there.
 
-**Tests.** The 27 seeds are back in `tests/differential/test_differential.py`, and the test of cancelling columns is strict again. These are
-strict expected failures, which accept no violation other than an unconverged retrain:
+With more than 5 terms, the bound is statistical. Enough terms allow so many orders that a search over the labels could find one beyond it.
 
-| Seed | Cause |
+| Measured | Before | After |
+|---|---|---|
+| The timestamps, on 20 seeds: converged | 0 | 20 |
+| 480 problems with terms of 5e6 to 8e9, each scored in 125 orders: `converged` but over 1e-8 | 50 | 0 |
+| The same: within 1e-8 but over `gap_bound` | 142 | 0 |
+| The same: unconverged | 43 | 80 |
+| `benchmarks.differential --first-seed 700000 --count 200 --schedule none`: unconverged, of 417 | 16 | 16 |
+| The same: rounds | 4,554 | 4,645 |
+| `--l1 1e-3 --first-seed 800000 --count 150`: unconverged, of 332 | 25 | 25 |
+
+The 480 problems have 1 to 100 columns of counts, their logarithms, flags with and without an interaction, or normal values. They
+guided the fix, whereas the differential seeds did not, and neither release reports a wrong `converged` on those.
+
+**Tests.** `tests/optimizer/test_scoring_error.py`, `test_timestamps_that_differ_by_a_short_delay_converge` and
+`test_the_scoring_error_of_counts_beside_timestamps_is_within_the_bound`. Seed 62 now ends unconverged: its last points score up to 2.4e-8 off.
+
+**Cost.** A retrain with large terms, which includes sentinels, takes a further round that waits for every split, and at least 3 more if it
+restarts. With terms of 3e7, the processor time of a whole retrain rose from 0.5 to 2.1 s on 100,000 x 100, and from 1.0 to 3.4 s on
+50,000 x 400. Terms from about 1e8 can be refused beside non-integer columns with few values. Tasks, plans and points gain an optional
+field, and a contribution's `curvature` holds the measured sums in that round.
+
+| Failed attempt | Result |
 |---|---|
-| Lasso 0 | Terms of 2e10 to 3e11. Scoring changes the loss by 1e-7 to 1e-6 |
-| Lasso 15 | A difference of 20 between timestamps that span 3e13 |
-| Lasso 20 | Two columns hold 2^63 in the same row |
-| Cancelling columns 0 | A sum of integers beyond 2^53 |
+| The worst case alone | 37 of 229 lasso retrains unconverged instead of 27. It refuses terms from about 1e7, as a start and an end in seconds have |
+| Sampled orders alone | 10 of the 480 were over `gap_bound`, by up to 7 times. Among 100 flags, the sample missed the pair that interacts |
+| Sampled orders and the worst case of one group, without rounding the coefficients | None was over, but 154 ended unconverged |
 
-`test_timestamps_that_differ_by_a_short_delay_converge` is the expected failure for the timestamps. Of 420 difficult retrains without
-`l1` (`--first-seed 200000 --count 200 --schedule none`), the same 14 end unconverged as in 0.3.0, beside 28 whose optimum float64 cannot score.
+## Still open
 
-## The bound on a reader's rounding can also be too small
+These strict expected failures in `tests/differential/test_differential.py` accept no violation other than an unconverged retrain.
+The figures are of the last accepted point in each hour.
 
-Lasso seed 62 is `converged` with a bound of 5e-9, also in 0.3.0. Its exact gap is 8e-14, but scoring in float64 changes its loss by 3.1e-8.
-Counts stand beside terms of 2.5e9. Rows with the same count have the same rounding error, which had a correlation of -0.14 with the
-residuals, so it did not average out.
-
-**Failed attempt.** A bound that assumes no averaging removed that result, but 37 of 229 lasso retrains ended unconverged instead of 27. By its
-formula it refuses terms from about 1e7, as a start and an end in seconds have, and would stop their publication to avoid an error of this size.
-It was not kept. `test_the_scoring_error_of_counts_beside_timestamps_is_within_the_bound` is the expected failure.
-
-## Second opinion
-
-A model that wrote none of the changes checked the reported rows against its own solver in centred columns.
-**The case expects the right thing, and the bug is open.** These are relative gaps, with float64 margins in every order and
-grouping of the four terms:
-
-| Coefficients | Exact | In float64 | `converged` |
+| Seed | Cause | Exact gap | Scoring error in column order |
 |---|---|---|---|
-| The independent optimum | 0 | -2.5e-9 to -5e-10 | |
-| Today's last point | 1.5e-12 | -7.0e-9 to 1.4e-9 | No |
-| 0.2.0's model | 1.1e-12 | -7.1e-9 to -5.0e-9 | Yes, with a `gap_bound` of 1.2e-12 |
+| Lasso 0 | Terms of 2e10 to 3e11 | 2e-9 to 6e-9 | 1e-7 to 1e-6 |
+| Lasso 15 | A difference of 20 between timestamps that span 3e13 | 0 to 7e-5 | Below 4e-10 |
+| Lasso 20 | Two columns hold 2^63 in the same row. One of three hours converges | 5e-8 and 1e-3 in the others | 0 and 1e-4 |
+| Cancelling columns 0 | A sum of integers beyond 2^53 | 0 with `l1` | Below 4e-10 |
 
-So today's point meets 1e-8 on these rows. It is refused because `bound_scoring_error` gives 1.3e-8. That bound is only twice
-the measured error, so lowering it would be unsafe for similar rows. The refusal publishes nothing wrong and names the column.
+Lasso 0's optimum misses the promise by 10 to 100 times in the plainest order, so refusing it is right. The other three fail before
+the scoring error is considered: the rounding of the cells hides the difference between the columns from the gradient. They need cells of
+more than 48 bits, and exact integers beyond 2^53, which were not built. A model format that stores each column's origin would remove
+most large terms, and was not built either.
