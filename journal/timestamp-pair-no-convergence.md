@@ -61,3 +61,6 @@ Lasso 0's optimum misses the promise by 10 to 100 times in the plainest order, s
 the scoring error is considered: the rounding of the cells hides the difference between the columns from the gradient. They need cells of
 more than 48 bits, and exact integers beyond 2^53, which were not built. A model format that stores each column's origin would remove
 most large terms, and was not built either.
+
+Of the 50 seeds without `l1`, only 39 ends unconverged, which the test accepts as `unscorable_optimum`. Its exact optima have terms of
+7e10 and 1e11 on 873 rows, and scoring them in column order changes the loss by 9e-9 and 7e-7.
