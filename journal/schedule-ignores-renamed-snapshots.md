@@ -14,7 +14,7 @@ has advanced and is ignored.
 
 **Test.** `test_schedule_follows_only_a_form_that_has_replaced_its_own` in `tests/coordinator/test_schedule_progress.py`.
 
-**Cost.** The first three snapshots of the new form get no retrain of their own, and a new leader counts again. A backfill into
+**Cost.** The first three or four snapshots of the new form get no retrain of their own, and a new leader counts again. A backfill into
 the same root that begins during an outage and delivers at three due times looks like a renamed pipeline. It is trained on,
 subject to the gate, and the schedule returns by the same rule once the backfill has ended. An idle due time reads up to 48
 markers for each form (not measured).
