@@ -37,5 +37,18 @@ and P1 to P5 through 216 faults and 4,144 versions. It still failed, because uvl
 `ConnectionResetError`s from TLS handshakes. The repairer then asked all peers about 16 blobs at once, and cancelled the slower
 requests, which may have caused them. It now asks about one blob at a time, as before. The run was not repeated.
 
-The time to readiness still grows with the entries, by about 1 ms for each. It also grows with the blobs while another replica
-lacks them too. A ready replica that is still copying cannot be backed up on its own.
+The time to readiness grows with the blobs while another replica lacks them too. A ready replica that is still copying cannot be
+backed up on its own.
+
+## Open: the entries
+
+A year of one hourly model, at three rounds and a renewal, is 35,040 entries. With 400 features, each has 14 kB and they fill 554 MB;
+the names of 800 shards would add to that. With such a history, written by a restore, an emptied replica of three processes was
+ready after 57 s, on 3 shared cores of a machine with a load average of 70 (one run). The other two published a model meanwhile.
+So the cost is about a minute for each model and year, during which one more failure stops the cluster.
+
+Entries that a majority holds could be deferred like blobs, with the same argument for P2. That was not built, because `outcomes/` is derived from
+all entries. Without it, a replica would take a finished retrain for a new one and repeat a promotion, so it could vote, but could neither lead nor
+answer every read, and would still be unready. Copying `outcomes/` first also grows with the history.
+
+`test_work_before_an_emptied_replica_is_ready_does_not_grow_with_the_history` in `tests/history/test_known_issues.py` is an expected failure.

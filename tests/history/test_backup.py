@@ -9,7 +9,7 @@ from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.versions import describe_version
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
-from detnewton.storage.archive.errors import CorruptFileError
+from detnewton.storage.archive.errors import CorruptFileError, UnknownVersionError
 from detnewton.storage.archive.index import VersionIndex
 from tests.history.replicas import FENCE, flip_byte
 from tests.support.waiting import wait_until_async
@@ -47,6 +47,17 @@ async def test_restore_passes_the_version_that_readers_have_seen(deployment, sta
     replicas = await start_replicas(name="restored")
     model = (await replicas[1].log.read_channel(Channel.PUBLISHED)).decode_model()
     assert (model.version, model.coefficients) == (11, commits[1].model.coefficients)
+
+
+@pytest.mark.usefixtures("deployment")
+async def test_skipped_numbers_name_no_model(start_replicas, tmp_path):
+    """Readers may have seen other models under them."""
+    restore_backup(tmp_path / "cluster", tmp_path / "restored/replica-0", minimum_version=10)
+    (replica,) = await start_replicas(1, name="restored")
+    assert [await replica.log.read_version(version) for version in range(4, 11)] == [None] * 7
+    assert [entry.version for entry in await replica.log.read_page(None, 20) if entry.is_published] == [11, 2]
+    with pytest.raises(UnknownVersionError):
+        await replica.log.republish_version(7, FENCE)
 
 
 async def test_backup_during_commits_and_expiry_is_consistent(start_replicas, tmp_path):

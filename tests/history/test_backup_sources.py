@@ -150,7 +150,7 @@ async def test_restore_without_a_published_model_skips_the_versions(start_replic
     (restored,) = await start_replicas(1, name="restored")
     assert await restored.log.read_channel(Channel.PUBLISHED) is None
     assert await restored.log.read_republished_version(1) is None
-    assert not (await restored.log.read_version(9)).decode_model().converged
+    assert await restored.log.read_version(9) is None
     promoted = await restored.log.republish_version(1, FENCE)
     assert (promoted.version, promoted.decode_model().coefficients) == (10, candidate.model.coefficients)
 

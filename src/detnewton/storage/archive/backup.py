@@ -106,17 +106,17 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
 
 
 def _build_gap_entries(target: VersionIndex, minimum_version: int) -> Iterator[EncodedEntry]:
-    """Yield entries up to `minimum_version`, and then a copy of each published model, with the same origin."""
+    """Yield placeholders up to `minimum_version`, and then a copy of each published model, with the same origin."""
     parent = target.read_resolved_entry(target.state.version)
     published_versions = [state.published_version for state in parent.entry.models.values()]
     published = [target.read_entry(version).entry for version in published_versions if version > 0]
     sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
     sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
-    gap_length, committed_at = max(minimum_version - parent.entry.version, 0), parent.entry.committed_at
-    for _ in range(0 if sources else gap_length):
+    committed_at = parent.entry.committed_at
+    for _ in range(minimum_version - parent.entry.version):
         parent = build_placeholder_entry(parent)
         yield parent
-    for source, entry in sources[:1] * gap_length + sources:
+    for source, entry in sources:
         is_restored, copied_version = not entry.is_operator_choice, entry.copied_version or entry.version
         parent = build_republish_entry(source, parent, None, committed_at, is_restored, copied_version)
         yield parent

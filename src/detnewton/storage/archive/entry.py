@@ -117,6 +117,11 @@ class Entry(Document, frozen=True, kw_only=True):
         return self.get_state(self.model_name).published_version == self.version
 
     @property
+    def is_placeholder(self) -> bool:
+        """It only takes a number, which may have named another model before a restore, so it is never served."""
+        return self.is_renewal and self.record_digest is None
+
+    @property
     def is_operator_choice(self) -> bool:
         """A revert, an override or a promotion, or a restore's copy of one."""
         return self.source_version is not None and not self.is_restored

@@ -82,7 +82,7 @@ class VersionLog:
     async def read_version(self, version: int) -> Entry | None:
         await self._follower.confirm_head()
         entry = await self._read_entry(version) if 1 <= version <= self._follower.head.version else None
-        return None if entry is None or entry.is_lost else entry
+        return None if entry is None or entry.is_placeholder else entry
 
     async def read_page(self, before: int | None, limit: int) -> list[Entry]:
         """Return up to `limit` entries with versions below `before`, newest first, with every model's state."""
