@@ -9,8 +9,7 @@ A restore filled the gap with copies of a published model, and had no other kind
 
 ## Fix
 
-It fills the gap with placeholders. They change no model's state, are not listed, and hold an unconverged copy of the last
-model, which can be neither promoted nor reverted to.
+It fills the gap with placeholders. They change no model's state, are not listed and answer 404.
 
 ## Test
 
