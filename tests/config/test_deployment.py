@@ -123,3 +123,19 @@ def test_settings_that_exclude_other_labels_are_unchanged(tmp_path):
     config = load_text(tmp_path, MINIMAL + TWO_LABELS.replace("[training]", '[training]\nexclude = ["conv*"]'))
     assert config.get_training("default") == config.training
     assert not {"delimiter", "decimal", "encoding", "reserved_columns"} & set(msgspec.to_builtins(config.training))
+
+
+def format_relay(number):
+    return f'\n[[relays]]\nname = "relay-{number}"\nsite = "north"\nport = {7410 + number}\n'
+
+
+@pytest.mark.parametrize("relay_count", [0, 1])
+def test_relay_table_can_be_appended_to_a_written_file(tmp_path, relay_count):
+    write_config(load_text(tmp_path, MINIMAL + format_relay(0) * relay_count), tmp_path / "written.toml")
+    config = load_text(tmp_path, (tmp_path / "written.toml").read_text() + format_relay(1))
+    assert len(config.get_relay_urls("north")) == relay_count + 1
+
+
+def test_workers_do_not_connect_to_a_revoked_relay(tmp_path):
+    config = load_text(tmp_path, MINIMAL + 'revoked_names = ["relay-0"]\n' + format_relay(0) + format_relay(1))
+    assert config.get_relay_urls("north") == ["https://127.0.0.1:7411"]

@@ -19,7 +19,11 @@ from tests.support.waiting import wait_until
 
 SEED = 23
 FAULTS = ("none", "killed", "paused", "emptied", "corrupt")
-OPTIONS = "--set=history.max_record_bytes=50000", "--set=history.maintenance_interval_seconds=0.2"
+OPTIONS = [
+    "--set=history.max_record_bytes=50000",
+    "--set=history.maintenance_interval_seconds=0.2",
+    "--set=training.window=2",
+]
 
 
 def write_hour(data_directory, hour, is_unfit):
@@ -39,7 +43,8 @@ def run_retrain(cluster, hour, **options):
 
 
 def run_load(cluster, l2):
-    assert run_retrain(cluster, 0, model="conversion", label="converted", l2=l2, gate=False).state == "published"
+    options = {"model": "conversion", "label": "converted", "l2": l2, "gate": False}
+    assert run_retrain(cluster, 0, **options).state == "published"
 
 
 def request_schedule(cluster, url, settings=None):
@@ -61,7 +66,15 @@ def run_next_hour(cluster, hour):
     assert "converted" not in model.feature_names and status.gate.overall.current
     schedule = wait_until(partial(request_schedule, cluster, cluster.urls[0]))["settings"]
     measures = [check.measure for check in status.gate.failed_checks]
-    exact = status.id, status.state, measures, model.snapshot, model.feature_names, schedule, previous.coefficients
+    exact = (
+        status.id,
+        status.state,
+        measures,
+        model.older_snapshots,
+        model.feature_names,
+        schedule,
+        previous.coefficients,
+    )
     return exact, model.coefficients
 
 

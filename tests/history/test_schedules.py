@@ -8,9 +8,11 @@ import pytest
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.records import CONTROL_KEY, encode_stored
+from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.consensus.store import Put
+from detnewton.verdicts.ledger import Verdict
 from tests.support.waiting import wait_until_async
 
 PAUSED, ENABLED = ScheduleSettings(enabled=False), ScheduleSettings(enabled=True, interval_seconds=60)
@@ -37,6 +39,17 @@ async def read_restored_overrides(start_replicas, tmp_path, source, replica_coun
     await restored[-1].log.confirm_head()
     control = await read_control(restored[-1].store)
     return [control.get_schedule(name).override for name in ("default", "other")]
+
+
+async def restore_control(start_replicas, tmp_path, source, control):
+    """Store `control` on `source`, and return the state of a store that is restored from it."""
+    await source.store.transact([], [Put(CONTROL_KEY, encode_stored(control))])
+    await source.append_commit(state=RetrainState.PUBLISHED)
+    await source.log.confirm_head()
+    restore_backup(source.data_directory, tmp_path / "restored/replica-0", 10)
+    (restored,) = await start_replicas(1, name="restored")
+    await restored.log.confirm_head()
+    return await read_control(restored.store)
 
 
 @pytest.mark.parametrize("source_index", [0, 1])
@@ -104,3 +117,28 @@ async def test_pause_without_a_revision_is_restored(start_replicas, tmp_path, re
     await replica.append_commit(state=RetrainState.PUBLISHED)
     await replica.log.confirm_head()
     assert await read_restored_overrides(start_replicas, tmp_path, replica, replica_count) == [PAUSED, None]
+
+
+@pytest.mark.parametrize("state", ["cancelled", "cancelled alias", "queued", "queued alias", "published"])
+async def test_due_time_fires_again_after_a_restore_only_if_its_retrain_is_lost(start_replicas, tmp_path, state):
+    """A published snapshot is in the history, so it needs no copy."""
+    (replica,) = await start_replicas(1)
+    control = await read_control(replica.store)
+    schedule, model = control.schedule, control.ensure_model("default")
+    schedule.fired_due_times, schedule.last_snapshot = [3600.0, 7200.0], "hour-1"
+    schedule.last_retrain_id = "alias" if "alias" in state else "id"
+    control.runnable_ids = {"cancelled": ["other"], "queued": ["id"], "queued alias": ["id"]}.get(state, [])
+    model.last_retrain_id = "earlier" if "queued" in state else "id"
+    model.published_retrain_id = "id" if state == "published" else "earlier"
+    restored = (await restore_control(start_replicas, tmp_path, replica, control)).schedule
+    expected = ([7200.0], "hour-1") if "cancelled" in state else ([], None)
+    assert (restored.fired_due_times, restored.last_snapshot) == expected
+
+
+async def test_verdicts_are_restored_before_their_model_is_reconciled(start_replicas, tmp_path):
+    (replica,) = await start_replicas(1)
+    control = await read_control(replica.store)
+    verdicts = control.ensure_model("default").verdicts = {"hour-1": Verdict("key", "few clicks", is_replaced=True)}
+    restored = await restore_control(start_replicas, tmp_path, replica, control)
+    assert restored.get_model("default").verdicts == verdicts
+    assert is_model_reconciled(control, "default") and not is_model_reconciled(restored, "default")

@@ -112,7 +112,9 @@ class DeploymentConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
         return [coordinator.url for coordinator in self.coordinators]
 
     def get_relay_urls(self, site: str) -> list[str]:
-        return [relay.get_url(self.security.tls) for relay in self.relays if relay.site == site]
+        """A revoked relay is omitted, because it would receive the workers' tokens."""
+        relays = [relay for relay in self.relays if relay.name not in self.security.revoked_names]
+        return [relay.get_url(self.security.tls) for relay in relays if relay.site == site]
 
     def get_consensus_config(self) -> ConsensusConfig:
         names = [move.name for move in self.moves]
@@ -176,10 +178,11 @@ def _resolve_paths(config: DeploymentConfig, base_directory: Path) -> Deployment
 
 def write_config(config: DeploymentConfig, path: Path) -> None:
     document = _remove_nulls(msgspec.to_builtins(config, enc_hook=str, order="deterministic"))
-    for name in ("models", "moves"):  # An empty inline value would not allow a table to be appended.
-        if not document[name]:
-            del document[name]
-    write_atomically(path, tomli_w.dumps(document).encode(), mode=0o600)
+    # An inline value, which `tomli_w` writes if it is empty or short, would not allow a table to be appended.
+    if not document["models"]:
+        del document["models"]
+    tables = [f"[[{name}]]\n{tomli_w.dumps(item)}" for name in ("relays", "moves") for item in document.pop(name)]
+    write_atomically(path, "\n".join([tomli_w.dumps(document), *tables]).encode(), mode=0o600)
 
 
 def _remove_nulls(value: Any) -> Any:

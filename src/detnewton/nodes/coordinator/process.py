@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager
 from ssl import SSLContext
@@ -82,7 +83,8 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
         await history.store_replica_list(ReplicaList(urls=urls, ca_certificate=ca_certificate))
         opened_history.set_result(history)
         metrics = CoordinatorMetrics()
-        metrics.record_certificate_expiry(read_expiry_time(credentials.etcd_tls))
+        expiry_time = read_expiry_time(credentials.etcd_tls)
+        metrics.record_certificate_expiry(expiry_time)
         replica = Replica(
             config=config,
             identity=identity,
@@ -91,6 +93,7 @@ async def open_replica(config: DeploymentConfig, name: str) -> AsyncIterator[Rep
             leader=Leader(config, consensus, history, credentials.verifier, metrics),
             metrics=metrics,
             peer_session=session,
+            certificate_expiry_time=expiry_time if credentials.tls else math.inf,
         )
         await stack.enter_async_context(_serve_http(create_application(replica, credentials), host, port, ssl_context))
         logger.info("listening", extra={"url": identity.url})

@@ -8,6 +8,7 @@ import time
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.stored_state import read_input, rebuild_expired_record
 from detnewton.nodes.coordinator.term import LeaderTerm
@@ -34,7 +35,7 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
 
 
 async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> None:
-    queue, is_recorded = term.queue, name in term.queue.control.models
+    queue, is_recorded = term.queue, is_model_reconciled(term.queue.control, name)
     model, published = queue.control.ensure_model(name), describe_published_model(term.log, name)
     if published is None and not is_recorded:
         entry = await term.log.read_version(state.get_newest_version())

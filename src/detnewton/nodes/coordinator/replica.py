@@ -19,7 +19,7 @@ from detnewton.nodes.coordinator.expected_workers import read_expected_workers
 from detnewton.nodes.coordinator.handover import resign_when_isolated
 from detnewton.nodes.coordinator.leader import Leader, LiveState
 from detnewton.nodes.coordinator.records import KEY_PREFIX, WORKERS_KEY
-from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
+from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec, is_model_reconciled
 from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS
 from detnewton.observability.metrics import CoordinatorMetrics
@@ -45,6 +45,7 @@ class Replica:
     leader: Leader
     metrics: CoordinatorMetrics
     peer_session: aiohttp.ClientSession
+    certificate_expiry_time: float = math.inf
     log: VersionLog | None = None
     """None while the replica recovers."""
     state_changes: ChangeNotifier = field(default_factory=ChangeNotifier)
@@ -62,20 +63,20 @@ class Replica:
             self.history.open_log(self.consensus.store, ControlScheduleCodec()) as log,
             asyncio.TaskGroup() as tasks,
         ):
-            self.log = log
             tasks.create_task(self._watch_state())
             tasks.create_task(self._watch_workers())
             tasks.create_task(self._campaign(log))
             tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_worker_count))
 
     async def _campaign(self, log: VersionLog) -> None:
-        """After a restore, the first confirmation stores the schedules, and a leader must not read them earlier."""
+        """After a restore, the first confirmation stores the schedules, and no leader or request may precede it."""
         while True:
             try:
                 await log.confirm_head()
                 break
             except UNAVAILABLE_ERRORS:
                 await asyncio.sleep(CONFIRMATION_RETRY_SECONDS)
+        self.log = log
         await self.leader.run(log)
 
     async def _watch_state(self) -> None:
@@ -95,6 +96,8 @@ class Replica:
     def get_health(self) -> Health:
         """Return what the replica knows about itself, without I/O."""
         reason = self.history.problem or self.consensus.problem or ("" if self.log else "starting")
+        if time.time() > self.certificate_expiry_time:
+            reason = "its certificate or the CA's has expired, so no new connection succeeds: replace the credentials"
         return Health(
             replica=self.identity.name,
             is_ready=not reason,
@@ -114,7 +117,8 @@ class Replica:
             head, control = await asyncio.gather(self.require_log().confirm_head(), read_control(self.consensus.store))
         except UNAVAILABLE_ERRORS as error:
             return msgspec.structs.replace(self.get_health(), is_ready=False, reason=str(error))
-        if head and any(state.published_version and name not in control.models for name, state in head.models.items()):
+        published_names = [name for name, state in head.models.items() if state.published_version] if head else []
+        if not all(is_model_reconciled(control, name) for name in published_names):
             # `reconcile_queue` will advance the revision, so a write with the present one would be refused.
             return msgspec.structs.replace(health, is_ready=False, reason="waiting for a leader to rebuild the queue")
         return msgspec.structs.replace(health, latest_version=head.version if head else None, revision=control.revision)

@@ -4,8 +4,11 @@ import msgspec
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, decode_stored, encode_stored
-from detnewton.storage.archive.schedules import ScheduleCopy
+from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, ModelRecord, decode_stored, encode_stored
+from detnewton.storage.archive.schedules import Firing, ScheduleCopy
+
+RESTORED_VERSION = -1
+"""The `published_version` of a model's record that a restore has created, until a leader has reconciled it."""
 
 
 class ControlScheduleCodec:
@@ -17,6 +20,8 @@ class ControlScheduleCodec:
         return ScheduleCopy(
             revision=max(state.override_revision for state in states.values()),
             overrides={name: msgspec.to_builtins(state.override) for name, state in states.items() if state.override},
+            firings={name: firing for name in states if (firing := _extract_firing(control, name))},
+            verdicts={name: model.verdicts for name, model in control.models.items() if model.verdicts},
         )
 
     def insert_schedules(self, value: bytes | None, schedules: ScheduleCopy) -> bytes:
@@ -26,7 +31,30 @@ class ControlScheduleCodec:
             state = control.ensure_schedule(name)
             state.override = msgspec.convert(schedules.overrides.get(name), ScheduleSettings | None)
             state.override_revision = schedules.revision
+        for name, firing in schedules.firings.items():
+            state = control.ensure_schedule(name)
+            if all(due_time < firing.due_time for due_time in state.fired_due_times):
+                state.fired_due_times = [*state.fired_due_times, firing.due_time]
+                state.last_snapshot, state.last_retrain_id = firing.snapshot, None
+        for name, verdicts in schedules.verdicts.items():
+            control.models.setdefault(name, ModelRecord(published_version=RESTORED_VERSION, verdicts=verdicts))
         return encode_stored(control)
+
+
+def is_model_reconciled(control: ControlState, model_name: str) -> bool:
+    return model_name in control.models and control.models[model_name].published_version != RESTORED_VERSION
+
+
+def _extract_firing(control: ControlState, model_name: str) -> Firing | None:
+    """A backup lacks the queue, so a due time whose retrain may be unfinished must fire again."""
+    state, model = control.get_schedule(model_name), control.get_model(model_name)
+    if not state.fired_due_times or state.last_retrain_id == model.published_retrain_id:
+        return None
+    # `state.last_retrain_id` may be an alias of a queued retrain.
+    is_finished = state.last_retrain_id is None or state.last_retrain_id == model.last_retrain_id
+    if is_finished or not (control.runnable_ids or control.waiting_ids):
+        return Firing(state.fired_due_times[-1], state.last_snapshot)
+    return None
 
 
 def _decode_control(value: bytes | None) -> ControlState:

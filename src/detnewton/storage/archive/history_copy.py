@@ -50,7 +50,9 @@ class HistoryCopy:
 
     def run(self) -> list[str]:
         """Return what the copy lacks, and what follows from that after a restore."""
-        self._copy_newest_blobs()
+        # The schedules are read early, because they must not cover a retrain that ends after the copy's last version.
+        chosen = self._copy_newest_blobs()
+        has_schedules = chosen is not None and self._copy_schedules(chosen)
         append_in_batches(self._target, map(self._copy_version, salvage_chain(self._iterate_entries())))
         newest = self._target.read_resolved_entry(self._target.state.version).entry
         omissions = []
@@ -61,7 +63,7 @@ class HistoryCopy:
                 f"the entries of these versions are lost: {', '.join(map(str, self._lost_versions))}. "
                 "Each model is as its other entries left it, so check which one is published"
             )
-        if not self._copy_schedules(newest):
+        if not (has_schedules or self._copy_schedules(newest)):
             omissions.append("the schedules that were set through the API are unknown: the configured ones will apply")
         self._target.expire_records(max(self._expired_version, self._damaged_version))
         lost_digests = self._lost_digests | (newest.get_blob_digests() if self._skips_damaged else set())
@@ -74,7 +76,7 @@ class HistoryCopy:
                 omissions.append(f"model {name!r} lacks its gate's baseline: its next retrain may need an override")
         return omissions
 
-    def _copy_newest_blobs(self) -> None:
+    def _copy_newest_blobs(self) -> Entry | None:
         """Choose the last version of the copy. Its blobs come first, because they can expire once it has a child."""
         for _ in range(_MAX_ATTEMPT_COUNT):
             self._sources.sort(key=lambda source: -source.state.version)
@@ -82,9 +84,9 @@ class HistoryCopy:
             try:
                 newest = resolve_entry(read_stored_entry(self._sources[0].state.version), read_stored_entry).entry
             except CorruptFileError:  # The copy of the chain skips that entry or raises.
-                return
+                return None
             if self._copy_blobs(newest):
-                return
+                return newest
             for source in self._sources:
                 source.state = source.read_state()
         raise HistoryUnavailableError(f"the newest records expired during each of {_MAX_ATTEMPT_COUNT} attempts")

@@ -1,22 +1,39 @@
-"""The archive's copy of the schedules that were set through the API, for backups, which cannot read the store.
+"""The archive's copy of the stored state that decides the next retrains, for backups, which cannot read the store.
 
 A replica updates the copy before it indexes a version, so the copy has every change that precedes its newest version.
 """
 
 from typing import Any, Protocol
 
+import msgspec
+
 from detnewton.storage.archive.files import Document
+from detnewton.verdicts.ledger import Verdict
+
+
+class Firing(msgspec.Struct, frozen=True):
+    """A schedule's last submission, which has finished, and which the history may not show."""
+
+    due_time: float
+    snapshot: str | None
 
 
 class ScheduleCopy(Document, frozen=True, kw_only=True):
     revision: int = 0
-    """Increases with each change."""
+    """Increases with each change of `overrides`."""
     overrides: dict[str, dict[str, Any]] = {}  # noqa: RUF012
     """The settings that replace the configured ones, by model name."""
+    firings: dict[str, Firing] = {}  # noqa: RUF012
+    verdicts: dict[str, dict[str, Verdict]] = {}  # noqa: RUF012
+    """By model name and snapshot."""
 
     def is_newer_than(self, other: "ScheduleCopy") -> bool:
+        return self._get_order_key() > other._get_order_key()
+
+    def _get_order_key(self) -> tuple[int, bool, float, bool]:
         """An override that release 0.1.0 stored has revision 0, like an empty store."""
-        return (self.revision, bool(self.overrides)) > (other.revision, bool(other.overrides))
+        due_time_sum = sum(firing.due_time for firing in self.firings.values())
+        return self.revision, bool(self.overrides), due_time_sum, bool(self.verdicts)
 
 
 class ScheduleCodec(Protocol):
