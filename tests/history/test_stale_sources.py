@@ -55,7 +55,7 @@ def test_replica_without_a_quorum_is_a_source_only_once_all_are_stopped(start_cl
     arguments = ["backup", "--state-directory", source, "--output", tmp_path / "backup", "--json"]
     result = run_command(*arguments)
     assert result.returncode == 1 and "versions that replica-0 or replica-1 has saved" in result.stderr
-    cluster.stop()
+    cluster.kill_node("replica-2")
     result = run_command(*arguments)
     assert result.returncode == 0 and "no replica answers" in json.loads(result.stdout)["omissions"][0]
     assert create_backup(cluster.state_directory, tmp_path / "whole").omissions == []
