@@ -2,10 +2,7 @@
 
 import base64
 import os
-import subprocess
-import sys
-import time
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -17,27 +14,11 @@ from detnewton.errors import DetnewtonError, InputError
 from tests.coordinator.test_authority import write_file, write_snapshot
 from tests.coordinator.test_follow_up import run_leader
 from tests.coordinator.test_snapshots import create_files, run_listing
-from tests.support.commands import run_command
-from tests.support.deployment import run_deployment, run_node
+from tests.support.deployment import run_deployment
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
-
-SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
-UNFINISHED_STATES = "pending", "running", "delayed"
-HUNG_WORKER = """
-import runpy, threading
-from detnewton.nodes.worker import inventory
-inventory.list_snapshot_files = lambda *arguments, **options: threading.Event().wait()
-runpy.run_module("detnewton", run_name="__main__")
-"""
-
-
-def run_standby(directory):
-    config = "--config", directory / "deployment.toml"
-    assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
-    return run_node("worker", *config, "--name", "standby", "--data-directory", directory / "standby")
 
 
 @expect_known_issue("a finished snapshot of three files looks the same")
@@ -65,24 +46,6 @@ def test_repeated_retrain_reads_a_file_that_was_replaced_with_its_size_and_time(
     os.utime(path, ns=(original.st_atime_ns, original.st_mtime_ns))
     assert path.stat().st_size == original.st_size
     gap = retrain_snapshot()
-    check_expectation(gap <= 1e-8, gap)
-
-
-@expect_known_issue("a connected worker's inventory is awaited for only timing.minor_timeout_seconds")
-def test_stale_standby_is_not_trained_on_while_the_primarys_listing_hangs(tmp_path):
-    columns = build_columns()
-    paths = write_snapshot(tmp_path / "primary", {"part/0.parquet": columns})
-    write_snapshot(tmp_path / "standby", {"part/0.parquet": columns | {"x0": -columns["x0"]}})
-    config = "--config", tmp_path / "deployment.toml"
-    arguments = "worker", *config, "--name", "part", "--data-directory", tmp_path / "primary"
-    with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path), ExitStack() as stack:
-        primary = stack.enter_context(subprocess.Popen([sys.executable, "-c", HUNG_WORKER, *map(str, arguments)]))
-        stack.callback(primary.kill)
-        wait_until(lambda: len(client.get_status().workers) == 2)
-        retrain_id, deadline = client.submit_retrain("hour"), time.monotonic() + 100
-        while (status := client.get_retrain(retrain_id)).state in UNFINISHED_STATES and time.monotonic() < deadline:
-            time.sleep(0.1)
-        gap = compute_model_gap(client.get_model(), paths) if status.state == "published" else 0
     check_expectation(gap <= 1e-8, gap)
 
 

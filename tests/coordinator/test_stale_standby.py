@@ -1,0 +1,58 @@
+"""A shard without a root or a manifest, whose standby has other rows than its primary. On real processes."""
+
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import pytest
+
+from detnewton.formats.settings import TimingSettings
+from tests.coordinator.test_authority import write_snapshot
+from tests.support.commands import run_command
+from tests.support.deployment import run_deployment, run_node
+from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.reference import compute_model_gap
+from tests.support.shards import build_columns
+from tests.support.waiting import wait_until
+
+SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
+SLOW_WORKER = f"""
+import functools, runpy, time
+from detnewton.nodes.worker import inventory
+wait_once = functools.cache(lambda: time.sleep({3 * TimingSettings().minor_timeout_seconds}))
+list_files = inventory.list_snapshot_files
+inventory.list_snapshot_files = lambda *arguments, **options: wait_once() or list_files(*arguments, **options)
+runpy.run_module("detnewton", run_name="__main__")
+"""
+
+
+def run_standby(directory):
+    config = "--config", directory / "deployment.toml"
+    assert run_command("credential", "worker", *config, "--name", "standby", "--shard", "part").returncode == 0
+    return run_node("worker", *config, "--name", "standby", "--data-directory", directory / "standby")
+
+
+@pytest.fixture
+def primary_paths(tmp_path):
+    columns = build_columns()
+    write_snapshot(tmp_path / "standby", {"part/0.parquet": columns | {"x0": -columns["x0"]}})
+    return write_snapshot(tmp_path / "primary", {"part/0.parquet": columns})
+
+
+def test_stale_standby_is_not_trained_on_while_the_primary_lists_slowly(tmp_path, primary_paths):
+    config = "--config", tmp_path / "deployment.toml"
+    arguments = "worker", *config, "--name", "part", "--data-directory", tmp_path / "primary"
+    with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path), ExitStack() as stack:
+        primary = stack.enter_context(subprocess.Popen([sys.executable, "-c", SLOW_WORKER, *map(str, arguments)]))
+        stack.callback(primary.kill)
+        wait_until(lambda: len(client.get_status().workers) == 2)
+        status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=120)
+    assert status.state == "failed" and "have different copies" in status.reason, status.reason
+
+
+@expect_known_issue("a stale and a current standby send the same messages")
+def test_stale_standby_is_not_trained_on_while_the_primary_is_down(tmp_path, primary_paths):
+    with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path):
+        status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=120)
+        gap = compute_model_gap(client.get_model(), primary_paths) if status.state == "published" else 0
+    check_expectation(gap <= 1e-8, gap)
