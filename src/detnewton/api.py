@@ -12,6 +12,8 @@ from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, ModelName, 
 from detnewton.model import Model
 
 MAX_BODY_BYTES = 8 * 1024 * 1024
+MAX_COLUMN_NAME_BYTES = 1024
+"""Of `label`, `weight` and `offset`."""
 MAX_WAIT_SECONDS = 300.0
 MAX_LIST_LENGTH = 200
 MAX_SHARD_COUNT = 10_000

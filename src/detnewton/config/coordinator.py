@@ -12,6 +12,9 @@ from msgspec import Meta
 from detnewton.data.names import validate_name
 from detnewton.errors import InputError
 
+MAX_MARKER_BYTES = 255
+"""The longest file name on common file systems."""
+
 
 class CoordinatorConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """One replica."""
@@ -79,6 +82,8 @@ class SnapshotSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown
 
     def validate_schedule(self, schedule: "ScheduleSettings") -> None:
         """Raise `ValueError` if `schedule` could never find a snapshot."""
+        if (byte_count := len(schedule.marker.encode())) > MAX_MARKER_BYTES:
+            raise ValueError(f"marker must have at most {MAX_MARKER_BYTES} bytes, got {byte_count}")
         if schedule.enabled and schedule.marker and not self.has_root:
             raise ValueError(
                 f"the schedule looks for the marker {schedule.marker!r}, which needs snapshots.root; "

@@ -166,6 +166,7 @@ class RequestIdentity(msgspec.Struct, frozen=True):
     request_id: str
     content_digest: str
     window_keys: dict[str, str]
+    change_digest: str = ""
 
 
 class Outcome(msgspec.Struct, frozen=True, kw_only=True):

@@ -108,6 +108,16 @@ class VersionLog:
         version = await asyncio.to_thread(self._archive.index.read_republished_version, source_version)
         return version if 1 <= version <= self._follower.head.version else None
 
+    async def read_previous_publication(self, version: int, model_name: str) -> Entry | None:
+        """Return the model's last publication below `version`, which a confirmed head must cover."""
+        if version <= 1:
+            return None
+        parent = await self._read_entry(version - 1)
+        if parent.is_partial and model_name not in parent.models:
+            parent = (await self._archive.read_resolved_entry(version - 1)).entry
+        published_version = parent.get_state(model_name).published_version
+        return await self._read_entry(published_version) if published_version else None
+
     async def load_resume_state(
         self,
         retrain_id: str,

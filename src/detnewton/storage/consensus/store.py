@@ -32,6 +32,10 @@ class UnknownOutcomeError(StoreError):
     """
 
 
+class TransactionTooLargeError(ValueError):
+    """The transaction exceeds `MAX_OPERATION_COUNT` or `MAX_TRANSACTION_BYTES`, and was not sent."""
+
+
 @dataclass(frozen=True, slots=True)
 class StoreEntry:
     key: str
@@ -156,7 +160,7 @@ class Store(StoreReader):
 
 def _check_limits(conditions: Sequence[Condition], operations: Sequence[Operation]) -> None:
     if max(len(conditions), len(operations)) > MAX_OPERATION_COUNT:
-        raise ValueError(
+        raise TransactionTooLargeError(
             f"{len(conditions)} conditions and {len(operations)} operations exceed the limit of {MAX_OPERATION_COUNT}"
         )
     if len({operation.key for operation in operations}) < len(operations):
@@ -165,7 +169,9 @@ def _check_limits(conditions: Sequence[Condition], operations: Sequence[Operatio
     byte_count = sum(len(item.key.encode()) for item in items)
     byte_count += sum(len(item.value) for item in items if isinstance(item, Put | ValueEquals))
     if byte_count > MAX_TRANSACTION_BYTES:
-        raise ValueError(f"a transaction of {byte_count} bytes exceeds the limit of {MAX_TRANSACTION_BYTES}")
+        raise TransactionTooLargeError(
+            f"a transaction of {byte_count} bytes exceeds the limit of {MAX_TRANSACTION_BYTES}"
+        )
 
 
 def get_key_bounds(prefix: str, after: str | None = None, reverse: bool = False) -> tuple[bytes, bytes]:
