@@ -6,15 +6,18 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.errors import DetnewtonError
+from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
+from detnewton.nodes.coordinator.stored_state import read_record
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_delayed_writes import run_retrain
 from tests.coordinator.test_queue import PUBLISHED, build_input
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
 
 REVERTED = PublishedModel(retrain_id="earlier", snapshot="hour-1", is_republished=True)
@@ -74,25 +77,6 @@ def test_unreadable_snapshot_does_not_count_as_deleted():
 def test_snapshot_that_replaces_an_unfit_one_does_not_undo_a_revert():
     queue, earlier_id, retrain_id = resubmit_after_revert([4, 3], [4, 3, 2], skipped_snapshots={"hour-3": "unfit"})
     assert (retrain_id, queue.list_unfinished()) == (earlier_id, [])
-
-
-def submit_during_scheduled_wait(scheduled_snapshot, retrain):
-    """Publish `retrain` while a retrain of a schedule whose names wrap around waits, and return the latter's record."""
-    queue = RetrainQueue(ControlState(), {})
-    scheduled = replace(build_input(scheduled_snapshot, allows_older=True), is_scheduled=True)
-    scheduled_id = queue.submit(scheduled, 0.0, 0, "no marker")
-    queue.finish(queue.submit(replace(retrain, revision=queue.control.revision), 0.0, 0), PUBLISHED, 0.0)
-    return queue.records[scheduled_id]
-
-
-def test_request_for_an_older_snapshot_keeps_the_waiting_scheduled_retrain():
-    assert not submit_during_scheduled_wait("hour-12", build_input("hour-10", allows_older=True)).is_finished
-
-
-@expect_known_issue("a request and a scheduled retrain are ordered by name across a wraparound")
-def test_request_from_before_a_wraparound_keeps_the_waiting_scheduled_retrain():
-    scheduled = submit_during_scheduled_wait("hour-00", build_input("hour-23"))
-    check_expectation(not scheduled.is_finished, scheduled.reason)
 
 
 def test_late_older_snapshot_does_not_make_the_schedule_undo_a_revert():
@@ -193,7 +177,6 @@ def test_repetition_after_a_restore_keeps_a_revert_unless_files_or_options_diffe
         assert client.get_model().snapshot == "hour-2"
 
 
-@expect_known_issue("the version log is searched for a repetition only while an operator's choice is in service")
 def test_repetition_without_a_record_keeps_the_retrain_that_followed_a_revert(tmp_path):
     root, workers = tmp_path / "data", [["--name", "pool-default"]]
     options = ["--data", root, "--no-gate"]
@@ -211,4 +194,64 @@ def test_repetition_without_a_record_keeps_the_retrain_that_followed_a_revert(tm
         except DetnewtonError as error:
             assert "--allow-older" in str(error)
         snapshot = client.get_model().snapshot
-    check_expectation(snapshot == "hour-1", snapshot)
+    assert snapshot == "hour-1"
+
+
+@pytest.mark.parametrize("has_later_retrain", [False, True])
+def test_corrected_window_is_retrained_whether_or_not_a_retrain_has_followed_the_revert(has_later_retrain):
+    queue = RetrainQueue(ControlState(), {})
+    queue.finish(queue.submit(build_window_input({"hour-4": "a", "hour-3": "b"}), 0.0, 0), PUBLISHED, 0.0)
+    retrain = build_window_input({"hour-3": "b", "hour-2": "c"}, revision=queue.control.revision)
+    published = PublishedModel(retrain_id="other", snapshot="hour-3", is_republished=not has_later_retrain)
+    assert [queue.submit(retrain, 0.0, 0, published=published)] == queue.control.runnable_ids
+
+
+@pytest.mark.parametrize("is_revert", [True, False])
+@pytest.mark.parametrize("is_summary_lost", [False, True])
+async def test_repetition_is_recognized_after_any_number_of_publications(
+    deployment, tmp_path, monkeypatch, is_revert, is_summary_lost
+):
+    """An operator goes back from hour-40 to hour-0, and retrains 30 hours. Then retention shortens the window."""
+    monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 2)
+    for hour in range(42):
+        deployment.write_snapshot(f"hour-{hour}")
+    async with run_idle_leader(deployment.config) as term:
+        await submit_snapshot(term, deployment, "hour-0")
+        first_version = await publish_active_retrain(term)
+        withdrawn_id = await submit_snapshot(term, deployment, "hour-40", window=50)
+        await publish_active_retrain(term)
+        if is_revert:
+            await operations.revert_model(term, first_version, term.queue.control.revision)
+        for hour in range(1, 31):
+            await submit_snapshot(term, deployment, f"hour-{hour}", allows_older=hour == 1)
+            await publish_active_retrain(term)
+        assert withdrawn_id not in term.queue.records
+        if is_summary_lost:  # As after an upgrade or a restore.
+            term.queue.control.models["default"].newest_snapshot = ""
+        shutil.rmtree(tmp_path / "data/hour-0")
+        assert await submit_snapshot(term, deployment, "hour-40", window=50) == withdrawn_id
+        assert term.queue.list_unfinished() == []
+
+        monkeypatch.setattr(term, "publications", None)  # A new snapshot needs no search.
+        assert [await submit_snapshot(term, deployment, "hour-41")] == term.queue.control.runnable_ids
+
+
+async def test_replaced_retrain_leads_to_the_published_one_that_it_repeats(deployment):
+    """The successor's own id is never queued, because it only differs from a published retrain in its window."""
+    for hour in range(3):
+        deployment.write_snapshot(f"hour-{hour}")
+    async with run_idle_leader(deployment.config) as term:
+        await submit_snapshot(term, deployment, "hour-1")
+        older_version = await publish_active_retrain(term)
+        published_id = await submit_snapshot(term, deployment, "hour-2", window=3)
+        published_input = term.queue.submitted_inputs[published_id]
+        await publish_active_retrain(term)
+        await operations.revert_model(term, older_version, term.queue.control.revision)
+        deployment.write_snapshot("hour-0")
+        active_id = await submit_snapshot(term, deployment, "hour-2", window=3)
+        assert term.queue.control.runnable_ids == [active_id]
+
+        successor = replace(published_input, spec=replace(published_input.spec, window_digest="without hour-0"))
+        await operations.replace_retrain(term, term.queue.get_active(), successor)
+        assert term.queue.list_unfinished() == []
+        assert (await read_record(term.store, term.log, active_id)).id == published_id

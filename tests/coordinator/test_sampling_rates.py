@@ -7,7 +7,10 @@ from detnewton.formats.settings import TrainingSettings
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, decode_stored, encode_stored
 from detnewton.nodes.coordinator.sampling_rates import collect_sampling_rates, find_rate_conflicts
+from tests.coordinator.test_delayed_writes import run_retrain
 from tests.coordinator.test_queue import build_input
+from tests.coordinator.test_repeated_requests import restore_history, write_hour
+from tests.support.deployment import run_deployment
 
 
 def build_rate_input(model, hour, rate, **settings):
@@ -45,3 +48,23 @@ def test_new_model_uses_the_rates_of_another_with_settings_of_any_length(feature
     features = [f"long_feature_name_{index}" for index in range(feature_count)]
     records = [build_record("default", *pair, features=features) for pair in enumerate([earlier_rate] * 2 + [0.1])]
     assert list_skipped_hours("challenger", records) == [0, 1]
+
+
+def test_published_rates_of_another_model_do_not_count_if_they_span_a_snapshot_of_another_rate():
+    spec = build_rate_input("challenger", 5, 0.1).spec
+    assert collect_sampling_rates(spec, None, None, [], {"default": {"hour-0": 1.0, "hour-9": 1.0}}) == {"hour-5": 0.1}
+
+
+def test_new_model_knows_the_rates_of_another_without_their_records(tmp_path):
+    """A restore drops every record."""
+    root, workers = tmp_path / "data", [["--name", "pool-default"]]
+    options = ["--data", root, "--no-gate"]
+    with run_deployment(tmp_path / "first", options, workers) as client:
+        for hour, rate in enumerate([1.0, 1.0, 0.1, 0.1]):
+            write_hour(root, hour, seed=hour)
+            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
+    restore_history(tmp_path)
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
+        status = run_retrain(client, "hour-3", model="challenger", window=4, negative_sampling_rate=0.1)
+        assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]
+        assert not run_retrain(client, "hour-3", model="other", window=4, offset="x0").skipped_snapshots

@@ -133,7 +133,8 @@ class Simulation:
         job = Job(self.choose_hour(), choose([1e-6, 0.1]), label)
         options = {name: self.random.random() < 0.25 for name in ("allows_older", "allows_label_change")}
         target = choose([{}] * 8 + [{"publish": False}, {"model": "other"}])
-        settings = TrainingSettings(l2=job.l2, label=choose(["x1", "x2"]) if "model" in target else job.label)
+        label = choose(["x1", "x2"]) if "model" in target else job.label
+        settings = TrainingSettings(l2=job.l2, label=label, window=self.config.training.window)
         spec = RetrainSpec(snapshot=f"hour-{job.hour}", manifest=[], settings=settings, **target)
         retrain = RetrainInput(spec=spec, marker="_SUCCESS", revision=revision, **options)
 
@@ -259,9 +260,12 @@ class Simulation:
             return "publication"
         return None
 
-    async def run_write(self):
+    def list_creators(self):
         creators = [self.create_submission] * 6 + [self.create_republication] * 2 + [self.create_firing] * 2
-        creator = self.random.choice([*creators, self.create_cancellation, self.create_schedule_change])
+        return [*creators, self.create_cancellation, self.create_schedule_change]
+
+    async def run_write(self):
+        creator = self.random.choice(self.list_creators())
         write = creator(self.term.queue.control.revision, self.reference.now - 1)
         is_prompt, late_count = self.random.choice([(True, 0), (True, 0), (True, 1), (False, 1), (False, 0)])
         self.delayed_writes += [write] * late_count
@@ -279,9 +283,12 @@ class Simulation:
         except ApiError as error:
             return "refusal of a delayed write" if "delayed copy" in str(error) else None
 
-    async def run_step(self):
+    def get_step_weights(self):
         weights = {self.run_write: 50, self.run_delivery: 17, self.run_last_round: 8, self.run_resolution: 10}
-        weights |= {self.run_marker: 4, self.run_yield: 10, self.run_failover: 2}
+        return weights | {self.run_marker: 4, self.run_yield: 10, self.run_failover: 2}
+
+    async def run_step(self):
+        weights = self.get_step_weights()
         self.reference.now += 1
         self.counts[await self.random.choices(list(weights), list(weights.values()))[0]()] += 1
         self.reference.keep_open(self.list_open_jobs())
@@ -289,8 +296,9 @@ class Simulation:
         assert (published and get_job(published.decode_model())) == self.reference.in_service
 
 
-@pytest.mark.parametrize("seed", range(6))
-async def test_no_sequence_of_writes_undoes_a_later_change(deployment, monkeypatch, seed):
+async def run_simulation(simulation_type, deployment, monkeypatch, seed):
+    """Return the count of each effect."""
+
     async def wait_forever(*_arguments):
         await asyncio.Future()
 
@@ -301,9 +309,15 @@ async def test_no_sequence_of_writes_undoes_a_later_change(deployment, monkeypat
         await replica.history.catch_up(force=False)
         task = tasks.create_task(replica.run())
         await wait_until_async(lambda: replica.leader.term)
-        simulation = Simulation(replica, deployment, seed)
+        simulation = simulation_type(replica, deployment, seed)
         for _ in range(STEP_COUNT):
             await simulation.run_step()
         task.cancel()
+    return simulation.counts
+
+
+@pytest.mark.parametrize("seed", range(6))
+async def test_no_sequence_of_writes_undoes_a_later_change(deployment, monkeypatch, seed):
+    counts = await run_simulation(Simulation, deployment, monkeypatch, seed)
     effects = {"submission", "publication", "revert", "resolution", "yield", "failover", "refusal of a delayed write"}
-    assert effects <= simulation.counts.keys(), simulation.counts
+    assert effects <= counts.keys(), counts

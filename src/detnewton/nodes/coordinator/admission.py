@@ -85,6 +85,8 @@ def check_order(record: RetrainRecord, published: PublishedModel | None, model: 
     """Snapshots are ordered by their names. Equal names, and names without an order, are ordered by their requests."""
     if published is None or is_older(published.snapshot, record.snapshot):
         return
+    if record.name_cycle and not record.is_finished and record.snapshot != published.snapshot:
+        return  # The retrain of a later snapshot would have superseded it when that was queued.
     if is_older(record.snapshot, published.snapshot) and not record.allows_older:
         raise _build_order_error(record.snapshot, published.snapshot)
     # An unfinished retrain confirms its files before it publishes, so other files than those in service are newer.
@@ -108,8 +110,8 @@ def _build_order_error(snapshot: str, newer_snapshot: str) -> SupersededError:
 def build_repetition_error(retrain_id: str, difference: str) -> ApiError:
     return ApiError(
         ErrorCode.CONFLICT,
-        f"this request may repeat retrain {retrain_id}, {difference}, and an operator has chosen the model in "
-        "service; to replace that model anyway, set allow_older (--allow-older)",
+        f"this request may repeat retrain {retrain_id}, {difference}, and whose model has been replaced; "
+        "to replace the model in service anyway, set allow_older (--allow-older)",
     )
 
 
@@ -161,7 +163,7 @@ class Admission:
     history: Sequence[RetrainRecord]
     """Every stored record of the model's publishing retrains, or for a candidate, of its candidates. No aliases."""
     withdrawn: Sequence[RetrainRecord] = ()
-    """The snapshot's retrains that were in service before an operator's choice, as the version log has them."""
+    """The snapshot's retrains that have been in service, as the version log has them."""
     is_accepted: bool
     """The request was accepted earlier under another id, because its snapshot was incomplete or has changed."""
     current_revision: int
@@ -196,7 +198,7 @@ class Admission:
         records |= {other.id: other for other in self.history if other.request_id or other.id not in withdrawn_ids}
         copies = [r for r in records.values() if r.state == RetrainState.PUBLISHED and _is_repetition(record, r)]
         copies.sort(key=lambda other: other.submitted_revision, reverse=True)
-        if record.is_scheduled or not published.is_republished:
+        if record.is_scheduled or not (published.is_republished or is_older(published.snapshot, record.snapshot)):
             return next(iter(copies), None)
         changes = [classify_window_change(record, other, self.retrain.spec.settings.window) for other in copies]
         if WindowChange.NONE in changes:
@@ -204,6 +206,8 @@ class Admission:
         revision = self.retrain.revision
         for other, change in zip(copies, changes, strict=True):
             if change is WindowChange.AMBIGUOUS or revision is None or revision < self.model.decision_revision:
+                if not published.is_republished:
+                    return other
                 name = min(record.window_keys.keys() ^ other.window_keys.keys())
                 verb = "gained" if name in record.window_keys else "lost"
                 raise build_repetition_error(other.id, f"whose window has since {verb} snapshot {name!r}")
@@ -236,6 +240,24 @@ class Admission:
         if self.retrain.is_scheduled or self.queued or not self.record.publish:
             return False
         return not published.is_republished if revision is None else revision >= self.model.publication_revision
+
+    def has_other_change_times(self) -> bool:
+        """Return whether a file of `previous` may have been replaced by one of equal size and modification time."""
+        previous = self.previous
+        if previous is None or previous.state == RetrainState.FAILED:
+            return False
+        return previous.change_digest not in ("", self.record.change_digest)
+
+    def is_reread_safe(self) -> bool:
+        """Return whether running `previous` again undoes nothing, even if its files have the same content."""
+        previous, published = self.previous, self.published
+        if previous is None or not self.record.publish:
+            return True
+        if self.queued:
+            return False
+        if published is not None and previous.state == RetrainState.PUBLISHED:
+            return published.retrain_id == previous.id and not published.is_republished
+        return (self.model.published_version or 0) <= (previous.version or previous.after_version)
 
     def check(self) -> None:
         """Raise `ApiError` unless the retrain may run."""
@@ -270,6 +292,9 @@ class Admission:
         for other in (item.snapshot for item in (*self.queued, self.published) if item is not None):
             if other != snapshot and (is_older(snapshot, other) or other in superseding_snapshots):
                 raise _build_order_error(snapshot, other)
+        for queued in self.queued:
+            if queued.name_cycle and queued.name_cycle.is_earlier(snapshot):
+                raise _build_order_error(snapshot, queued.snapshot)
 
     def _list_undone_changes(self) -> Iterator[tuple[int, str]]:
         """Yield the revision and the description of each change that the retrain would undo."""
@@ -309,7 +334,8 @@ class Admission:
                 return f"the newer snapshot {other.snapshot!r} is published or queued"
         if published is not None and published.is_republished:
             snapshots = [other.snapshot for other in self.history if other.state == RetrainState.PUBLISHED]
-            if any(snapshot == other or is_older(snapshot, other) for other in (*snapshots, published.snapshot)):
+            snapshots += [published.snapshot, self.model.newest_snapshot]
+            if any(snapshot == other or is_older(snapshot, other) for other in snapshots):
                 return "an operator has chosen the model in service"
         return None
 

@@ -25,7 +25,7 @@ from detnewton.nodes.coordinator.records import RetrainInput
 from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, create_location
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import create_verdict_finder
-from detnewton.nodes.coordinator.window import WindowListing, list_window
+from detnewton.nodes.coordinator.window import WindowListing, compute_window_change_digest, list_window
 from detnewton.verdicts.ledger import compute_snapshot_key
 
 POLL_SECONDS = 1.0
@@ -76,6 +76,7 @@ async def list_retrain_files(
             for name, snapshot in listing.reusable_snapshots.items()
             if name != spec.snapshot
         },
+        change_digest=compute_window_change_digest(listing.snapshots),
         file_count=len(listing.snapshots[0].files.entries),
         is_manifest_current=not spec.manifest,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in listing.skipped_snapshots.items()},

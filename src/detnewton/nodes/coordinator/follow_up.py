@@ -3,16 +3,21 @@
 The queue fails the follow-up if the partial model leaves service first. See journal/delayed-and-partial-retrains.md.
 """
 
+import logging
 import time
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from detnewton.api import ErrorCode
 from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.archive.entry import Channel
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -52,8 +57,14 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
         partial = term.log.get_channel(Channel.PUBLISHED, record.model)
         start = partial.decode_model() if partial and not retrain.spec.settings.warm_start else None
         retrain = replace(retrain, initial_model=start, is_automatic_follow_up=True)
-        follow_up_id = queue.submit_follow_up(record, retrain, time.time(), head_version)
-        await term.save_changes()
+        try:
+            follow_up_id = queue.submit_follow_up(record, retrain, time.time(), head_version)
+            await term.save_changes()
+        except ApiError as error:
+            logger.warning("the follow-up cannot be queued", extra={"retrain": retrain_id, "reason": str(error)})
+            if error.code is ErrorCode.TOO_LARGE:
+                term.refused_follow_up_ids.add(retrain_id)
+            return None
     return follow_up_id
 
 
@@ -61,6 +72,6 @@ def _is_eligible(term: LeaderTerm, record: RetrainRecord) -> bool:
     if record.follow_up_id or record.is_automatic_follow_up or term.queue.list_queued(record.model):
         return False
     published = describe_published_model(term.log, record.model)
-    if published is None or published.is_republished:
+    if published is None or published.is_republished or record.id in term.refused_follow_up_ids:
         return False
     return published.retrain_id == record.id and published.is_partial

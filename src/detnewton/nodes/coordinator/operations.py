@@ -32,7 +32,7 @@ from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError, IncompleteSnapshotError
 from detnewton.nodes.coordinator.stored_state import read_aliases, read_input, read_record, rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.withdrawn_retrains import read_withdrawn_retrains
+from detnewton.nodes.coordinator.withdrawn_retrains import read_earlier_publications, read_withdrawn_retrains
 from detnewton.storage.archive.entry import Channel, Entry
 
 SNAPSHOT_POLL_SECONDS = 0.5
@@ -52,17 +52,19 @@ async def _identify_retrain(term: LeaderTerm, config: SnapshotSettings, retrain:
             with suppress(IncompleteSnapshotError):
                 return await _identify_retrain(term, config, replace(retrain, marker=marker, schedule_markers=[]))
         raise
+    was_published = bool(await read_earlier_publications(term, listed))
     if listing.has_cached_snapshots:
         retrain_id = (await adopt_issued_id(term, listed)).spec.compute_id()
-        if retrain_id in term.queue.records or await read_expired_record(term, retrain_id) or _may_repeat(term, listed):
+        is_known = retrain_id in term.queue.records or await read_expired_record(term, retrain_id)
+        if is_known or was_published or _may_repeat(term, listed):
             listed, _ = await list_retrain_files(term, config, retrain, trusts_cache=False)
     return listed
 
 
 def _may_repeat(term: LeaderTerm, retrain: RetrainInput) -> bool:
     """Return whether `retrain` may turn out to repeat a retrain of another id."""
-    spec, published = retrain.spec, term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)
-    return (published is not None and published.is_operator_choice) or any(
+    spec = retrain.spec
+    return any(
         (record.model, record.snapshot) == (spec.model, spec.snapshot)
         for record in term.queue.records.values()
         if record.state == RetrainState.PUBLISHED or record.cancelled_revision
@@ -185,7 +187,11 @@ async def _resolve_retrain(
                 queue.resolve(waiting.id, resolved_id, aliases)
         if problem is not None and not queue.set_reason(waiting.id, problem):
             return
-        await term.save_changes()
+        try:
+            await term.save_changes()
+        except ApiError as error:
+            term.queue.refuse(waiting.id, error, time.time())
+            await term.save_changes()
 
 
 async def replace_retrain(term: LeaderTerm, record: RetrainRecord, retrain: RetrainInput) -> None:

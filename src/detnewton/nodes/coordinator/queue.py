@@ -30,7 +30,7 @@ from detnewton.nodes.coordinator.records import (
     encode_stored,
     get_alias_key,
 )
-from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.snapshot_order import get_form, is_older
 from detnewton.nodes.coordinator.verdicts import remove_verdict, update_newest_verdict
 from detnewton.verdicts.ledger import compute_settings_digest
 
@@ -156,6 +156,12 @@ class RetrainQueue:
         if previous and admission.is_follow_up_needed():
             return self.submit_follow_up(previous, retrain, now, head_version, origin)
         if not admission.is_new_attempt_needed():
+            # A schedule does not repeat a failed or cancelled retrain.
+            if previous and admission.has_other_change_times() and not (retrain.is_scheduled and follow_up):
+                retrain = replace(retrain, is_reread=admission.is_reread_safe())
+                if retrain.is_reread or (retrain.allows_older and not retrain.is_scheduled):
+                    admission.check()
+                    return self.submit_follow_up(previous, retrain, now, head_version, origin)
             return retrain_id
         if not waiting_reason and (replaced := admission.find_replaced_retrain()):
             return replaced.id
@@ -184,7 +190,8 @@ class RetrainQueue:
         elif merged != unfinished:
             admission.check_revision()
             merged = replace(merged, request_revision=self.control.advance_revision())
-        merged = replace(merged, is_scheduled=unfinished.is_scheduled and record.is_scheduled)
+        is_scheduled = unfinished.is_scheduled and record.is_scheduled
+        merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
         if merged != unfinished:
             self._put_record(merged)
 
@@ -203,10 +210,13 @@ class RetrainQueue:
         head_version: int,
         origin: RetrainRecord | None = None,
     ) -> str:
-        """Queue `retrain`, the input of the published retrain `partial`, under a new id, and return that."""
+        """Queue `retrain`, the input of the finished retrain `partial`, under a new id, and return that."""
         failed, retrain = self._find_follow_up(retrain), _derive_follow_up(retrain)
         if retrain.is_automatic_follow_up:
             origin = replace(partial, is_resubmitted=False)
+        elif retrain.is_reread and failed is None:  # It keeps the position of `partial` in the order of requests.
+            request_revision = max(partial.request_revision, self.control.get_model(partial.model).request_revision)
+            origin = replace(partial, is_resubmitted=False, request_revision=request_revision)
         elif failed and failed.cancelled_revision:
             change = f"retrain {failed.id} was cancelled"
             require_revision(retrain.revision, failed.cancelled_revision, self.control.revision, change)
@@ -251,6 +261,9 @@ class RetrainQueue:
             is_resubmitted=previous is not None or (origin is not None and origin.is_resubmitted),
             submitted_revision=self.control.revision + 1,
             is_automatic_follow_up=retrain.is_automatic_follow_up,
+            change_digest=retrain.change_digest,
+            is_reread=retrain.is_reread,
+            name_cycle=retrain.name_cycle or (origin.name_cycle if origin else None),
             request_id=spec.compute_request_id(),
             request_revision=origin.request_revision if origin else self.control.revision + 1,
             allows_label_change=retrain.allows_label_change,
@@ -301,12 +314,18 @@ class RetrainQueue:
         return [record for record in records if record.publish and record.model == model_name]
 
     def _supersedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
-        if record.is_automatic_follow_up or _get_target(record) != _get_target(other):
+        if record.is_automatic_follow_up or record.is_reread or _get_target(record) != _get_target(other):
             return False
         is_later = record.request_revision >= other.request_revision
         if record.snapshot != other.snapshot:
             if record.is_scheduled and record.allows_older and other.allows_older:
                 return record.publish and is_later  # The names of a schedule with `allows_older` wrap around.
+            if (cycle := other.name_cycle) and (
+                cycle.has_name(record.snapshot) or get_form(record.snapshot) == get_form(other.snapshot)
+            ):
+                return record.publish and cycle.is_later(record.snapshot, record.submitted_at)
+            if (cycle := record.name_cycle) and cycle.has_name(other.snapshot):
+                return cycle.is_earlier(other.snapshot)
             is_newer = is_older(other.snapshot, record.snapshot)
             return record.publish and (is_newer or (is_later and not is_older(record.snapshot, other.snapshot)))
         return is_later and other.id in self.control.runnable_ids and record.content_digest != other.content_digest
@@ -450,7 +469,7 @@ class RetrainQueue:
         model = self.control.models[record.model]
         if (record.allows_older or record.allows_label_change) and not record.is_scheduled:
             model.decision_revision = max(model.decision_revision, record.request_revision)
-        self._record_publication(record.model, record.version, now)
+        self._record_publication(record, record.version, now)
         published = PublishedModel(retrain_id=record.id, snapshot=record.snapshot)
         for other in self.list_unfinished_publishing(record.model):
             try:
@@ -469,12 +488,16 @@ class RetrainQueue:
             if retrain_id not in self.control.runnable_ids + self.control.waiting_ids:
                 self._writes[INPUT_PREFIX + retrain_id] = None
 
-    def _record_publication(self, model_name: str, version: int | None, now: float) -> None:
-        model = self.control.models[model_name]
+    def _record_publication(self, source: RetrainRecord, version: int | None, now: float) -> None:
+        model = self.control.models[source.model]
+        if model.published_version == 0 or is_older(model.newest_snapshot, source.snapshot):
+            model.newest_snapshot = source.snapshot
         model.publication_revision, model.published_version = self.control.advance_revision(), version
-        for record in self.list_queued(model_name):
+        for record in self.list_queued(source.model):
             if record.is_automatic_follow_up:
                 self.fail(record.id, "the partial model that it would replace is no longer in service", now)
+            elif record.is_reread:
+                self.withdraw(record.id, f"superseded by version {version}", now)
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.ensure_model(finished.model)
@@ -501,7 +524,7 @@ class RetrainQueue:
         model = self.control.ensure_model(source.model)
         model.label = source.get_label() or model.label
         remove_verdict(self.control, source)
-        self._record_publication(source.model, version, now)
+        self._record_publication(source, version, now)
         model.decision_revision = model.publication_revision
         if (last := self.records.get(model.last_retrain_id)) and (
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))

@@ -12,6 +12,7 @@ from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.model import Model
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.verdicts.ledger import Verdict
 
 T = TypeVar("T")
@@ -59,6 +60,12 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
     skipped_snapshots: dict[str, str] = {}
+    change_digest: str = ""
+    """Of the change times of the window's files, which the retrain id omits."""
+    is_reread: bool = False
+    """A follow-up because of another `change_digest`. The content may be the same, so it must not undo any change."""
+    name_cycle: NameCycle | None = None
+    """Set by a schedule whose names wrap around."""
 
 
 class Sampling(msgspec.Struct, frozen=True):
@@ -125,6 +132,10 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     """It failed because of a later publication or a pause, so it is not its model's `last_outcome`."""
     sampling: Sampling | None = None
     """It is stored even if `settings` are too long for the record."""
+    change_digest: str = ""
+    is_reread: bool = False
+    name_cycle: NameCycle | None = None
+    """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
 
     def get_sampling(self) -> Sampling | None:
         """A record of format version 3 or below has it only in its settings."""
@@ -185,6 +196,8 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     """The highest `cancelled_revision` of the records that have expired."""
     unpublished_label: str | None = None
     """Of the last candidate or rejected retrain."""
+    newest_snapshot: str = ""
+    """No newer snapshot has ever been in service. It is empty until it is derived from the version log."""
 
 
 class ControlState(msgspec.Struct, kw_only=True):

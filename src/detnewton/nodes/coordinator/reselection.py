@@ -10,11 +10,13 @@ from detnewton.nodes.coordinator.sampling_rates import (
     collect_sampling_rates,
     compress_sampling_rates,
     find_rate_conflicts,
+    read_other_published_rates,
 )
+from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import add_verdicts
-from detnewton.nodes.coordinator.window import WindowListing, select_snapshot_ages
+from detnewton.nodes.coordinator.window import WindowListing, compute_window_change_digest, select_snapshot_ages
 from detnewton.storage.archive.log import ResumeState
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest, compute_snapshot_key
 
@@ -36,11 +38,17 @@ def build_damage_error(
     return UnfitSnapshotsError(verdicts, is_permanent)
 
 
-def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume: ResumeState) -> dict[str, float]:
+async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume: ResumeState) -> dict[str, float]:
     """Return the next `Baseline.sampling_rates`, or raise `UnfitSnapshotsError` for the snapshots of another rate."""
-    spec, records = listing.spec, term.queue.records.values()
-    rates = collect_sampling_rates(spec, resume.published_model, resume.previous_checkpoint, records)
-    if causes := find_rate_conflicts(spec, (item.catalog.snapshot for item in listing.snapshots[1:]), rates):
+    spec, names = listing.spec, [item.catalog.snapshot for item in listing.snapshots[1:]]
+    arguments = spec, resume.published_model, resume.previous_checkpoint
+    records = list(term.queue.records.values())
+    own_rates = collect_sampling_rates(*arguments, [record for record in records if record.model == spec.model])
+    # Between two of its own snapshots, the model either knows the rate or skips the snapshot.
+    is_covered = not names or not is_older(names[-1], next(iter(own_rates)))
+    other_rates = {} if is_covered else await read_other_published_rates(term.log, spec)
+    rates = collect_sampling_rates(*arguments, records, other_rates)
+    if causes := find_rate_conflicts(spec, names, rates):
         raise build_damage_error(listing, causes, is_permanent=True)
     return compress_sampling_rates(rates)
 
@@ -66,6 +74,7 @@ async def skip_unfit_snapshots(
         retrain,
         snapshot_key=compute_snapshot_key(listing.snapshots[0].catalog, listing.spec.settings),
         spec=replace(listing.spec, window_digest=compute_snapshots_digest(older) if older else "", snapshot_ages=ages),
+        change_digest=compute_window_change_digest(listing.snapshots[index] for index in indices),
         verdicts=retrain.verdicts | error.verdicts,
         skipped_snapshots=retrain.skipped_snapshots | {name: item.cause for name, item in error.verdicts.items()},
         failed_check=retrain.failed_check or error.failed_check,

@@ -3,16 +3,19 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
+from detnewton.api import ErrorCode
 from detnewton.concurrency.notification import ChangeNotifier
 from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import Outcome, RequestIdentity, RetrainState, RoundSummary
 from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.listing_durations import ListingDurations
+from detnewton.nodes.coordinator.publications import PublicationCache
 from detnewton.nodes.coordinator.queue import RetrainQueue, convert_to_candidate
 from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_queue
@@ -24,7 +27,7 @@ from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import CommitRejectedError, HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.election import Leadership
-from detnewton.storage.consensus.store import Store, StoreError, build_operations
+from detnewton.storage.consensus.store import Store, StoreError, TransactionTooLargeError, build_operations
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +44,8 @@ class LeaderTerm:
     """Change the queue only inside `lock_queue`, and call one of the `save_*` methods before leaving it.
 
     A failed write may still be applied later, so it ends the term. The next term has a new fence, which excludes the
-    write from then on, and reads the state from the store again.
+    write from then on, and reads the state from the store again. A write that is too large is never sent: it
+    raises `ApiError`, and `queue` is replaced by the stored one.
     """
 
     def __init__(
@@ -60,9 +64,12 @@ class LeaderTerm:
         self.changes = ChangeNotifier()
         """Notified after each saved change."""
         self.catalogs = CatalogCache()
+        self.publications = PublicationCache(log)
         self.listing_durations = ListingDurations()
         self.silence_histories: dict[tuple[str, int], SilenceHistory] = {}
         """Of the retrains that have yielded, by id and attempt."""
+        self.refused_follow_up_ids: set[str] = set()
+        """The partial retrains whose automatic follow-ups cannot be queued."""
         self.configured_markers: frozenset[str] = frozenset()
         self.on_listed: Callable[[RetrainRecord], None] = lambda record: None
         """Called under the queue's lock with a retrain that has become the active one, before that is saved."""
@@ -109,7 +116,7 @@ class LeaderTerm:
         """Save the queue's changes. With none, this still confirms that the term is current."""
         writes = self.queue.take_writes()
         operations = build_operations(writes)
-        with self._guard_write():
+        async with self._guard_write():
             if await self.store.transact([self._fence], operations) is None:
                 raise TermEndedError("another replica has become the leader")
 
@@ -130,17 +137,19 @@ class LeaderTerm:
         if commit.outcome is not None and not record.publish:
             commit = replace(commit, outcome=convert_to_candidate(commit.outcome))
         if commit.outcome is not None:
-            request = RequestIdentity(record.request_id, record.content_digest, record.window_keys)
+            request = RequestIdentity(
+                record.request_id, record.content_digest, record.window_keys, record.change_digest
+            )
             commit = replace(commit, outcome=replace(commit.outcome, request=request))
         self.queue.add_round(summary, now)
         if commit.outcome is not None:
             self.queue.finish(summary.retrain_id, commit.outcome, now)
-        with self._guard_write(UNAVAILABLE_ERRORS):
+        async with self._guard_write(UNAVAILABLE_ERRORS):
             try:
                 await self.log.append_commit(
                     commit, self._fence, self.queue.take_writes(), record.model, is_candidate=not record.publish
                 )
-            except UNAVAILABLE_ERRORS:
+            except (*UNAVAILABLE_ERRORS, TransactionTooLargeError):
                 raise
             except Exception:
                 # The commit itself is invalid and would be in the next term too. Keep the term, to fail the retrain.
@@ -151,7 +160,7 @@ class LeaderTerm:
     async def save_renewal(self, commit: Commit, model_name: str, combine_seconds: float) -> None:
         """Save the round that renews the reference of the model's published retrain. The queue does not change."""
         started_at = time.monotonic()
-        with self._guard_write(UNAVAILABLE_ERRORS):
+        async with self._guard_write(UNAVAILABLE_ERRORS):
             await self.log.append_commit(commit, self._fence, model_name=model_name)
         summary = replace(commit.summary, timings=commit.summary.timings | {"combine": combine_seconds})
         self._report_round(summary, time.monotonic() - started_at)
@@ -163,19 +172,25 @@ class LeaderTerm:
             self.queue.republish(source, version, time.time())
             return self.queue.take_writes()
 
-        with self._guard_write():
+        async with self._guard_write():
             entry = await self.log.republish_version(source_version, self._fence, writes=get_writes)
         logger.info("model republished", extra={"version": entry.version, "source_version": source_version})
         return entry
 
-    @contextmanager
-    def _guard_write(self, fatal_errors: tuple[type[Exception], ...] = (Exception,)) -> Iterator[None]:
+    @asynccontextmanager
+    async def _guard_write(self, fatal_errors: tuple[type[Exception], ...] = (Exception,)) -> AsyncIterator[None]:
+        refusal = None
         try:
-            yield
+            try:
+                yield
+            except TransactionTooLargeError as error:
+                self.queue, refusal = await read_queue(self.store), error
         except BaseException as error:
             if isinstance(error, (asyncio.CancelledError, *fatal_errors)):
                 self.end(str(error) or repr(error))
             raise
+        if refusal is not None:
+            raise ApiError(ErrorCode.TOO_LARGE, f"the change is too large to be stored: {refusal}") from refusal
         for record in self.queue.take_finished():
             self._report_finished(record)
         self.changes.notify_waiters()

@@ -1,7 +1,7 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice, takewhile
 
@@ -12,6 +12,7 @@ from detnewton.data.errors import DataUnavailableError
 from detnewton.data.names import SUCCESS_MARKER
 from detnewton.errors import InputError
 from detnewton.formats.catalog import Catalog
+from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import RetrainSpec
 from detnewton.nodes.coordinator.snapshots import (
     IncompleteSnapshotError,
@@ -139,6 +140,11 @@ def list_window(
         has_cached_snapshots=not cached_names.isdisjoint(reusable),
         finished_at=time.monotonic(),
     )
+
+
+def compute_window_change_digest(snapshots: Iterable[Snapshot]) -> str:
+    """Return `RetrainInput.change_digest`."""
+    return compute_snapshots_digest([encode_value(sorted(item.catalog.change_digests.items())) for item in snapshots])
 
 
 def select_snapshot_ages(ages: list[int], half_life: float | None) -> tuple[int, ...]:

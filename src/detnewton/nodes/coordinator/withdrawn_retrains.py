@@ -1,81 +1,87 @@
-"""The retrains whose models an operator has replaced, from the version log, which outlasts their records."""
-
-from collections.abc import AsyncIterator
+"""The retrains whose models have left service, from the version log, which outlasts their records."""
 
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import RetrainSpec
 from detnewton.model import Model
-from detnewton.nodes.coordinator.admission import build_repetition_error
+from detnewton.nodes.coordinator.admission import build_repetition_error, describe_published_model
 from detnewton.nodes.coordinator.identity import adopt_issued_id
+from detnewton.nodes.coordinator.publications import Publication
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, compute_content_digest
-from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
 from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.storage.archive.entry import Channel, Entry
+from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
-from detnewton.storage.archive.log import VersionLog
 
-MAX_OTHER_PUBLICATION_COUNT = 24
-"""The search ends after this many publications by retrains whose snapshots are not newer than the requested one."""
+
+async def read_earlier_publications(term: LeaderTerm, retrain: RetrainInput) -> list[Publication]:
+    """Return the publications of `retrain`'s snapshot, newest first, unless a repetition could undo nothing.
+
+    The first search of a term reads every publication of the model, so call this before taking the queue's lock too.
+    An unreadable entry ends the search if that or the queue's records have reached a snapshot that is not newer.
+    """
+    await term.read_head_version()
+    spec, published = retrain.spec, describe_published_model(term.log, retrain.spec.model)
+    if published is None or not spec.publish or (retrain.allows_older and not retrain.is_scheduled):
+        return []
+    if published.snapshot == spec.snapshot and not published.is_republished:
+        return []
+    model = term.queue.control.get_model(spec.model)
+    if is_older(model.newest_snapshot, spec.snapshot):
+        return []
+    publications = []
+    try:
+        async for publication in term.publications.iterate_publications(spec.model):
+            publications.append(publication)
+    except HistoryUnavailableError:
+        if not _has_passed_snapshot(term, spec, publications):
+            raise
+    else:
+        names = [item.snapshot for item in publications if get_form(item.snapshot) == get_form(spec.snapshot)]
+        if names and model.published_version == publications[0].version:
+            model.newest_snapshot = max(names, key=get_sort_key)  # It is saved with the queue's next change.
+    return [item for item in publications if item.snapshot == spec.snapshot]
+
+
+def _has_passed_snapshot(term: LeaderTerm, spec: RetrainSpec, publications: list[Publication]) -> bool:
+    names = [item.snapshot for item in publications if not item.is_copy and item.snapshot != spec.snapshot]
+    records = term.queue.records.values()
+    names += [
+        record.snapshot for record in records if (record.model, record.state) == (spec.model, RetrainState.PUBLISHED)
+    ]
+    return any(not is_older(spec.snapshot, name) for name in names)
 
 
 async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> list[RetrainRecord]:
-    """Return the retrains of `retrain`'s snapshot that were published before the operator's choice in service.
+    """Return the published retrains of `retrain`'s snapshot that it may repeat.
 
-    The log's head must be up to date. Raise `ApiError` if it cannot be decided whether `retrain` repeats one.
+    Raise `ApiError` if it cannot be decided whether `retrain` repeats one.
     """
-    spec, published = retrain.spec, term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)
-    if published is None or not published.is_operator_choice or not spec.publish:
-        return []
-    if retrain.allows_older and not retrain.is_scheduled:
-        return []
-    is_recorded = any(
-        (other.model, other.state) == (spec.model, RetrainState.PUBLISHED)
-        and not is_older(spec.snapshot, other.snapshot)
-        for other in term.queue.records.values()
-    )
+    spec, published = retrain.spec, describe_published_model(term.log, retrain.spec.model)
+    content_digest = compute_content_digest(spec.manifest, spec.listing_digest)
+    # A name that has been reused for other files makes the entries before format version 4 irrelevant.
+    is_name_reused = retrain.allows_older and not (published and published.is_republished)
     records = []
-    async for entry in _iterate_published_retrains(term.log, published, spec.snapshot, is_recorded=is_recorded):
+    for publication in await read_earlier_publications(term, retrain):
+        if publication.content_digest not in ("", content_digest):
+            is_name_reused = True
+            continue
+        entry = await term.log.read_version(publication.version)
+        while entry is not None and entry.source_version is not None:
+            entry = await term.log.read_version(entry.source_version)
+        if entry is None or entry.is_candidate:
+            continue
         stored, record = term.queue.records.get(entry.retrain_id), await rebuild_record(term.log, entry)
         if record is None or (stored is not None and (stored.state != record.state or stored.resolved_id)):
             continue  # A later attempt has the id.
         if not record.request_id:
-            record = await _compare_legacy_record(term, retrain, entry, record, stored)
+            record = None if is_name_reused else await _compare_legacy_record(term, retrain, entry, record, stored)
         if record is not None:
             records.append(record)
     return records
-
-
-async def _iterate_published_retrains(
-    log: VersionLog, published: Entry, snapshot: str, *, is_recorded: bool
-) -> AsyncIterator[Entry]:
-    """Yield the last round of each retrain of `snapshot` that `published` or an earlier publication put in service.
-
-    An unreadable entry ends the search once that has passed a snapshot that is not newer, or if `is_recorded`: the
-    queue's records reach back to such a snapshot.
-    """
-    entry: Entry | None = published
-    other_count = 0
-    try:
-        while entry is not None and other_count < MAX_OTHER_PUBLICATION_COUNT:
-            entry_snapshot = entry.decode_model().snapshot
-            if entry_snapshot == snapshot:
-                source: Entry | None = entry
-                while source is not None and source.source_version is not None:
-                    source = await log.read_version(source.source_version)
-                if source is not None and not source.is_candidate:
-                    yield source
-            elif entry.source_version is None and not is_older(snapshot, entry_snapshot):
-                other_count += 1
-            parents = await log.read_page(entry.version, 1)
-            entry = (
-                await log.read_version(parents[0].get_state(entry.model_name).published_version) if parents else None
-            )
-    except HistoryUnavailableError:
-        if not (other_count or is_recorded):
-            raise
 
 
 async def _compare_legacy_record(

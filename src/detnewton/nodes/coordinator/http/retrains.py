@@ -5,7 +5,14 @@ import time
 
 from aiohttp import web
 
-from detnewton.api import FINISHED_STATES, MAX_WAIT_SECONDS, RetrainCreated, RetrainList, RetrainRequest
+from detnewton.api import (
+    FINISHED_STATES,
+    MAX_COLUMN_NAME_BYTES,
+    MAX_WAIT_SECONDS,
+    RetrainCreated,
+    RetrainList,
+    RetrainRequest,
+)
 from detnewton.api_routes import RetrainQuery
 from detnewton.concurrency.tasks import wait_for_event
 from detnewton.data.names import SUCCESS_MARKER, validate_name
@@ -30,6 +37,7 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     body: RetrainRequest = call.body
     validate_name("snapshot", body.snapshot)
     _validate_manifest(body.manifest or [])
+    _validate_column_names(body)
     settings = TrainingSettings(**{name: getattr(body, name) for name in TrainingSettings.__struct_fields__})
     spec = RetrainSpec(
         snapshot=body.snapshot, manifest=body.manifest or [], settings=settings, model=body.model, publish=body.publish
@@ -47,6 +55,13 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     )
     retrain_id = await operations.submit_retrain(term, config.snapshots, reserve_configured_labels(config, retrain))
     return create_json_response(RetrainCreated(retrain_id))
+
+
+def _validate_column_names(settings: TrainingSettings) -> None:
+    """These are stored with the model, and with the retrain's record even if that omits the other settings."""
+    for name in ("label", "weight", "offset"):
+        if (byte_count := len((getattr(settings, name) or "").encode())) > MAX_COLUMN_NAME_BYTES:
+            raise InputError(f"{name} must have at most {MAX_COLUMN_NAME_BYTES} bytes, got {byte_count}")
 
 
 def _validate_manifest(manifest: list[ManifestEntry]) -> None:

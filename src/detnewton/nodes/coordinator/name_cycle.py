@@ -1,0 +1,42 @@
+"""The order of snapshot names that wrap around, such as those of the pattern `hour-%H`."""
+
+import time
+from functools import lru_cache
+
+import msgspec
+
+_UNIT_SECONDS = 1, 60, 3600, 86400
+_MAX_UNIT_COUNT = 366
+_OFFSET_SECONDS = sorted(
+    {count * unit for unit in _UNIT_SECONDS for count in range(-_MAX_UNIT_COUNT, _MAX_UNIT_COUNT + 1)},
+    key=lambda offset: (abs(offset), offset),
+)
+
+
+class NameCycle(msgspec.Struct, frozen=True):
+    """The origin of a scheduled snapshot's name."""
+
+    pattern: str
+    named_at: float
+    """The Unix time to which `pattern` was applied."""
+    interval_seconds: float
+
+    def is_earlier(self, snapshot: str) -> bool:
+        """Return whether the nearest time that has the name `snapshot` precedes `named_at`."""
+        return (_find_offset(self, snapshot) or 0) < 0
+
+    def is_later(self, snapshot: str, now: float) -> bool:
+        """Return whether that time follows `named_at`. A name beyond the next interval is of the previous cycle."""
+        return 0 < (_find_offset(self, snapshot) or 0) <= now + self.interval_seconds - self.named_at
+
+    def has_name(self, snapshot: str) -> bool:
+        return _find_offset(self, snapshot) is not None
+
+
+@lru_cache(maxsize=1024)
+def _find_offset(cycle: NameCycle, snapshot: str) -> int | None:
+    """Return the seconds from `named_at` to the nearest time that has the name, within 366 of the pattern's units."""
+    for offset in _OFFSET_SECONDS:
+        if time.strftime(cycle.pattern, time.gmtime(cycle.named_at + offset)) == snapshot:
+            return offset
+    return None

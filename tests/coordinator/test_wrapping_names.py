@@ -1,0 +1,78 @@
+"""The order of requests and of scheduled retrains whose names wrap around."""
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.nodes.coordinator.admission import PublishedModel
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.name_cycle import NameCycle
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.test_follow_up import run_leader
+from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.support.waiting import wait_until_async
+
+MIDNIGHT = 20_000 * 86400.0
+"""Of Friday, 4 October 2024."""
+
+
+def build_scheduled_input(hour, snapshot=None, pattern="hour-%H"):
+    retrain = build_input(snapshot or f"hour-{hour:02}", allows_older=True)
+    return replace(retrain, is_scheduled=True, name_cycle=NameCycle(pattern, MIDNIGHT + 3600 * hour, 3600.0))
+
+
+def is_superseded(scheduled, snapshot, delay_hours=0.1, allows_older=False):
+    """Publish a request for `snapshot` while the retrain `scheduled` waits."""
+    queue, now = RetrainQueue(ControlState(), {}), scheduled.name_cycle.named_at + 3600 * delay_hours
+    scheduled_id = queue.submit(scheduled, 0.0, 0, "no marker")
+    retrain = replace(build_input(snapshot, allows_older=allows_older), revision=queue.control.revision)
+    queue.finish(queue.submit(retrain, now, 0), PUBLISHED, now)
+    if queue.records[scheduled_id].is_finished:
+        return True
+    listed = replace(scheduled, spec=replace(scheduled.spec, listing_digest="files"))
+    published = PublishedModel(retrain_id="requested", snapshot=snapshot)
+    queue.check_publication(queue.submit(listed, now, 0, "", published, origin=queue.records[scheduled_id]), published)
+    return False
+
+
+@pytest.mark.parametrize("allows_older", [False, True])
+@pytest.mark.parametrize(("scheduled_hour", "hour"), [(12, 10), (0, 23), (1, 20), (0, 12), (5, 15), (23, 22)])
+def test_request_for_an_earlier_hour_keeps_the_waiting_scheduled_retrain(scheduled_hour, hour, allows_older):
+    assert not is_superseded(build_scheduled_input(scheduled_hour), f"hour-{hour:02}", allows_older=allows_older)
+
+
+@pytest.mark.parametrize(("scheduled_hour", "hour", "delay_hours"), [(12, 13, 0.1), (23, 0, 0.1), (22, 3, 5.5)])
+def test_request_for_a_later_hour_supersedes_the_waiting_scheduled_retrain(scheduled_hour, hour, delay_hours):
+    assert is_superseded(build_scheduled_input(scheduled_hour), f"hour-{hour:02}", delay_hours)
+
+
+@pytest.mark.parametrize(("snapshot", "expected"), [("Thu-23", False), ("Fri-01", True), ("backfill", True)])
+def test_names_of_other_forms_are_ordered_by_the_pattern_or_else_by_their_requests(snapshot, expected):
+    assert is_superseded(build_scheduled_input(0, "Fri-00", "%a-%H"), snapshot) == expected
+
+
+def test_request_from_before_a_wraparound_is_older_than_the_queued_scheduled_retrain():
+    queue = RetrainQueue(ControlState(), {})
+    queue.submit(build_scheduled_input(0), MIDNIGHT, 0)
+    with pytest.raises(ApiError, match="'hour-23' is older than 'hour-00'"):
+        queue.submit(build_input("hour-23"), MIDNIGHT, 0)
+
+
+@pytest.mark.parametrize(("scheduled_hour", "hour", "expected"), [(0, 23, True), (23, 0, False), (5, 7, False)])
+def test_scheduled_retrain_supersedes_only_the_waiting_requests_for_earlier_hours(scheduled_hour, hour, expected):
+    queue = RetrainQueue(ControlState(), {})
+    waiting_id = queue.submit(build_input(f"hour-{hour:02}"), MIDNIGHT, 0, "no marker")
+    queue.submit(build_scheduled_input(scheduled_hour), MIDNIGHT, 0)
+    assert queue.records[waiting_id].is_finished == expected
+
+
+@pytest.mark.parametrize(("pattern", "is_cyclic"), [("hour-%H", True), ("%Y-%m-%dT%H", False)])
+async def test_schedule_records_the_cycle_of_its_names(deployment, pattern, is_cyclic):
+    settings = {"enabled": True, "snapshot_pattern": pattern, "snapshot_lag_seconds": 7200.0}
+    async with run_leader(deployment.config) as term:
+        await deployment.send_write("PUT", "schedule", settings)
+        record, *_ = await wait_until_async(term.queue.list_unfinished)
+        named_at = term.queue.control.schedule.fired_due_times[0] - 7200
+    expected = NameCycle(pattern, named_at, ScheduleSettings().interval_seconds)
+    assert record.name_cycle == (expected if is_cyclic else None)
