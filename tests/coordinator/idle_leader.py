@@ -22,9 +22,10 @@ async def run_idle_leader(config):
             yield term
 
 
-async def submit_snapshot(term, deployment, snapshot, allows_older=False, **settings):
+async def submit_snapshot(term, deployment, snapshot, allows_older=False, revision=None, **settings):
     spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(**settings))
-    retrain = RetrainInput(spec=spec, allows_older=allows_older, revision=term.queue.control.revision)
+    revision = term.queue.control.revision if revision is None else revision
+    retrain = RetrainInput(spec=spec, allows_older=allows_older, revision=revision)
     return await operations.submit_retrain(term, deployment.config.snapshots, retrain)
 
 

@@ -1,17 +1,19 @@
 """Whether a request is a repetition after the older snapshots of its window have changed."""
 
 import shutil
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, patch
 
 import pytest
 from msgspec.structs import replace
 
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator import operations
+from detnewton.nodes.coordinator import operations, status, stored_state
 from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState
+from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
 from detnewton.nodes.coordinator.stored_state import read_record
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_delayed_writes import run_retrain
@@ -255,3 +257,29 @@ async def test_replaced_retrain_leads_to_the_published_one_that_it_repeats(deplo
         await operations.replace_retrain(term, term.queue.get_active(), successor)
         assert term.queue.list_unfinished() == []
         assert (await read_record(term.store, term.log, active_id)).id == published_id
+
+
+async def test_reader_follows_a_retrain_that_returns_to_an_earlier_id(monkeypatch):
+    """Between the reads, the retrain moves from `second` to `third` and back."""
+    record = RetrainRecord(id="", snapshot="hour-1", settings=None, submitted_at=0.0)
+    resolved_ids = iter(["second", "third", "second", None])
+
+    async def read_records(_store, retrain_ids):
+        return [replace(record, id=retrain_ids[0], resolved_id=next(resolved_ids))]
+
+    monkeypatch.setattr(stored_state, "read_records", read_records)
+    assert (await read_record(None, None, "first")).id == "second"
+
+
+async def test_list_of_retrains_does_not_count_aliases(deployment):
+    async with run_idle_leader(deployment.config) as term:
+        for hour in range(3):
+            deployment.write_snapshot(f"hour-{hour}")
+            retrain = term.queue.submitted_inputs[await submit_snapshot(term, deployment, f"hour-{hour}")]
+            for digest in "abc":
+                successor = replace(retrain, spec=replace(retrain.spec, window_digest=digest))
+                await operations.replace_retrain(term, term.queue.get_active(), successor)
+            await publish_active_retrain(term)
+        replica = SimpleNamespace(require_log=lambda: term.log, consensus=term, fetch_live_state=AsyncMock())
+        with patch.object(status, "describe_retrain", lambda _replica, record, _live: record.snapshot):
+            assert await status.read_recent_retrains(replica, 3) == ["hour-2", "hour-1", "hour-0"]

@@ -3,12 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.formats.settings import TrainingSettings
+from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, decode_stored, encode_stored
 from detnewton.nodes.coordinator.sampling_rates import collect_sampling_rates, find_rate_conflicts
 from tests.coordinator.test_delayed_writes import run_retrain
-from tests.coordinator.test_queue import build_input
+from tests.coordinator.test_queue import PUBLISHED, build_input
 from tests.coordinator.test_repeated_requests import restore_history, write_hour
 from tests.support.deployment import run_deployment
 
@@ -52,7 +54,8 @@ def test_new_model_uses_the_rates_of_another_with_settings_of_any_length(feature
 
 def test_published_rates_of_another_model_do_not_count_if_they_span_a_snapshot_of_another_rate():
     spec = build_rate_input("challenger", 5, 0.1).spec
-    assert collect_sampling_rates(spec, None, None, [], {"default": {"hour-0": 1.0, "hour-9": 1.0}}) == {"hour-5": 0.1}
+    other_rates = {("default", ("label", None, None)): {"hour-0": 1.0, "hour-9": 1.0}}
+    assert collect_sampling_rates(spec, None, None, [], other_rates) == {"hour-5": 0.1}
 
 
 def test_new_model_knows_the_rates_of_another_without_their_records(tmp_path):
@@ -68,3 +71,50 @@ def test_new_model_knows_the_rates_of_another_without_their_records(tmp_path):
         status = run_retrain(client, "hour-3", model="challenger", window=4, negative_sampling_rate=0.1)
         assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]
         assert not run_retrain(client, "hour-3", model="other", window=4, offset="x0").skipped_snapshots
+
+
+@pytest.mark.parametrize(("rates", "expected"), [([0.2, 0.2, 0.1], [0, 1]), ([1.0, 1.0, 0.1], [0, 1]), ([1.0] * 3, [])])
+def test_rates_of_a_model_with_another_weight_count_if_both_models_state_rates(rates, expected):
+    records = [build_record("default", *pair, weight="w") for pair in enumerate(rates)]
+    assert list_skipped_hours("challenger", records) == expected
+
+
+def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts():
+    queue = RetrainQueue(ControlState(), {})
+    for hour, rate in enumerate([0.1, 0.1, 0.04, 0.1, 0.1, 0.1]):
+        queue.submit(build_rate_input("default", hour, rate), 0.0, 0)
+    assert list_skipped_hours("default", queue.records.values()) == [2]
+
+
+def finish_retrain(queue, retrain, state=PUBLISHED.state):
+    retrain_id = queue.submit(retrain, float(queue.control.revision), 0)
+    queue.records[retrain_id] = replace(queue.records[retrain_id], round_count=1)
+    queue.finish(retrain_id, Outcome(state=state, reason=""), 0.0)
+    return queue.records[retrain_id]
+
+
+def test_rate_of_a_candidate_counts_once_it_is_promoted():
+    queue = RetrainQueue(ControlState(), {})
+    for hour in range(5):
+        finish_retrain(queue, build_rate_input("default", hour, 0.1))
+    retrain = build_rate_input("default", 4, 0.15)
+    candidate = finish_retrain(
+        queue, replace(retrain, spec=replace(retrain.spec, publish=False)), RetrainState.CANDIDATE
+    )
+    assert list_skipped_hours("default", queue.records.values()) == []
+    queue.republish(candidate, 9, 0.0)
+    assert list_skipped_hours("default", queue.records.values()) == [4]
+
+
+@pytest.mark.parametrize("state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
+def test_revert_or_repetition_states_a_rate_again(state):
+    queue = RetrainQueue(ControlState(), {})
+    *_, correct = (finish_retrain(queue, build_rate_input("default", hour, 0.1)) for hour in range(5))
+    finish_retrain(queue, build_rate_input("default", 4, 1.0), state)
+    assert list_skipped_hours("default", queue.records.values()) == [4]
+    if state == RetrainState.PUBLISHED:
+        queue.republish(correct, 9, 0.0)
+    else:
+        published = PublishedModel(retrain_id=correct.id, snapshot="hour-4")
+        queue.submit(build_rate_input("default", 4, 0.1), 0.0, 0, published=published)
+    assert list_skipped_hours("default", queue.records.values()) == []

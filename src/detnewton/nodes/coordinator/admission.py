@@ -63,6 +63,14 @@ def require_revision(revision: int | None, change_revision: int, current_revisio
         )
 
 
+def is_new_write(revision: int | None, change_revision: int) -> bool:
+    """Return whether a write that finds its effect in place may have been sent after that change.
+
+    It then counts as a change itself, so that no write that was sent before it can undo what it has confirmed.
+    """
+    return revision is None or revision >= change_revision
+
+
 def check_publication(record: RetrainRecord, published: PublishedModel | None, model: ModelRecord) -> None:
     """Raise `ApiError` unless the model of `record` may replace `published`."""
     check_order(record, published, model)
@@ -241,6 +249,10 @@ class Admission:
             return False
         return not published.is_republished if revision is None else revision >= self.model.publication_revision
 
+    def is_operator_request(self) -> bool:
+        """Return whether a client has just sent it, as opposed to the schedule or a change of its files."""
+        return not (self.retrain.is_scheduled or self.is_accepted)
+
     def has_other_change_times(self) -> bool:
         """Return whether a file of `previous` may have been replaced by one of equal size and modification time."""
         previous = self.previous
@@ -306,15 +318,15 @@ class Admission:
             if other.cancelled_revision and (is_copy or (record.publish and other.snapshot == record.snapshot)):
                 yield other.cancelled_revision, f"retrain {other.id} was cancelled"
             if record.publish and not other.is_finished and not is_copy and self._would_undo(other):
-                yield other.request_revision, f"retrain {other.id} has been submitted"
+                yield other.last_request_revision, f"retrain {other.id} has been submitted"
         if not record.publish or published is None:
             return
         change = f"the published version of model {record.model!r} has changed"
         yield model.decision_revision, change
         if is_older(record.snapshot, published.snapshot):
-            yield model.publication_revision, change
+            yield model.service_revision, change
         elif not is_older(published.snapshot, record.snapshot) and model.request_id != record.request_id:
-            yield model.request_revision, change
+            yield max(model.request_revision, model.confirmation_revision), change
 
     def _would_undo(self, unfinished: RetrainRecord) -> bool:
         """A newer snapshot ordinarily follows an older one, whichever request arrives first."""

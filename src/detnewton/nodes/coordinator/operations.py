@@ -20,6 +20,7 @@ from detnewton.nodes.coordinator.admission import (
     describe_published_model,
     get_label_in_service,
     get_pending_label,
+    is_new_write,
     require_revision,
 )
 from detnewton.nodes.coordinator.errors import ApiError
@@ -217,6 +218,8 @@ async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None
     async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         if record.state == RetrainState.FAILED:
+            queue.confirm_cancellation(record.id, revision)
+            await term.save_changes()
             return record
         if record.is_finished:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is already {record.state}")
@@ -231,7 +234,7 @@ async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None)
         record = await read_record(term.store, term.log, retrain_id)
         entry = await term.log.read_version(record.version) if record.version else None
         if entry is not None and entry.source_version is not None:
-            return entry
+            return await _confirm_republication(term, entry, revision)
         if record.state != RetrainState.REJECTED:
             state = record.state if record.is_finished else "unfinished"
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is {state}; only a rejected one can be overridden")
@@ -257,7 +260,7 @@ async def promote_candidate(term: LeaderTerm, version: int, revision: int | None
         if not entry.is_candidate:
             raise ApiError(ErrorCode.CONFLICT, f"version {version} is not a candidate; revert to it instead")
         if promoted_version := await term.log.read_republished_version(version):
-            return await _read_converged_entry(term, promoted_version)
+            return await _confirm_republication(term, await _read_converged_entry(term, promoted_version), revision)
         _check_republication_revision(term, entry, revision)
         return await _republish_entry(term, entry)
 
@@ -268,9 +271,18 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
         entry = await _read_converged_entry(term, version)
         published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
         if published is not None and published.source_version in (version, entry.version):
-            return published
+            return await _confirm_republication(term, published, revision)
         _check_republication_revision(term, entry, revision)
         return await _republish_entry(term, entry)
+
+
+async def _confirm_republication(term: LeaderTerm, entry: Entry, revision: int | None) -> Entry:
+    """Return `entry`, which is the result of an earlier, equal write."""
+    published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
+    if published is not None and published.source_version == entry.source_version:
+        term.queue.confirm_publication(await _read_source_record(term, entry), revision, is_decision=True)
+        await term.save_changes()
+    return entry
 
 
 async def _read_converged_entry(term: LeaderTerm, version: int) -> Entry:
@@ -290,12 +302,12 @@ def _check_republication_revision(term: LeaderTerm, entry: Entry, revision: int 
     control, published = term.queue.control, term.log.get_channel(Channel.PUBLISHED, entry.model_name)
     if revision is not None:
         change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
-        require_revision(revision, control.get_model(entry.model_name).publication_revision, control.revision, change)
+        require_revision(revision, control.get_model(entry.model_name).service_revision, control.revision, change)
         snapshot = entry.decode_model().snapshot
         for record in term.queue.list_unfinished_publishing(entry.model_name):
             if is_older(record.snapshot, snapshot):  # The publication would supersede it.
                 change = f"retrain {record.id} has been submitted"
-                require_revision(revision, record.request_revision, control.revision, change)
+                require_revision(revision, record.last_request_revision, control.revision, change)
     elif published is not None and published.version > entry.version:
         change = f"version {published.version} was published after version {entry.version}"
         require_revision(None, 0, control.revision, change)
@@ -362,4 +374,6 @@ async def preload_snapshot(term: LeaderTerm, snapshot: str, revision: int | None
             if revision is not None:
                 require_revision(revision, state.preload_revision, control.revision, "a snapshot has been preloaded")
             state.preloaded_snapshot, state.preload_revision = snapshot, control.advance_revision()
+        elif is_new_write(revision, state.preload_revision):
+            state.preload_revision = control.advance_revision()
         await term.save_changes()

@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.admission import (
     SupersededError,
     check_order,
     check_publication,
+    is_new_write,
     require_revision,
 )
 from detnewton.nodes.coordinator.errors import ApiError
@@ -162,6 +163,8 @@ class RetrainQueue:
                 if retrain.is_reread or (retrain.allows_older and not retrain.is_scheduled):
                     admission.check()
                     return self.submit_follow_up(previous, retrain, now, head_version, origin)
+            if previous and published and published.retrain_id == retrain_id and admission.is_operator_request():
+                self.confirm_publication(previous, retrain.revision)
             return retrain_id
         if not waiting_reason and (replaced := admission.find_replaced_retrain()):
             return replaced.id
@@ -185,15 +188,32 @@ class RetrainQueue:
             merged = replace(
                 merged,
                 request_revision=max(unfinished.request_revision, record.request_revision),
+                confirmation_revision=max(unfinished.confirmation_revision, record.confirmation_revision),
                 is_resubmitted=unfinished.is_resubmitted or record.request_revision > unfinished.request_revision,
             )
         elif merged != unfinished:
             admission.check_revision()
             merged = replace(merged, request_revision=self.control.advance_revision())
+        elif admission.is_operator_request() and is_new_write(admission.retrain.revision, merged.last_request_revision):
+            merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
         if merged != unfinished:
             self._put_record(merged)
+
+    def confirm_publication(self, source: RetrainRecord, revision: int | None, *, is_decision: bool = False) -> None:
+        """Record a write that asks for the model in service, whose retrain is `source`. See `is_new_write`."""
+        model = self.control.ensure_model(source.model)
+        if is_new_write(revision, model.service_revision):
+            model.confirmation_revision = self.control.advance_revision()
+            if is_decision:
+                model.decision_revision = model.confirmation_revision
+            remove_verdict(self.control, source)
+            self._confirm_record(source.id)
+
+    def _confirm_record(self, retrain_id: str) -> None:
+        if (record := self.records.get(retrain_id)) and record.state == RetrainState.PUBLISHED:
+            self._put_record(replace(record, confirmation_revision=self.control.revision))
 
     def check_publication(self, retrain_id: str, published: PublishedModel | None) -> None:
         """Raise `ApiError` unless the unfinished retrain may replace `published`, its model in service."""
@@ -263,6 +283,7 @@ class RetrainQueue:
             is_automatic_follow_up=retrain.is_automatic_follow_up,
             change_digest=retrain.change_digest,
             is_reread=retrain.is_reread,
+            confirmation_revision=origin.confirmation_revision if origin else 0,
             name_cycle=retrain.name_cycle or (origin.name_cycle if origin else None),
             request_id=spec.compute_request_id(),
             request_revision=origin.request_revision if origin else self.control.revision + 1,
@@ -362,9 +383,15 @@ class RetrainQueue:
         record = self.records[retrain_id]
         if record.is_resubmitted or revision is not None:
             change = f"retrain {retrain_id} has been submitted again"
-            require_revision(revision, record.request_revision, self.control.revision, change)
+            require_revision(revision, record.last_request_revision, self.control.revision, change)
         self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
         self.fail(retrain_id, "cancelled by an operator", now)
+
+    def confirm_cancellation(self, retrain_id: str, revision: int | None) -> None:
+        """Record the cancellation of a failed retrain, if that was cancelled before. See `is_new_write`."""
+        record = self.records.get(retrain_id)
+        if record and record.cancelled_revision and is_new_write(revision, record.cancelled_revision):
+            self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
 
     def refuse(self, retrain_id: str, error: ApiError, now: float) -> None:
         """Fail an accepted retrain that may no longer publish."""
@@ -526,6 +553,7 @@ class RetrainQueue:
         remove_verdict(self.control, source)
         self._record_publication(source, version, now)
         model.decision_revision = model.publication_revision
+        self._confirm_record(source.id)
         if (last := self.records.get(model.last_retrain_id)) and (
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):

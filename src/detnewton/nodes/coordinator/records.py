@@ -136,6 +136,12 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_reread: bool = False
     name_cycle: NameCycle | None = None
     """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
+    confirmation_revision: int = 0
+    """At which an operator last repeated its request while it was unfinished or in service, or republished it."""
+
+    @property
+    def last_request_revision(self) -> int:
+        return max(self.request_revision, self.confirmation_revision)
 
     def get_sampling(self) -> Sampling | None:
         """A record of format version 3 or below has it only in its settings."""
@@ -198,6 +204,13 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     """Of the last candidate or rejected retrain."""
     newest_snapshot: str = ""
     """No newer snapshot has ever been in service. It is empty until it is derived from the version log."""
+    confirmation_revision: int = 0
+    """At which an operator last asked for the model that was already in service."""
+
+    @property
+    def service_revision(self) -> int:
+        """A write that replaces the model in service by one that is not newer must know of this revision."""
+        return max(self.publication_revision, self.confirmation_revision)
 
 
 class ControlState(msgspec.Struct, kw_only=True):

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Mapping
 from itertools import groupby
 
 from detnewton.formats.gate_baseline import decode_sampling_rate
+from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.model import Model
 from detnewton.nodes.coordinator.records import RetrainRecord, Sampling
@@ -17,6 +18,9 @@ from detnewton.verdicts.baseline import decode_baseline
 
 _MAX_REMEMBERED_COUNT = 2000
 """It exceeds the number of snapshots that the largest window looks back."""
+
+RateSource = tuple[str, tuple[str | None, ...]]
+"""The name of a model, and its `Sampling.columns`."""
 
 
 def decode_published_rates(published_model: Model | None, checkpoint: bytes | None) -> dict[str, float]:
@@ -29,16 +33,17 @@ def decode_published_rates(published_model: Model | None, checkpoint: bytes | No
     return rates
 
 
-async def read_other_published_rates(log: VersionLog, spec: RetrainSpec) -> dict[str, dict[str, float]]:
-    """Return `decode_published_rates` of each other model whose rates refer to the columns of `spec`."""
+async def read_other_published_rates(log: VersionLog, spec: RetrainSpec) -> dict[RateSource, dict[str, float]]:
+    """Return `decode_published_rates` of each other model that has the label of `spec`."""
     head, rates = log.get_channel(Channel.HEAD), {}
     for name in sorted(head.models.keys() - {spec.model}) if head else ():
         if (entry := log.get_channel(Channel.PUBLISHED, name)) is None:
             continue
         model, reference = entry.decode_model(), entry.get_state(name).published_checkpoint
-        if (model.label, model.weight_column, model.offset_column) == Sampling.from_settings(spec.settings).columns:
+        if model.label == spec.settings.label:
+            source = name, (model.label, model.weight_column, model.offset_column)
             blobs = await log.read_blobs([reference.digest] if reference else []) or {}
-            rates[name] = await asyncio.to_thread(decode_published_rates, model, next(iter(blobs.values()), None))
+            rates[source] = await asyncio.to_thread(decode_published_rates, model, next(iter(blobs.values()), None))
     return rates
 
 
@@ -47,26 +52,37 @@ def collect_sampling_rates(
     published_model: Model | None,
     checkpoint: bytes | None,
     records: Iterable[RetrainRecord],
-    other_published_rates: Mapping[str, dict[str, float]] = {},
+    other_published_rates: Mapping[RateSource, dict[str, float]] = {},
 ) -> dict[str, float]:
     """Return the rate that was last stated for each snapshot, oldest first. `checkpoint` is that of the model."""
     rates = decode_published_rates(published_model, checkpoint)
-    other_models = defaultdict(dict, {name: item.copy() for name, item in other_published_rates.items()})
-    for record in sorted(records, key=lambda item: item.submitted_at):
-        if record.publish and record.round_count and (sampling := record.get_sampling()):
+    other_models = defaultdict(dict, {source: item.copy() for source, item in other_published_rates.items()})
+    for record in sorted(filter(_is_rate_stated, records), key=lambda r: (r.last_request_revision, r.submitted_at)):
+        if sampling := record.get_sampling():
             if record.model == spec.model:
                 rates[record.snapshot] = sampling.rate
-            elif sampling.columns == Sampling.from_settings(spec.settings).columns:
-                other_models[record.model][record.snapshot] = sampling.rate
-    rates[spec.snapshot] = spec.settings.negative_sampling_rate
-    rates = _select_ordered_rates(rates, spec.snapshot)
-    for name in sorted(other_models, key=lambda name: (name != DEFAULT_MODEL, name)):
-        other_rates = _select_ordered_rates(other_models[name], spec.snapshot)
+            elif record.get_label() == spec.settings.label:
+                other_models[record.model, sampling.columns][record.snapshot] = sampling.rate
+    own = Sampling.from_settings(spec.settings)
+    rates = _select_ordered_rates(rates | {spec.snapshot: own.rate}, spec.snapshot)
+    for name, columns in sorted(
+        other_models, key=lambda item: (item[1] != own.columns, item[0] != DEFAULT_MODEL, item[0])
+    ):
+        other_rates = _select_ordered_rates(other_models[name, columns], spec.snapshot)
         # A named model does not inherit the deployment's rate, so a constant 1 may only mean that it was never set.
-        is_stated = name == DEFAULT_MODEL or any(rate != 1 for rate in other_rates.values())
+        # With other columns, it may mean that a weight or an offset corrects for the sampling.
+        is_stated = any(rate != 1 for rate in other_rates.values())
+        is_stated = (is_stated or name == DEFAULT_MODEL) if columns == own.columns else (is_stated and own.rate != 1)
         if is_stated and not (_has_contradiction(rates, other_rates) or _has_contradiction(other_rates, rates)):
             rates = _select_ordered_rates(other_rates | rates, spec.snapshot)
     return rates
+
+
+def _is_rate_stated(record: RetrainRecord) -> bool:
+    """A candidate that has not been promoted is an experiment, and a request that failed at once may be a mistake."""
+    if not record.publish:
+        return record.state == RetrainState.PUBLISHED
+    return record.round_count > 0 or record.superseding_snapshot is not None
 
 
 def _select_ordered_rates(rates: Mapping[str, float], snapshot: str) -> dict[str, float]:

@@ -114,8 +114,7 @@ async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatu
 async def read_recent_retrains(replica: Replica, limit: int, model_name: str | None = None) -> list[RetrainStatus]:
     log = replica.require_log()
     control, live = await asyncio.gather(read_control(replica.consensus.store), replica.fetch_live_state())
-    # At most every second finished record is an alias.
-    retrain_ids = control.runnable_ids + control.waiting_ids + control.finished_ids[0 if model_name else -2 * limit :]
+    retrain_ids = control.runnable_ids + control.waiting_ids + control.finished_ids
     records = await read_records(replica.consensus.store, retrain_ids)
     records = [record for record in records if not record.resolved_id and model_name in (None, record.model)]
     await log.confirm_head()

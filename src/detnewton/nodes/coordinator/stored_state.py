@@ -1,5 +1,6 @@
 """Confirmed reads of the coordinator's stored state, on any replica."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 from msgspec import UNSET
@@ -22,6 +23,9 @@ from detnewton.nodes.coordinator.records import (
 from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.consensus.store import MAX_OPERATION_COUNT, StoreReader
+
+MAX_VISIT_COUNT = 10
+"""Aliases are read one by one, and a retrain may return to an earlier id meanwhile, so an id can occur again."""
 
 
 async def read_control(store: StoreReader) -> ControlState:
@@ -54,10 +58,10 @@ async def read_input(store: StoreReader, retrain_id: str) -> RetrainInput | None
 
 async def read_record(store: StoreReader, log: VersionLog, retrain_id: str) -> RetrainRecord:
     """Return a retrain's record, following an alias, and falling back to the version log for an expired one."""
-    visited_ids: set[str] = set()
+    visit_counts: Counter[str] = Counter()
     next_id: str | None = retrain_id
-    while next_id is not None and next_id not in visited_ids:
-        visited_ids.add(next_id)
+    while next_id is not None and visit_counts[next_id] < MAX_VISIT_COUNT:
+        visit_counts[next_id] += 1
         records = await read_records(store, [next_id])
         record = records[0] if records else await rebuild_expired_record(log, next_id)
         if record is not None and record.resolved_id is None:
