@@ -15,4 +15,4 @@ checks and which key the cached rows. A retrain whose root files get other chang
 `test_root_file_that_is_replaced_with_its_size_and_time_is_read_again`.
 
 **Cost.** That of [the verification](copies.md#cost). `chmod` on a root file restarts a running retrain. Repeating a finished
-retrain after such a replacement still needs a new manifest.
+retrain after such a replacement [starts a follow-up](repeated-retrain-ignores-replaced-file.md).

@@ -24,7 +24,9 @@ its client has closed the connection. A proxy can hide that, so one that would g
 [needs the precondition](delayed-plain-revert-replaces-newer-model.md).
 
 `tests/coordinator/test_write_sequences.py` holds random sequences of prompt, late, repeated and lost writes against a reference
-model. With its calls adapted to release 0.3.0, 5 of its 6 seeds failed there.
+model. With three of its calls adapted to release 0.3.0, 5 of its 6 seeds fail there. In seeds 1, 2, 4 and 5 a delayed submission
+is accepted after an operator's publication, and in seed 3 the schedule submits after its pause. `test_write_sequences_with_expiry.py`
+adds preloading, forgetting workers, resetting the schedule, writes without a revision, `chmod`, windows and records that expire.
 
 ## A published retrain that is no longer in service
 

@@ -9,4 +9,4 @@ With 200 named features in `default`, a new model predicted 68% of the clicks.
 
 **Test.** `test_new_model_uses_the_rates_of_another_with_settings_of_any_length`.
 
-**Cost.** One more field in a record of format version 4. A rate whose record has expired is still unknown to other models.
+**Cost.** One more field in a record of format version 4. Expired records had [the same effect](new-model-forgets-expired-sampling-rates.md).

@@ -9,5 +9,4 @@ With the pattern `hour-%H`, `retrain OLDER --allow-older` left the older hour in
 
 **Test.** `test_request_for_an_older_snapshot_keeps_the_waiting_scheduled_retrain`.
 
-**Cost.** None. A request for hour-23 still supersedes a scheduled hour-00 that waits, and an expected failure records that. The queue does not know
-the length of the cycle, and ignoring the names would let a late scheduled hour replace a newer requested one.
+**Cost.** None. The order across a wraparound [was fixed later](manual-hour-supersedes-scheduled-after-wraparound.md).

@@ -14,6 +14,5 @@ the error names `--allow-older`.
 
 **Test.** `tests/coordinator/test_repeated_requests.py`. The restore of a history of release 0.3.0 was checked by hand only.
 
-**Cost.** An outcome in the version log has one key for each snapshot of its window. While an operator's choice is in service, a submission
-lists its whole window, and reads the publications back to the 24th whose snapshot is not newer (not measured). Beyond that, and
-once a retrain has replaced the operator's choice, only the stored records and equal ids show a repetition.
+**Cost.** An outcome in the version log has one key for each snapshot of its window. The search has since been
+[extended to every publication](repeated-request-undoes-revert-after-expiry.md).

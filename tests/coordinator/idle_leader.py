@@ -29,9 +29,9 @@ async def submit_snapshot(term, deployment, snapshot, allows_older=False, revisi
     return await operations.submit_retrain(term, deployment.config.snapshots, retrain)
 
 
-async def publish_active_retrain(term, **fields):
+async def publish_active_retrain(term, state=PUBLISHED.state, **fields):
     record = term.queue.get_active()
-    commit = build_commit(await term.read_head_version() + 1, state=PUBLISHED.state, retrain_id=record.id)
+    commit = build_commit(await term.read_head_version() + 1, state=state, retrain_id=record.id)
     async with term.lock_queue():
         await term.save_commit(replace(commit, model=replace(commit.model, snapshot=record.snapshot, **fields)), 0.0)
     return await term.read_head_version()

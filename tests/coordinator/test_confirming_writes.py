@@ -1,7 +1,10 @@
 """A write that finds its effect in place is not undone by one that was sent before it."""
 
+import shutil
+
 import pytest
 
+from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
@@ -78,3 +81,20 @@ async def test_repeated_preload_outranks_an_earlier_one(term):
         await operations.preload_snapshot(term, "hour-5", revision := term.queue.control.revision)
     with expect_refusal():
         await operations.preload_snapshot(term, "hour-4", revision)
+
+
+async def test_override_of_an_alias_does_not_publish_a_later_retrain(term, deployment, tmp_path):
+    async def reject_snapshot():
+        shutil.rmtree(tmp_path / "data/hour-4", ignore_errors=True)
+        alias = await submit_snapshot(term, deployment, "hour-4")
+        deployment.write_snapshot("hour-4")
+        await wait_until_async(term.queue.get_active)
+        await publish_active_retrain(term, RetrainState.REJECTED)
+        return alias
+
+    alias, revision = await reject_snapshot(), term.queue.control.revision
+    assert await reject_snapshot() == alias
+    for delayed_revision in (revision, None):
+        with expect_refusal():
+            await operations.override_gate(term, alias, delayed_revision)
+    assert (await operations.override_gate(term, alias, term.queue.control.revision)).source_version == 5

@@ -76,6 +76,11 @@ def test_unreadable_snapshot_does_not_count_as_deleted():
         resubmit_after_revert([4, 3], [3, 2], skipped_snapshots={"hour-4": "permission denied"})
 
 
+def test_unfit_snapshot_that_outlasts_retention_does_not_make_that_a_correction():
+    with pytest.raises(ApiError, match="--allow-older"):
+        resubmit_after_revert([4, 3], [4, 2], skipped_snapshots={"hour-2": "unfit"})
+
+
 def test_snapshot_that_replaces_an_unfit_one_does_not_undo_a_revert():
     queue, earlier_id, retrain_id = resubmit_after_revert([4, 3], [4, 3, 2], skipped_snapshots={"hour-3": "unfit"})
     assert (retrain_id, queue.list_unfinished()) == (earlier_id, [])

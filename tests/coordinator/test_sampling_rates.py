@@ -116,5 +116,7 @@ def test_revert_or_repetition_states_a_rate_again(state):
         queue.republish(correct, 9, 0.0)
     else:
         published = PublishedModel(retrain_id=correct.id, snapshot="hour-4")
-        queue.submit(build_rate_input("default", 4, 0.1), 0.0, 0, published=published)
+        queue.submit(
+            replace(build_rate_input("default", 4, 0.1), revision=queue.control.revision), 0.0, 0, published=published
+        )
     assert list_skipped_hours("default", queue.records.values()) == []

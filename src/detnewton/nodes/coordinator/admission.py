@@ -64,11 +64,11 @@ def require_revision(revision: int | None, change_revision: int, current_revisio
 
 
 def is_new_write(revision: int | None, change_revision: int) -> bool:
-    """Return whether a write that finds its effect in place may have been sent after that change.
+    """Return whether a write that finds its effect in place is known to have been sent after that change.
 
     It then counts as a change itself, so that no write that was sent before it can undo what it has confirmed.
     """
-    return revision is None or revision >= change_revision
+    return revision is not None and revision >= change_revision
 
 
 def check_publication(record: RetrainRecord, published: PublishedModel | None, model: ModelRecord) -> None:

@@ -230,7 +230,7 @@ async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None
 
 async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None) -> Entry:
     """Publish a rejected retrain's model. Repeating the call returns the same version."""
-    async with term.lock_queue():
+    async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         entry = await term.log.read_version(record.version) if record.version else None
         if entry is not None and entry.source_version is not None:
@@ -241,6 +241,12 @@ async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None)
         if entry is None or entry.outcome is None:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} was rejected without a model: {record.reason}")
         _check_republication_revision(term, entry, revision)
+        if revision is not None or (record.id != retrain_id and record.is_resubmitted):  # An alias follows the files.
+            submitted_revision = max(
+                item.submitted_revision for item in (record, queue.records.get(retrain_id, record))
+            )
+            change = f"retrain {retrain_id} has been submitted again"
+            require_revision(revision, submitted_revision, queue.control.revision, change)
         published = describe_published_model(term.log, record.model)
         try:
             check_publication(record, published, term.queue.control.get_model(record.model))

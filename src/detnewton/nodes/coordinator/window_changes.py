@@ -21,8 +21,9 @@ def classify_window_change(record: RetrainRecord, earlier: RetrainRecord, window
     if names == earlier_names or not earlier.request_id:  # A record of format version 3 or below has no keys.
         return WindowChange.NONE
     deleted_names = earlier_names - names - record.skipped_snapshots.keys()  # An unreadable one may return.
-    if any(is_older(name, deleted) for deleted in deleted_names for name in names):
-        return WindowChange.DELIBERATE
+    if outlasting_names := {name for name in names for deleted in deleted_names if is_older(name, deleted)}:
+        # An unfit snapshot may be exempt from retention, for an investigation.
+        return WindowChange.DELIBERATE if outlasting_names - record.skipped_snapshots.keys() else WindowChange.AMBIGUOUS
     added_names = names - earlier_names
     late_names = {added for added in added_names if any(is_older(name, added) for name in earlier_names)}
     if len(earlier_names) < window_size - 1:

@@ -1,0 +1,13 @@
+# A new model forgot the sampling rates of other models with their records
+
+A model that wrote none of the code inferred it from the bug with long settings, and a test confirmed it: after a restore, a new
+model's window included hours of another rate.
+
+**Cause.** The rates of other models came only from the queue's records, of which 100 are kept and none is restored.
+
+**Fix.** If a window reaches behind the model's own oldest rate, the leader also reads the rates in the other models' published
+checkpoints. These hold only the ends of each run of one rate, so the check for a contradiction now works in both directions.
+
+**Test.** `test_new_model_knows_the_rates_of_another_without_their_records` in `tests/coordinator/test_sampling_rates.py`.
+
+**Cost.** Such a retrain reads one checkpoint for each other model of its label (not measured).
