@@ -152,7 +152,7 @@ class RetrainRunner:
                     served_row_count=resume.published_model.row_count if resume.published_model else None,
                     failed_check=retrain.failed_check,
                     is_independent=is_independent,
-                    sampling_rates={} if is_independent else check_sampling_rates(term, files.listing, resume),
+                    sampling_rates={} if is_independent else await check_sampling_rates(term, files.listing, resume),
                 ),
                 initial_model=retrain.initial_model,
                 table_blobs=await term.log.read_blobs(table_digests) or {},

@@ -12,6 +12,8 @@ import re
 import time
 from collections import deque
 
+from msgspec.structs import replace
+
 from detnewton.api import ScheduleStatus
 from detnewton.concurrency.tasks import run_in_daemon_thread, start_task
 from detnewton.config.coordinator import ScheduleSettings
@@ -22,6 +24,7 @@ from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.discovery import find_newest_snapshot
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import create_location
@@ -188,6 +191,11 @@ class ScheduleRunner:
             snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
         )
         retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
+        if allows_older and settings.snapshot_pattern:
+            named_at = due_at - settings.snapshot_lag_seconds
+            retrain = replace(
+                retrain, name_cycle=NameCycle(settings.snapshot_pattern, named_at, settings.interval_seconds)
+            )
         retrain_id = await operations.submit_retrain(
             self._term,
             self._config.snapshots,
