@@ -6,7 +6,7 @@ model's window included hours of another rate.
 **Cause.** The rates of other models came only from the queue's records, of which 100 are kept and none is restored.
 
 **Fix.** If a window reaches behind the model's own oldest rate, the leader also reads the rates in the other models' published
-checkpoints. These hold only the ends of each run of one rate, so the check for a contradiction now works in both directions.
+checkpoints. A restore keeps those.
 
 **Test.** `test_new_model_knows_the_rates_of_another_without_their_records` in `tests/coordinator/test_sampling_rates.py`.
 

@@ -1,6 +1,6 @@
 # A label or a marker of 1 MB ended the leader's term
 
-A model that wrote none of the code found it by sending long values. The client's retries then ended the following terms too.
+A model found it while writing tests for the known issues. The client's retries then ended the following terms too.
 
 **Cause.** The size of a transaction was first checked when it was saved, and every error there ended the term, since a failed
 write may still be applied. The limit on a retrain covered its input, but its record and its model's state repeat the label.

@@ -1,6 +1,6 @@
 # The id of a replaced retrain could lead to no retrain
 
-The model that extended the search for repeated requests found it by reading the code. A retrain whose window had changed while it
+The model that extended the search for repeated requests fixed it in the same change. A retrain whose window had changed while it
 ran would have answered 404.
 
 **Cause.** `replace_retrain` made the old id an alias of the successor's id before it submitted the successor. If that repeats a

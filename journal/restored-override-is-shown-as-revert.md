@@ -1,6 +1,6 @@
 # A restored override was shown as a revert
 
-The project's own test found it, when two fixes were merged: after a restore above the backup's version, the history called an
+An existing test found it: after a restore above the backup's version, the history called an
 overridden model a revert.
 
 **Cause.** Only the first republication of a rejected model counted as its override, and a restore's copy is a later one. The same

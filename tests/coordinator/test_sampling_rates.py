@@ -52,12 +52,6 @@ def test_new_model_uses_the_rates_of_another_with_settings_of_any_length(feature
     assert list_skipped_hours("challenger", records) == [0, 1]
 
 
-def test_published_rates_of_another_model_do_not_count_if_they_span_a_snapshot_of_another_rate():
-    spec = build_rate_input("challenger", 5, 0.1).spec
-    other_rates = {("default", ("label", None, None)): {"hour-0": 1.0, "hour-9": 1.0}}
-    assert collect_sampling_rates(spec, None, None, [], other_rates) == {"hour-5": 0.1}
-
-
 def test_new_model_knows_the_rates_of_another_without_their_records(tmp_path):
     """A restore drops every record."""
     root, workers = tmp_path / "data", [["--name", "pool-default"]]

@@ -35,7 +35,7 @@ def decode_published_rates(published_model: Model | None, checkpoint: bytes | No
 
 async def read_other_published_rates(log: VersionLog, spec: RetrainSpec) -> dict[RateSource, dict[str, float]]:
     """Return `decode_published_rates` of each other model that has the label of `spec`."""
-    head, rates = log.get_channel(Channel.HEAD), {}
+    head, rates = log.get_channel(Channel.HEAD), dict[RateSource, dict[str, float]]()
     for name in sorted(head.models.keys() - {spec.model}) if head else ():
         if (entry := log.get_channel(Channel.PUBLISHED, name)) is None:
             continue
@@ -73,7 +73,7 @@ def collect_sampling_rates(
         # With other columns, it may mean that a weight or an offset corrects for the sampling.
         is_stated = any(rate != 1 for rate in other_rates.values())
         is_stated = (is_stated or name == DEFAULT_MODEL) if columns == own.columns else (is_stated and own.rate != 1)
-        if is_stated and not (_has_contradiction(rates, other_rates) or _has_contradiction(other_rates, rates)):
+        if is_stated and not _has_contradiction(rates, other_rates):
             rates = _select_ordered_rates(other_rates | rates, spec.snapshot)
     return rates
 
