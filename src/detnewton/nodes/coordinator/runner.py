@@ -16,7 +16,7 @@ from detnewton.concurrency.tasks import (
     wait_for_first,
 )
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.errors import DetnewtonError
+from detnewton.errors import DetnewtonError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator import operations
@@ -26,7 +26,8 @@ from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.verdicts import discard_outdated_verdicts
+from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_repeated_failures
+from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.nodes.coordinator.withdrawn_snapshots import list_withdrawn_snapshots
 from detnewton.nodes.coordinator.yielding import YieldTimer
 from detnewton.retrain.commit import CommitDraft
@@ -36,7 +37,7 @@ from detnewton.retrain.records import Checkpoint, decode_stored
 from detnewton.retrain.silence import SilenceHistory
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.consensus.store import LocalReader
-from detnewton.verdicts.ledger import UnfitSnapshotsError
+from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict
 from detnewton.verdicts.review import ReviewContext
 
 RENEWAL_YIELD_SECONDS = 1.0
@@ -122,6 +123,23 @@ class RetrainRunner:
                 except UnfitSnapshotsError as error:
                     assert files.listing is not None
                     await skip_unfit_snapshots(term, record, retrain, files.listing, error)
+                except MissingClassError as error:
+                    await self._save_refusal(error)
+                    raise
+
+    async def _save_refusal(self, error: MissingClassError) -> None:
+        """Store a verdict if all rows were read. Unlike other input errors, this one then depends only on them."""
+        record = self.record
+
+        def has_all_splits(machine: RetrainMachine) -> bool:
+            return (supervisor := machine.members.supervisor) is not None and bool(supervisor.is_included.all())
+
+        if record.publish and record.snapshot_key and await self._driver.call_machine(has_all_splits):
+            async with self._term.lock_queue() as queue:
+                if self._term.is_active(record):
+                    verdict = Verdict(record.snapshot_key, str(error), is_replaced=True)
+                    add_verdicts(queue.control, record.model, {record.snapshot: verdict})
+                    await self._term.save_changes()
 
     async def _run_machine(self, retrain: RetrainInput, files: FileWatcher) -> None:
         """It writes nothing, so it may be cancelled."""
@@ -210,9 +228,17 @@ class RetrainRunner:
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
         files.request_check()  # A file that is being replaced looks invalid.
         if await self._confirm_files(files, []):
-            if outcome.damaged_snapshots and files.listing:
-                raise build_damage_error(files.listing, outcome.damaged_snapshots)
+            if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
+                raise UnfitSnapshotsError(verdicts, is_permanent=False)
             await self._term.finish_retrain(self.record, outcome)
+
+    def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
+        """Return the older snapshots without which the failed retrain may succeed."""
+        damaged = outcome.damaged_snapshots
+        verdicts = build_damage_error(listing, damaged).verdicts if damaged else {}
+        if self._config.snapshots.independent_windows:
+            return verdicts
+        return verdicts | find_repeated_failures(self._term.queue.control, listing, outcome)
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
