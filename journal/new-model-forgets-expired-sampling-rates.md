@@ -5,9 +5,9 @@ model's window included hours of another rate.
 
 **Cause.** The rates of other models came only from the queue's records, of which 100 are kept and none is restored.
 
-**Fix.** If a window reaches behind the model's own oldest rate, the leader also reads the rates in the other models' published
-checkpoints. A restore keeps those.
+**Fix.** Each model [stores its recent rates](promoted-sampling-rate-is-overridden.md). If a window reaches behind the model's own
+oldest rate, the leader also reads the rates in the other models' published checkpoints. A restore keeps those.
 
-**Test.** `test_new_model_knows_the_rates_of_another_without_their_records` in `tests/coordinator/test_sampling_rates.py`.
+**Test.** `test_rates_outlast_the_records_and_a_snapshot_of_another_form` in `tests/coordinator/test_sampling_rates.py`.
 
 **Cost.** Such a retrain reads one checkpoint for each other model of its label (not measured).

@@ -1,4 +1,4 @@
-"""Open bugs of the schedule, the choice of a retrain's files, verdicts and the leader's writes."""
+"""Open bugs of the choice and the reading of a retrain's files."""
 
 import subprocess
 import sys

@@ -86,8 +86,15 @@ def test_repeated_submission_changes_nothing(queue, state):
     if state:
         queue.finish(retrain_id, Outcome(state=state, reason=""), 1.0)
     queue.take_writes()
+    for revision in (None, 0):
+        assert queue.submit(replace(build_input("hour-1"), revision=revision), 0.0, 0) == retrain_id
+        assert queue.take_writes() == {}
+    # With the current revision it is no copy, so it is recorded for the order of writes.
+    record, runnable_ids = queue.records[retrain_id], queue.control.runnable_ids.copy()
     assert submit_retrain(queue, "hour-1") == retrain_id
-    assert queue.take_writes() == {}
+    assert replace(queue.records[retrain_id], confirmation_revision=0) == record
+    assert queue.control.runnable_ids == runnable_ids
+    assert queue.take_writes().keys() <= ({CONTROL_KEY, RECORD_PREFIX + retrain_id} if state is None else set())
 
 
 def test_failed_retrain_starts_a_new_attempt_above_the_head(queue):

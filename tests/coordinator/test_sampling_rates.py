@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.formats.settings import TrainingSettings
+from detnewton.nodes.coordinator import queue as limits
+from detnewton.nodes.coordinator import stated_rates
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, decode_stored, encode_stored
@@ -27,10 +29,10 @@ def build_record(*arguments, **settings):
     return decode_stored(encode_stored(replace(record, round_count=1)), RetrainRecord)
 
 
-def list_skipped_hours(model, records):
+def list_skipped_hours(model, records, models=None):
     """The window is that of hour-5, whose rate is 0.1."""
     spec = build_rate_input(model, 5, 0.1).spec
-    rates = collect_sampling_rates(spec, None, None, records)
+    rates = collect_sampling_rates(spec, None, None, records, models or {})
     return [hour for hour in range(5) if find_rate_conflicts(spec, [f"hour-{hour}"], rates)]
 
 
@@ -52,19 +54,23 @@ def test_new_model_uses_the_rates_of_another_with_settings_of_any_length(feature
     assert list_skipped_hours("challenger", records) == [0, 1]
 
 
-def test_new_model_knows_the_rates_of_another_without_their_records(tmp_path):
-    """A restore drops every record."""
+def test_rates_outlast_the_records_and_a_snapshot_of_another_form(tmp_path):
+    """A restore keeps only the checkpoints."""
     root, workers = tmp_path / "data", [["--name", "pool-default"]]
     options = ["--data", root, "--no-gate"]
     with run_deployment(tmp_path / "first", options, workers) as client:
         for hour, rate in enumerate([1.0, 1.0, 0.1, 0.1]):
             write_hour(root, hour, seed=hour)
             run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
+        write_hour(root, "3-fixed", seed=9)  # Its name has another form.
+        run_retrain(client, "hour-3-fixed", negative_sampling_rate=0.1)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
         status = run_retrain(client, "hour-3", model="challenger", window=4, negative_sampling_rate=0.1)
         assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]
         assert not run_retrain(client, "hour-3", model="other", window=4, offset="x0").skipped_snapshots
+        status = run_retrain(client, "hour-3", window=4, negative_sampling_rate=0.1)
+        assert sorted(status.skipped_snapshots) == ["hour-0", "hour-1"]
 
 
 @pytest.mark.parametrize(("rates", "expected"), [([0.2, 0.2, 0.1], [0, 1]), ([1.0, 1.0, 0.1], [0, 1]), ([1.0] * 3, [])])
@@ -73,11 +79,12 @@ def test_rates_of_a_model_with_another_weight_count_if_both_models_state_rates(r
     assert list_skipped_hours("challenger", records) == expected
 
 
-def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts():
+def test_rate_of_a_retrain_that_is_superseded_before_its_first_round_counts(monkeypatch):
+    monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 1)
     queue = RetrainQueue(ControlState(), {})
     for hour, rate in enumerate([0.1, 0.1, 0.04, 0.1, 0.1, 0.1]):
         queue.submit(build_rate_input("default", hour, rate), 0.0, 0)
-    assert list_skipped_hours("default", queue.records.values()) == [2]
+    assert list_skipped_hours("default", [], queue.control.models) == [2]
 
 
 def finish_retrain(queue, retrain, state=PUBLISHED.state):
@@ -95,9 +102,9 @@ def test_rate_of_a_candidate_counts_once_it_is_promoted():
     candidate = finish_retrain(
         queue, replace(retrain, spec=replace(retrain.spec, publish=False)), RetrainState.CANDIDATE
     )
-    assert list_skipped_hours("default", queue.records.values()) == []
+    assert list_skipped_hours("default", [], queue.control.models) == []
     queue.republish(candidate, 9, 0.0)
-    assert list_skipped_hours("default", queue.records.values()) == [4]
+    assert list_skipped_hours("default", [], queue.control.models) == [4]
 
 
 @pytest.mark.parametrize("state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
@@ -105,7 +112,7 @@ def test_revert_or_repetition_states_a_rate_again(state):
     queue = RetrainQueue(ControlState(), {})
     *_, correct = (finish_retrain(queue, build_rate_input("default", hour, 0.1)) for hour in range(5))
     finish_retrain(queue, build_rate_input("default", 4, 1.0), state)
-    assert list_skipped_hours("default", queue.records.values()) == [4]
+    assert list_skipped_hours("default", [], queue.control.models) == [4]
     if state == RetrainState.PUBLISHED:
         queue.republish(correct, 9, 0.0)
     else:
@@ -113,4 +120,34 @@ def test_revert_or_repetition_states_a_rate_again(state):
         queue.submit(
             replace(build_rate_input("default", 4, 0.1), revision=queue.control.revision), 0.0, 0, published=published
         )
-    assert list_skipped_hours("default", queue.records.values()) == []
+    assert list_skipped_hours("default", [], queue.control.models) == []
+
+
+def test_cancelled_retrain_does_not_replace_a_rate():
+    queue = RetrainQueue(ControlState(), {})
+    finish_retrain(queue, build_rate_input("default", 4, 0.1))
+    retrain_id = queue.submit(build_rate_input("default", 4, 1.0), 9.0, 0)
+    queue.records[retrain_id] = replace(queue.records[retrain_id], round_count=1)
+    queue.cancel(retrain_id, None, 9.0)
+    assert queue.control.models["default"].stated_rates == {"hour-4": 0.1}
+
+
+def test_rates_of_an_earlier_release_are_taken_from_its_records():
+    queue = RetrainQueue(ControlState(), {})
+    for hour, rate in enumerate([0.2, 0.1]):
+        finish_retrain(queue, build_rate_input("default", hour, rate))
+    queue.control.models["default"].stated_rates = {}
+    assert RetrainQueue(queue.control, queue.records).control.models["default"].stated_rates == {
+        "hour-0": 0.2,
+        "hour-1": 0.1,
+    }
+
+
+def test_stated_rates_are_bounded_for_each_model_and_in_all(monkeypatch):
+    monkeypatch.setattr(stated_rates, "MAX_MODEL_RATE_COUNT", 3)
+    monkeypatch.setattr(stated_rates, "MAX_TOTAL_RATE_COUNT", 4)
+    queue = RetrainQueue(ControlState(), {})
+    for model, count, expected in (("default", 5, ["hour-2", "hour-3", "hour-4"]), ("other", 2, ["hour-3", "hour-4"])):
+        for hour in range(count):
+            finish_retrain(queue, build_rate_input(model, hour, 0.1))
+        assert list(queue.control.models["default"].stated_rates) == expected

@@ -32,6 +32,7 @@ from detnewton.nodes.coordinator.records import (
     get_alias_key,
 )
 from detnewton.nodes.coordinator.snapshot_order import get_form, is_older
+from detnewton.nodes.coordinator.stated_rates import store_finished_rate, store_rate
 from detnewton.nodes.coordinator.verdicts import remove_verdict, update_newest_verdict
 from detnewton.verdicts.ledger import compute_settings_digest
 
@@ -73,6 +74,10 @@ class RetrainQueue:
                 control.ensure_model(records[retrain_id].model).published_version = None
             for retrain_id in control.finished_ids:
                 self._update_model(records[retrain_id])
+        if not any(model.stated_rates for model in control.models.values()):  # They were only in the records.
+            finished = (records[retrain_id] for retrain_id in control.finished_ids)
+            for record in sorted((item for item in finished if item.is_finished), key=lambda item: item.submitted_at):
+                store_finished_rate(control, record)
 
     def has_writes(self) -> bool:
         return bool(self._writes) or encode_stored(self.control) != self._saved_control
@@ -209,11 +214,7 @@ class RetrainQueue:
             if is_decision:
                 model.decision_revision = model.confirmation_revision
             remove_verdict(self.control, source)
-            self._confirm_record(source.id)
-
-    def _confirm_record(self, retrain_id: str) -> None:
-        if (record := self.records.get(retrain_id)) and record.state == RetrainState.PUBLISHED:
-            self._put_record(replace(record, confirmation_revision=self.control.revision))
+            store_rate(self.control, source)
 
     def check_publication(self, retrain_id: str, published: PublishedModel | None) -> None:
         """Raise `ApiError` unless the unfinished retrain may replace `published`, its model in service."""
@@ -491,6 +492,7 @@ class RetrainQueue:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
         self._store_outcome(record)
+        store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
         model = self.control.models[record.model]
@@ -553,7 +555,7 @@ class RetrainQueue:
         remove_verdict(self.control, source)
         self._record_publication(source, version, now)
         model.decision_revision = model.publication_revision
-        self._confirm_record(source.id)
+        store_rate(self.control, source)
         if (last := self.records.get(model.last_retrain_id)) and (
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):

@@ -137,7 +137,7 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     name_cycle: NameCycle | None = None
     """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
     confirmation_revision: int = 0
-    """At which an operator last repeated its request while it was unfinished or in service, or republished it."""
+    """At which an operator last repeated its request while it was unfinished."""
 
     @property
     def last_request_revision(self) -> int:
@@ -206,6 +206,10 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     """No newer snapshot has ever been in service. It is empty until it is derived from the version log."""
     confirmation_revision: int = 0
     """At which an operator last asked for the model that was already in service."""
+    stated_rates: dict[str, float] = {}
+    """The `negative_sampling_rate` of each recent snapshot, least recently stated first."""
+    rate_columns: tuple[str | None, ...] = ()
+    """The `Sampling.columns` of the last of them."""
 
     @property
     def service_revision(self) -> int:

@@ -8,7 +8,9 @@ from detnewton.nodes.coordinator.operations import replace_retrain
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.sampling_rates import (
     collect_sampling_rates,
+    compress_other_forms,
     compress_sampling_rates,
+    decode_published_rates,
     find_rate_conflicts,
     read_other_published_rates,
 )
@@ -42,15 +44,18 @@ async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume:
     """Return the next `Baseline.sampling_rates`, or raise `UnfitSnapshotsError` for the snapshots of another rate."""
     spec, names = listing.spec, [item.catalog.snapshot for item in listing.snapshots[1:]]
     arguments = spec, resume.published_model, resume.previous_checkpoint
-    records = list(term.queue.records.values())
-    own_rates = collect_sampling_rates(*arguments, [record for record in records if record.model == spec.model])
+    own_model = term.queue.control.get_model(spec.model)
+    own_rates = collect_sampling_rates(*arguments, [], {spec.model: own_model})
     # Between two of its own snapshots, the model either knows the rate or skips the snapshot.
     is_covered = not names or not is_older(names[-1], next(iter(own_rates)))
     other_rates = {} if is_covered else await read_other_published_rates(term.log, spec)
-    rates = collect_sampling_rates(*arguments, records, other_rates)
+    rates = collect_sampling_rates(*arguments, term.queue.list_unfinished(), term.queue.control.models, other_rates)
     if causes := find_rate_conflicts(spec, names, rates):
         raise build_damage_error(listing, causes, is_permanent=True)
-    return compress_sampling_rates(rates)
+    published_rates = decode_published_rates(resume.published_model, resume.previous_checkpoint)
+    return compress_other_forms(published_rates | own_model.stated_rates, spec.snapshot) | compress_sampling_rates(
+        rates
+    )
 
 
 async def skip_unfit_snapshots(

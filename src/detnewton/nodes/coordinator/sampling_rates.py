@@ -7,10 +7,9 @@ from collections.abc import Iterable, Mapping
 from itertools import groupby
 
 from detnewton.formats.gate_baseline import decode_sampling_rate
-from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.model import Model
-from detnewton.nodes.coordinator.records import RetrainRecord, Sampling
+from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord, Sampling
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.log import VersionLog
@@ -52,17 +51,24 @@ def collect_sampling_rates(
     published_model: Model | None,
     checkpoint: bytes | None,
     records: Iterable[RetrainRecord],
+    models: Mapping[str, ModelRecord] = {},
     other_published_rates: Mapping[RateSource, dict[str, float]] = {},
 ) -> dict[str, float]:
-    """Return the rate that was last stated for each snapshot, oldest first. `checkpoint` is that of the model."""
+    """Return the rate that was last stated for each snapshot, oldest first. `checkpoint` is that of the model.
+
+    `records` are the unfinished retrains. The rates of the finished ones are in `models`.
+    """
     rates = decode_published_rates(published_model, checkpoint)
     other_models = defaultdict(dict, {source: item.copy() for source, item in other_published_rates.items()})
-    for record in sorted(filter(_is_rate_stated, records), key=lambda r: (r.last_request_revision, r.submitted_at)):
-        if sampling := record.get_sampling():
-            if record.model == spec.model:
-                rates[record.snapshot] = sampling.rate
-            elif record.get_label() == spec.settings.label:
-                other_models[record.model, sampling.columns][record.snapshot] = sampling.rate
+    statements = [(name, model.rate_columns, model.stated_rates) for name, model in models.items()]
+    for record in sorted(records, key=lambda item: item.submitted_at):
+        if record.publish and record.round_count and (sampling := record.get_sampling()):
+            statements.append((record.model, sampling.columns, {record.snapshot: sampling.rate}))
+    for name, columns, stated_rates in statements:
+        if name == spec.model:
+            rates |= stated_rates
+        elif columns[:1] == (spec.settings.label,):
+            other_models[name, columns] |= stated_rates
     own = Sampling.from_settings(spec.settings)
     rates = _select_ordered_rates(rates | {spec.snapshot: own.rate}, spec.snapshot)
     for name, columns in sorted(
@@ -76,13 +82,6 @@ def collect_sampling_rates(
         if is_stated and not _has_contradiction(rates, other_rates):
             rates = _select_ordered_rates(other_rates | rates, spec.snapshot)
     return rates
-
-
-def _is_rate_stated(record: RetrainRecord) -> bool:
-    """A candidate that has not been promoted is an experiment, and a request that failed at once may be a mistake."""
-    if not record.publish:
-        return record.state == RetrainState.PUBLISHED
-    return record.round_count > 0 or record.superseding_snapshot is not None
 
 
 def _select_ordered_rates(rates: Mapping[str, float], snapshot: str) -> dict[str, float]:
@@ -106,6 +105,17 @@ def compress_sampling_rates(rates: Mapping[str, float]) -> dict[str, float]:
     """Keep only the first and the last snapshot of each run of one rate."""
     runs = [list(names) for _, names in groupby(rates, rates.__getitem__)]
     return {name: rates[name] for run in runs[-_MAX_REMEMBERED_COUNT:] for name in (run[0], run[-1])}
+
+
+def compress_other_forms(rates: Mapping[str, float], snapshot: str) -> dict[str, float]:
+    """Return `compress_sampling_rates` for each form of name but that of `snapshot`. The last forms have precedence."""
+    forms: dict[tuple[str, ...], list[str]] = defaultdict(list)
+    for name in rates:
+        forms[get_form(name)].append(name)
+    forms.pop(get_form(snapshot), None)
+    ordered = ({name: rates[name] for name in sorted(names, key=get_sort_key)} for names in forms.values())
+    pairs = [pair for item in ordered for pair in compress_sampling_rates(item).items()]
+    return dict(pairs[-_MAX_REMEMBERED_COUNT:])
 
 
 def find_rate_conflicts(
