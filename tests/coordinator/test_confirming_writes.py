@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.errors import ApiError
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
@@ -74,6 +74,15 @@ async def test_repeated_cancellation_outranks_an_earlier_resubmission(term, depl
         await operations.cancel_retrain(term, retrain_id, revision := term.queue.control.revision)
     with expect_refusal():
         await submit_snapshot(term, deployment, "hour-4", revision=revision)
+
+
+async def test_cancellation_of_a_failed_retrain_outranks_an_earlier_resubmission(term, deployment):
+    retrain_id = await submit_snapshot(term, deployment, "hour-3", l2=0.1)
+    await term.finish_retrain(term.queue.get_active(), Outcome(state=RetrainState.FAILED, reason="no convergence"))
+    await operations.cancel_retrain(term, retrain_id, revision := term.queue.control.revision)
+    with expect_refusal():
+        await submit_snapshot(term, deployment, "hour-3", revision=revision, l2=0.1)
+    assert [await submit_snapshot(term, deployment, "hour-3", l2=0.1)] == term.queue.control.runnable_ids
 
 
 async def test_repeated_preload_outranks_an_earlier_one(term):

@@ -288,3 +288,17 @@ async def test_list_of_retrains_does_not_count_aliases(deployment):
         replica = SimpleNamespace(require_log=lambda: term.log, consensus=term, fetch_live_state=AsyncMock())
         with patch.object(status, "describe_retrain", lambda _replica, record, _live: record.snapshot):
             assert await status.read_recent_retrains(replica, 3) == ["hour-2", "hour-1", "hour-0"]
+
+
+@pytest.mark.parametrize(("hours", "is_correction"), [([4], False), ([3, 2], True)])
+def test_revert_ends_a_running_repetition_unless_that_is_a_correction(hours, is_correction):
+    queue = RetrainQueue(ControlState(), {})
+    queue.finish(older_id := queue.submit(build_input("hour-4"), 0.0, 0), PUBLISHED, 0.0)
+    queue.finish(
+        published_id := queue.submit(build_window_input({"hour-4": "a", "hour-3": "a"}), 0.0, 0), PUBLISHED, 0.0
+    )
+    retrain = build_window_input({f"hour-{hour}": "a" for hour in hours})
+    retrain_id = queue.submit(retrain, 0.0, 0, published=PublishedModel(retrain_id=published_id, snapshot="hour-5"))
+    assert queue.control.runnable_ids == [retrain_id]
+    queue.republish(queue.records[older_id], 9, 0.0)
+    assert queue.control.runnable_ids == [retrain_id] * is_correction

@@ -67,6 +67,16 @@ def test_scheduled_retrain_supersedes_only_the_waiting_requests_for_earlier_hour
     assert queue.records[waiting_id].is_finished == expected
 
 
+@pytest.mark.parametrize("is_scheduled", [True, False])
+@pytest.mark.parametrize(("hour", "is_repeated"), [(5.2, False), (5.99, False), (29, True), (53, True), (101.5, True)])
+def test_schedule_repeats_a_cancelled_waiting_retrain_only_in_a_later_cycle(is_scheduled, hour, is_repeated):
+    queue = RetrainQueue(ControlState(), {})
+    retrain = build_scheduled_input(5) if is_scheduled else build_input("hour-05")
+    queue.cancel(queue.submit(retrain, MIDNIGHT + 4.5 * 3600, 0, "no marker"), None, 0.0)
+    queue.submit(build_scheduled_input(hour, "hour-05"), MIDNIGHT + hour * 3600, 0, "no marker")
+    assert len(queue.list_unfinished()) == is_repeated
+
+
 @pytest.mark.parametrize(("pattern", "is_cyclic"), [("hour-%H", True), ("%Y-%m-%dT%H", False)])
 async def test_schedule_records_the_cycle_of_its_names(deployment, pattern, is_cyclic):
     settings = {"enabled": True, "snapshot_pattern": pattern, "snapshot_lag_seconds": 7200.0}

@@ -155,6 +155,15 @@ def _is_repetition(record: RetrainRecord, earlier: RetrainRecord) -> bool:
     )
 
 
+def is_uncorrected_repetition(record: RetrainRecord, published: RetrainRecord) -> bool:
+    """Return whether the unfinished `record` would put the data of the retrain `published` in service again."""
+    if published.state != RetrainState.PUBLISHED or published.follow_up_id == record.id:
+        return False
+    window_size = record.settings.window if record.settings else len(published.window_keys) + 1
+    change = classify_window_change(record, published, window_size)
+    return _is_repetition(record, published) and change is not WindowChange.DELIBERATE
+
+
 @dataclass(frozen=True, kw_only=True)
 class Admission:
     """One submission, and the state of its model."""

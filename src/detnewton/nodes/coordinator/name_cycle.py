@@ -29,14 +29,27 @@ class NameCycle(msgspec.Struct, frozen=True):
         """Return whether that time follows `named_at`. A name beyond the next interval is of the previous cycle."""
         return 0 < (_find_offset(self, snapshot) or 0) <= now + self.interval_seconds - self.named_at
 
+    def is_same_cycle(self, unix_time: float) -> bool:
+        """Return whether the name of `named_at` stands for the same period at `unix_time`."""
+        snapshot = _format_name(self.pattern, self.named_at)
+        if (offset := _find_offset(NameCycle(self.pattern, unix_time, self.interval_seconds), snapshot)) is None:
+            return False
+        # If a cycle lies between the two times, halving their distance reaches another name.
+        times = (self.named_at + (unix_time + offset - self.named_at) / 2**index for index in range(32))
+        return all(_format_name(self.pattern, item) == snapshot for item in times if abs(item - self.named_at) >= 1)
+
     def has_name(self, snapshot: str) -> bool:
         return _find_offset(self, snapshot) is not None
+
+
+def _format_name(pattern: str, unix_time: float) -> str:
+    return time.strftime(pattern, time.gmtime(unix_time))
 
 
 @lru_cache(maxsize=1024)
 def _find_offset(cycle: NameCycle, snapshot: str) -> int | None:
     """Return the seconds from `named_at` to the nearest time that has the name, within 366 of the pattern's units."""
     for offset in _OFFSET_SECONDS:
-        if time.strftime(cycle.pattern, time.gmtime(cycle.named_at + offset)) == snapshot:
+        if _format_name(cycle.pattern, cycle.named_at + offset) == snapshot:
             return offset
     return None

@@ -218,7 +218,7 @@ async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None
     async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         if record.state == RetrainState.FAILED:
-            queue.confirm_cancellation(record.id, revision)
+            queue.confirm_cancellation(record, revision)
             await term.save_changes()
             return record
         if record.is_finished:

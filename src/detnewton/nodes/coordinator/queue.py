@@ -16,6 +16,7 @@ from detnewton.nodes.coordinator.admission import (
     check_order,
     check_publication,
     is_new_write,
+    is_uncorrected_repetition,
     require_revision,
 )
 from detnewton.nodes.coordinator.errors import ApiError
@@ -173,10 +174,11 @@ class RetrainQueue:
             return retrain_id
         if not waiting_reason and (replaced := admission.find_replaced_retrain()):
             return replaced.id
-        # A schedule with `allows_older` reuses its names for new snapshots.
-        is_schedule_repeating = retrain.is_scheduled and not retrain.allows_older and origin is None
-        if is_schedule_repeating and (cancelled := admission.find_cancelled_retrain()):
-            return cancelled.id
+        if retrain.is_scheduled and origin is None and (cancelled := admission.find_cancelled_retrain()):
+            # A schedule with `allows_older` reuses its names for new snapshots.
+            cycle, named_at = retrain.name_cycle, cancelled.name_cycle.named_at if cancelled.name_cycle else None
+            if not retrain.allows_older or (cycle and cycle.is_same_cycle(named_at or cancelled.submitted_at)):
+                return cancelled.id
         admission.check()
         self._enqueue(record, retrain, now, is_runnable=not waiting_reason)
         return retrain_id
@@ -388,11 +390,12 @@ class RetrainQueue:
         self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
         self.fail(retrain_id, "cancelled by an operator", now)
 
-    def confirm_cancellation(self, retrain_id: str, revision: int | None) -> None:
-        """Record the cancellation of a failed retrain, if that was cancelled before. See `is_new_write`."""
-        record = self.records.get(retrain_id)
-        if record and record.cancelled_revision and is_new_write(revision, record.cancelled_revision):
-            self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
+    def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
+        """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
+        model = self.control.get_model(failed.model)
+        revisions = failed.last_request_revision, failed.cancelled_revision, model.expired_cancellation_revision
+        if is_new_write(revision, max(revisions)):
+            self.control.ensure_model(failed.model).expired_cancellation_revision = self.control.advance_revision()
 
     def refuse(self, retrain_id: str, error: ApiError, now: float) -> None:
         """Fail an accepted retrain that may no longer publish."""
@@ -560,11 +563,14 @@ class RetrainQueue:
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
+        replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         for record in self.list_unfinished_publishing(source.model):
             # The names of a schedule with `allows_older` wrap around.
             if is_older(record.snapshot, source.snapshot) and not (record.allows_older and record.is_scheduled):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
+            elif replaced is not None and is_uncorrected_repetition(record, replaced):
+                self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
                 self._restart(record, f"restarted, because version {version} was published", version)

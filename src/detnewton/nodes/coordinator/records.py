@@ -199,7 +199,7 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     decision_revision: int = 0
     """Of the last republication, or the last published request with `allow_older` or `allow_label_change`."""
     expired_cancellation_revision: int = 0
-    """The highest `cancelled_revision` of the records that have expired."""
+    """The highest `cancelled_revision` of the records that have expired, or of a failed retrain's cancellation."""
     unpublished_label: str | None = None
     """Of the last candidate or rejected retrain."""
     newest_snapshot: str = ""
