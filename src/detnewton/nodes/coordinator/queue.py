@@ -15,6 +15,8 @@ from detnewton.nodes.coordinator.admission import (
     SupersededError,
     check_order,
     check_publication,
+    is_new_write,
+    is_uncorrected_repetition,
     require_revision,
 )
 from detnewton.nodes.coordinator.errors import ApiError
@@ -30,7 +32,8 @@ from detnewton.nodes.coordinator.records import (
     encode_stored,
     get_alias_key,
 )
-from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.snapshot_order import get_form, is_older
+from detnewton.nodes.coordinator.stated_rates import store_finished_rate, store_rate
 from detnewton.nodes.coordinator.verdicts import remove_verdict, update_newest_verdict
 from detnewton.verdicts.ledger import compute_settings_digest
 
@@ -72,6 +75,10 @@ class RetrainQueue:
                 control.ensure_model(records[retrain_id].model).published_version = None
             for retrain_id in control.finished_ids:
                 self._update_model(records[retrain_id])
+        if not any(model.stated_rates for model in control.models.values()):  # They were only in the records.
+            finished = (records[retrain_id] for retrain_id in control.finished_ids)
+            for record in sorted((item for item in finished if item.is_finished), key=lambda item: item.submitted_at):
+                store_finished_rate(control, record)
 
     def has_writes(self) -> bool:
         return bool(self._writes) or encode_stored(self.control) != self._saved_control
@@ -156,13 +163,22 @@ class RetrainQueue:
         if previous and admission.is_follow_up_needed():
             return self.submit_follow_up(previous, retrain, now, head_version, origin)
         if not admission.is_new_attempt_needed():
+            # A schedule does not repeat a failed or cancelled retrain.
+            if previous and admission.has_other_change_times() and not (retrain.is_scheduled and follow_up):
+                retrain = replace(retrain, is_reread=admission.is_reread_safe())
+                if retrain.is_reread or (retrain.allows_older and not retrain.is_scheduled):
+                    admission.check()
+                    return self.submit_follow_up(previous, retrain, now, head_version, origin)
+            if previous and published and published.retrain_id == retrain_id and admission.is_operator_request():
+                self.confirm_publication(previous, retrain.revision)
             return retrain_id
         if not waiting_reason and (replaced := admission.find_replaced_retrain()):
             return replaced.id
-        # A schedule with `allows_older` reuses its names for new snapshots.
-        is_schedule_repeating = retrain.is_scheduled and not retrain.allows_older and origin is None
-        if is_schedule_repeating and (cancelled := admission.find_cancelled_retrain()):
-            return cancelled.id
+        if retrain.is_scheduled and origin is None and (cancelled := admission.find_cancelled_retrain()):
+            # A schedule with `allows_older` reuses its names for new snapshots.
+            cycle, named_at = retrain.name_cycle, cancelled.name_cycle.named_at if cancelled.name_cycle else None
+            if not retrain.allows_older or (cycle and cycle.is_same_cycle(named_at or cancelled.submitted_at)):
+                return cancelled.id
         admission.check()
         self._enqueue(record, retrain, now, is_runnable=not waiting_reason)
         return retrain_id
@@ -179,14 +195,28 @@ class RetrainQueue:
             merged = replace(
                 merged,
                 request_revision=max(unfinished.request_revision, record.request_revision),
+                confirmation_revision=max(unfinished.confirmation_revision, record.confirmation_revision),
                 is_resubmitted=unfinished.is_resubmitted or record.request_revision > unfinished.request_revision,
             )
         elif merged != unfinished:
             admission.check_revision()
             merged = replace(merged, request_revision=self.control.advance_revision())
-        merged = replace(merged, is_scheduled=unfinished.is_scheduled and record.is_scheduled)
+        elif admission.is_operator_request() and is_new_write(admission.retrain.revision, merged.last_request_revision):
+            merged = replace(merged, confirmation_revision=self.control.advance_revision())
+        is_scheduled = unfinished.is_scheduled and record.is_scheduled
+        merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
         if merged != unfinished:
             self._put_record(merged)
+
+    def confirm_publication(self, source: RetrainRecord, revision: int | None, *, is_decision: bool = False) -> None:
+        """Record a write that asks for the model in service, whose retrain is `source`. See `is_new_write`."""
+        model = self.control.ensure_model(source.model)
+        if is_new_write(revision, model.service_revision):
+            model.confirmation_revision = self.control.advance_revision()
+            if is_decision:
+                model.decision_revision = model.confirmation_revision
+            remove_verdict(self.control, source)
+            store_rate(self.control, source)
 
     def check_publication(self, retrain_id: str, published: PublishedModel | None) -> None:
         """Raise `ApiError` unless the unfinished retrain may replace `published`, its model in service."""
@@ -203,10 +233,13 @@ class RetrainQueue:
         head_version: int,
         origin: RetrainRecord | None = None,
     ) -> str:
-        """Queue `retrain`, the input of the published retrain `partial`, under a new id, and return that."""
+        """Queue `retrain`, the input of the finished retrain `partial`, under a new id, and return that."""
         failed, retrain = self._find_follow_up(retrain), _derive_follow_up(retrain)
         if retrain.is_automatic_follow_up:
             origin = replace(partial, is_resubmitted=False)
+        elif retrain.is_reread and failed is None:  # It keeps the position of `partial` in the order of requests.
+            request_revision = max(partial.request_revision, self.control.get_model(partial.model).request_revision)
+            origin = replace(partial, is_resubmitted=False, request_revision=request_revision)
         elif failed and failed.cancelled_revision:
             change = f"retrain {failed.id} was cancelled"
             require_revision(retrain.revision, failed.cancelled_revision, self.control.revision, change)
@@ -251,6 +284,10 @@ class RetrainQueue:
             is_resubmitted=previous is not None or (origin is not None and origin.is_resubmitted),
             submitted_revision=self.control.revision + 1,
             is_automatic_follow_up=retrain.is_automatic_follow_up,
+            change_digest=retrain.change_digest,
+            is_reread=retrain.is_reread,
+            confirmation_revision=origin.confirmation_revision if origin else 0,
+            name_cycle=retrain.name_cycle or (origin.name_cycle if origin else None),
             request_id=spec.compute_request_id(),
             request_revision=origin.request_revision if origin else self.control.revision + 1,
             allows_label_change=retrain.allows_label_change,
@@ -301,12 +338,18 @@ class RetrainQueue:
         return [record for record in records if record.publish and record.model == model_name]
 
     def _supersedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
-        if record.is_automatic_follow_up or _get_target(record) != _get_target(other):
+        if record.is_automatic_follow_up or record.is_reread or _get_target(record) != _get_target(other):
             return False
         is_later = record.request_revision >= other.request_revision
         if record.snapshot != other.snapshot:
             if record.is_scheduled and record.allows_older and other.allows_older:
                 return record.publish and is_later  # The names of a schedule with `allows_older` wrap around.
+            if (cycle := other.name_cycle) and (
+                cycle.has_name(record.snapshot) or get_form(record.snapshot) == get_form(other.snapshot)
+            ):
+                return record.publish and cycle.is_later(record.snapshot, record.submitted_at)
+            if (cycle := record.name_cycle) and cycle.has_name(other.snapshot):
+                return cycle.is_earlier(other.snapshot)
             is_newer = is_older(other.snapshot, record.snapshot)
             return record.publish and (is_newer or (is_later and not is_older(record.snapshot, other.snapshot)))
         return is_later and other.id in self.control.runnable_ids and record.content_digest != other.content_digest
@@ -343,9 +386,16 @@ class RetrainQueue:
         record = self.records[retrain_id]
         if record.is_resubmitted or revision is not None:
             change = f"retrain {retrain_id} has been submitted again"
-            require_revision(revision, record.request_revision, self.control.revision, change)
+            require_revision(revision, record.last_request_revision, self.control.revision, change)
         self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
         self.fail(retrain_id, "cancelled by an operator", now)
+
+    def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
+        """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
+        model = self.control.get_model(failed.model)
+        revisions = failed.last_request_revision, failed.cancelled_revision, model.expired_cancellation_revision
+        if is_new_write(revision, max(revisions)):
+            self.control.ensure_model(failed.model).expired_cancellation_revision = self.control.advance_revision()
 
     def refuse(self, retrain_id: str, error: ApiError, now: float) -> None:
         """Fail an accepted retrain that may no longer publish."""
@@ -445,12 +495,13 @@ class RetrainQueue:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
         self._store_outcome(record)
+        store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
         model = self.control.models[record.model]
         if (record.allows_older or record.allows_label_change) and not record.is_scheduled:
             model.decision_revision = max(model.decision_revision, record.request_revision)
-        self._record_publication(record.model, record.version, now)
+        self._record_publication(record, record.version, now)
         published = PublishedModel(retrain_id=record.id, snapshot=record.snapshot)
         for other in self.list_unfinished_publishing(record.model):
             try:
@@ -469,12 +520,16 @@ class RetrainQueue:
             if retrain_id not in self.control.runnable_ids + self.control.waiting_ids:
                 self._writes[INPUT_PREFIX + retrain_id] = None
 
-    def _record_publication(self, model_name: str, version: int | None, now: float) -> None:
-        model = self.control.models[model_name]
+    def _record_publication(self, source: RetrainRecord, version: int | None, now: float) -> None:
+        model = self.control.models[source.model]
+        if model.published_version == 0 or is_older(model.newest_snapshot, source.snapshot):
+            model.newest_snapshot = source.snapshot
         model.publication_revision, model.published_version = self.control.advance_revision(), version
-        for record in self.list_queued(model_name):
+        for record in self.list_queued(source.model):
             if record.is_automatic_follow_up:
                 self.fail(record.id, "the partial model that it would replace is no longer in service", now)
+            elif record.is_reread:
+                self.withdraw(record.id, f"superseded by version {version}", now)
 
     def _update_model(self, finished: RetrainRecord) -> None:
         model = self.control.ensure_model(finished.model)
@@ -501,17 +556,21 @@ class RetrainQueue:
         model = self.control.ensure_model(source.model)
         model.label = source.get_label() or model.label
         remove_verdict(self.control, source)
-        self._record_publication(source.model, version, now)
+        self._record_publication(source, version, now)
         model.decision_revision = model.publication_revision
+        store_rate(self.control, source)
         if (last := self.records.get(model.last_retrain_id)) and (
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
+        replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         for record in self.list_unfinished_publishing(source.model):
             # The names of a schedule with `allows_older` wrap around.
             if is_older(record.snapshot, source.snapshot) and not (record.allows_older and record.is_scheduled):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
+            elif replaced is not None and is_uncorrected_repetition(record, replaced):
+                self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
                 self._restart(record, f"restarted, because version {version} was published", version)
