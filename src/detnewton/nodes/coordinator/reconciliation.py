@@ -8,6 +8,7 @@ import time
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.stored_state import read_input, rebuild_expired_record
 from detnewton.nodes.coordinator.term import LeaderTerm
@@ -34,7 +35,7 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
 
 
 async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> None:
-    queue, is_recorded = term.queue, name in term.queue.control.models
+    queue, is_recorded = term.queue, is_model_reconciled(term.queue.control, name)
     model, published = queue.control.ensure_model(name), describe_published_model(term.log, name)
     if published is None and not is_recorded:
         entry = await term.log.read_version(state.get_newest_version())
@@ -48,7 +49,7 @@ async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> No
     if not is_behind:
         return
     model.publication_revision = model.request_revision = model.decision_revision = queue.control.advance_revision()
-    model.content_digest, model.request_id, model.last_outcome = "", "", None
+    model.content_digest, model.request_id, model.newest_snapshot, model.last_outcome = "", "", "", None
     for record in queue.list_unfinished_publishing(name):
         if published.is_republished or record.allows_older or not is_older(published.snapshot, record.snapshot):
             reason = f"superseded by version {state.published_version}, which the recovered queue precedes"
