@@ -31,7 +31,7 @@ with one that nothing can confirm.
   because a member whose coordinator is paused must still confirm another. A start now also counts the replicas whose reports showed
   that they can follow its log, because it sends them no copy.
 - Accepting a copy whenever the absent witness is behind the snapshot. A corrupt member and its copy form a quorum, and their own
-  comparisons can move the snapshot past an intact disk. So with a copy present, every other disk with data counts as a witness to wait for.
+  comparisons can move the snapshot past an intact disk. So a disk counts as a witness to wait for if it [reaches the copy's index](copied-database-blocks-restart.md).
 - Discarding every copy and rejoining as a learner is simpler, but one dead replica and one long pause would stop the cluster.
 - The inode number instead of a link: file systems reuse it, and it changes when a disk is moved. A moved link has the database's bytes,
   and is joined again before the start.

@@ -5,11 +5,12 @@ ones. The retrain failed with a row count that no disk had. Release 0.3.0 has th
 
 **Cause.** For a shard with an exact size, `_ShardComparison.compare` joined the files of all holders, even beside a complete listing.
 
-**Fix.** Beside a complete listing, another holder adds files only if it has all the listed ones. The shard's files are thus those of a real
-disk. Using the complete listing alone was rejected, because a standby then could not supply a file that the primary has lost.
+**Fix.** The complete listing is tried alone. Only if its rows contradict the manifest are the other holders' files added, and counted again.
+
+**Failed attempt.** Adding a holder's files only if it has all the listed ones. A tester showed that a lost file then failed the retrain although
+a second worker had it, and that a copy made without deletions still did.
 
 **Test.** `test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders_earlier_files` and the test after it, in
 `tests/coordinator/test_shard_files.py`.
 
-**Cost.** A holder that has only the primary's lost file looks like a stale one, so that retrain now fails on the manifest's row count.
-A manifest with `files` decides every such case.
+**Cost.** A shard whose marked disk has lost a file is planned twice.

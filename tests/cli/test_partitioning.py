@@ -120,6 +120,21 @@ def test_window_skips_a_snapshot_whose_vectors_have_another_length(tmp_path, opt
     assert (model.older_snapshots, model.vector_lengths) == (["hour-0"], {"vector": 4}), errors
 
 
+@pytest.mark.parametrize("names", list(itertools.permutations(["account", "price", "time"])), ids="-".join)
+@pytest.mark.parametrize("step", [1, 10**9])
+def test_large_integers_are_judged_by_their_own_range_in_any_column_order(tmp_path, names, step):
+    generator = np.random.default_rng(0)
+    columns = {
+        "account": np.full(1000, 10**18),
+        "price": generator.random(1000),
+        "time": 10**18 + step * np.arange(1000),
+    }
+    frame = pd.DataFrame({name: columns[name] for name in names} | {"label": generator.integers(2, size=1000)})
+    frame.to_parquet(tmp_path / "rows.parquet")
+    model, errors = train_model(tmp_path / "rows.parquet", "--standardize", "--workers=1")
+    assert ("column 'time' has integers" in errors and model is None) if step == 1 else model.converged, errors
+
+
 def test_small_last_file_of_timestamps_is_trained_on(tmp_path):
     frame = pd.DataFrame({"time": 1_800_000_000 * 10**9 + np.arange(1003) * 10**7, "label": np.arange(1003) % 2})
     (directory := tmp_path / "data").mkdir()

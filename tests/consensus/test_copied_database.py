@@ -2,12 +2,17 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
 import time
+from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusTimeouts
+from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.etcd.wal import LogState
@@ -127,6 +132,25 @@ def test_copy_from_a_serving_member_is_served(start_replica_set, is_third_killed
     assert replicas.get_members("c") == paused_processes[1:]
 
 
+def test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead(start_replica_set):
+    replicas = start_replica_set()
+    supervisor_c, member_c = pause_replica(replicas, "c")
+    write_setting(replicas, "ab")
+    asyncio.run(write_until_log_is_cut(replicas, "ab"))
+    own_inode = get_database_path(replicas, "c").stat().st_ino
+    member_c.resume()
+    wait_until(lambda: get_database_path(replicas, "c").stat().st_ino != own_inode)
+    replicas.kill_replicas("a")
+    witness_processes = pause_replica(replicas, "b")
+
+    supervisor_c.resume()
+    assert collect_values(replicas, "c", 2.5 * replicas.timeouts.unresponsive_member) == set()
+    for process in witness_processes:
+        process.resume()
+
+    check_setting(replicas, "cb")
+
+
 @pytest.mark.parametrize("disk", ["empty", "old", "moved"])
 def test_cluster_restarts_with_one_replica_behind_the_log(start_replica_set, disk):
     replicas = start_replica_set()
@@ -161,14 +185,29 @@ def test_continuous_member_behind_the_snapshot_does_not_resume_to_confirm_a_data
     assert isinstance(plan_start("c", "abc", reports), Wait)
 
 
-@pytest.mark.parametrize(("last_index", "is_accepted"), [(None, True), (100, False), (11_000, False)])
+def test_lagging_member_accepts_a_copy_while_the_third_disk_is_full():
+    reports = {name: build_report(name, 11_000, start_problem="the disk is full" * (name == "b")) for name in "ab"}
+    reports["c"] = build_report("c", 100)
+    assert plan_start("c", "abc", reports) == Resume(accepts_copy=True)
+
+
+@pytest.mark.parametrize(("last_index", "is_accepted"), [(None, True), (100, True), (11_000, False), (16_000, False)])
 def test_unconfirmed_copy_is_accepted_only_if_no_second_original_remains(last_index, is_accepted):
+    """`c` received its copy at index 10,000. A disk that ends before that is an old one."""
     reports = {
-        "a": build_report("a", 11_000),
+        "a": build_report("a", 16_000),
         "b": build_report("b", last_index) if last_index else Report("b", "b1", Phase.WAITING, Disk(None)),
-        "c": build_report("c", 11_000, has_copied_database=True),
+        "c": build_report("c", 16_000, has_copied_database=True),
     }
+    disk = reports["c"].disk
+    reports["c"] = replace(reports["c"], disk=replace(disk, log=replace(disk.log, snapshot_index=10_000)))
     assert plan_start("c", "abc", reports) == Resume(accepts_copy=is_accepted)
+
+
+def test_file_system_without_hard_links_is_named(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "hardlink_to", Mock(side_effect=PermissionError(errno.EPERM, "not permitted")))
+    with pytest.raises(DetnewtonError, match="must be on a file system with hard links"):
+        DatabaseOrigin(tmp_path).start_tracking()
 
 
 def test_database_that_arrives_during_a_comparison_remains_a_copy(tmp_path):

@@ -6,7 +6,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.data.manifest import StoredManifestEntry, write_manifest
 from detnewton.formats.catalog import Catalog, Window
 from detnewton.formats.settings import RetrainSpec, TimingSettings, TrainingSettings
-from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize
+from detnewton.formats.splits import FileEntry, ShardExpectation, SplitSize, SplitSummary
 from detnewton.nodes.coordinator.snapshots import SnapshotInspector
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import WorkerIdentity
@@ -22,7 +22,7 @@ FIRST = {"s/new-0": "100:a"}
 class Retrain:
     """A state machine for the shard `s` with `fields`, and the shard `large` with 99% of the rows."""
 
-    def __init__(self, **fields):
+    def __init__(self, large_files=None, **fields):
         shards = [
             ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=False),
             ShardExpectation(age=0, shard="s", size=SplitSize(10, 10.0), **fields),
@@ -32,7 +32,7 @@ class Retrain:
         start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1)
         self.machine, self.now = RetrainMachine(start, TIMING, Planner(), 2, 0.0), 0.0
         self.members = self.machine.members
-        self.set_files("large", {"large/0": "9900:e"})
+        self.set_files("large", large_files or {"large/0": "9900:e"})
 
     def set_files(self, name, fingerprints, is_marked=True, is_reported=True, shard_fingerprint=""):
         shard = next(iter(fingerprints)).partition("/")[0]
@@ -131,18 +131,20 @@ def test_truncated_root_file_does_not_hide_a_copy_that_equals_the_manifest():
     assert retrain.get_readers() == {"s/new-0": ["a"]}
 
 
-def test_files_deleted_during_a_retrain_stay_in_its_table():
-    retrain = Retrain()
+@pytest.mark.parametrize("is_upper_bound", [False, True])
+def test_files_deleted_during_a_retrain_stay_in_its_table(is_upper_bound):
+    """Only an exact size shows that no other file has their rows, so that another holder may supply them."""
+    retrain = Retrain(is_upper_bound=is_upper_bound)
     retrain.set_files("a", CURRENT)
     retrain.set_files("b", CURRENT)
     retrain.advance_time()
     retrain.set_files("a", FIRST)
-    assert retrain.get_readers()["s/new-1"] == ["b"]
+    assert retrain.get_readers()["s/new-1"] == ([] if is_upper_bound else ["b"])
     retrain.set_files("b", FIRST)
     assert retrain.get_readers() == {"s/new-0": ["a", "b"], "s/new-1": []}
     assert not retrain.members.supervisor.exclusion.split_errors
 
-    resumed = Retrain()
+    resumed = Retrain(is_upper_bound=is_upper_bound)
     resumed.members.copies.comparisons[0].adopt_listings(retrain.members.supervisor.table.tables[0])
     resumed.set_files("a", FIRST)
     assert resumed.get_readers() == {"s/new-0": ["a"], "s/new-1": []}
@@ -231,11 +233,42 @@ def test_complete_listing_of_a_shard_with_an_exact_size_excludes_another_holders
     assert retrain.get_readers() == {"s/new-0": ["a"], "s/new-1": ["a"]}
 
 
-def test_file_that_the_complete_listing_of_a_shard_with_an_exact_size_lacks_is_read_from_a_superset():
+@pytest.mark.parametrize("other_files", [CURRENT, {"s/new-1": "100:b"}])
+def test_file_that_a_complete_listing_lacks_is_read_from_another_holder_once_the_row_count_is_short(other_files):
     retrain = Retrain(is_upper_bound=False)
     retrain.set_files("a", FIRST)
+    retrain.set_files("b", other_files, is_marked=False)
+    table = retrain.advance_time().table
+    summary = SplitSummary("hash", 5, 5.0, 5, 5.0, 5.0, 1.0)
+    table.set_summaries({table.tables[0].file_splits["s/new-0"][0]: summary}, "a", "site")
+    assert retrain.get_readers()["s/new-1"] == ["b"]
+    assert not retrain.machine.is_finished
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+@pytest.mark.parametrize("fingerprint", ["100:b", "100:compacted"])
+def test_file_that_moved_before_its_destination_was_first_listed_is_not_read_twice(fingerprint, is_resumed):
+    retrain, destination = Retrain(), {"large/0": "9900:e", "large/new-1": fingerprint}
+    retrain.set_files("large", destination)
+    retrain.set_files("a", CURRENT)
+    table, retrain = retrain.advance_time().table.tables[0], Retrain(large_files=destination)
+    if is_resumed:
+        retrain.members.copies.comparisons[0].adopt_listings(table)
+    else:
+        retrain.set_files("a", CURRENT)
+        retrain.advance_time()
     retrain.set_files("b", CURRENT, is_marked=False)
-    assert retrain.get_readers() == {"s/new-0": ["a", "b"], "s/new-1": ["b"]}
+    retrain.set_files("a", FIRST)
+    missing_files = {} if fingerprint == CURRENT["s/new-1"] else {"s/new-1": []}
+    assert retrain.get_readers() == {"s/new-0": ["a", "b"]} | missing_files
+
+
+def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_another_holder():
+    retrain = Retrain(fingerprint="current", is_upper_bound=False)
+    retrain.set_files("a", CURRENT | {"s/late": "100:f"}, shard_fingerprint="late")
+    retrain.set_files("b", CURRENT, is_marked=False, shard_fingerprint="current")
+    assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []}
+    assert "s/late" in retrain.machine.get_progress(retrain.now).shard_errors["s"]
 
 
 def list_awaited_names(retrain, seconds):

@@ -181,6 +181,10 @@ class CopyCheck:
             for age, comparison in enumerate(self.comparisons)
         )
 
+    def check_row_counts(self, table: SplitTable) -> None:
+        for comparison, item in zip(self.comparisons, table.tables, strict=True):
+            comparison.check_row_counts(item)
+
     def find_split_errors(self, table: SplitTable) -> dict[int, str]:
         """Return the causes for the splits whose copies contradict each other."""
         return {

@@ -87,6 +87,8 @@ class Members:
 
     def update_verdicts(self, now: float) -> None:
         """A late verdict acts like a late inventory."""
+        if self.supervisor:
+            self.copies.check_row_counts(self.supervisor.table)
         for worker in self.copies.update_verdicts(now):
             self._update_worker(worker, now)
         if self.copies.has_new_verdicts and (supervisor := self.supervisor):

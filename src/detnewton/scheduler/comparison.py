@@ -52,6 +52,10 @@ class ShardVerdict:
     """By worker and path: its first complete listing in this retrain."""
     has_new_files: bool = False
     """Whether a complete listing has a file that was added or changed since the first."""
+    deleted_paths: set[str] = field(default_factory=set)
+    """Those that a complete listing has lost since the first. They remain in `files`."""
+    has_unused_files: bool = False
+    """Whether a holder has files that `files` omits, because a complete listing lacks them."""
     is_marked: bool = False
     """Whether a holder's disk has the marker."""
 
@@ -91,6 +95,10 @@ class SnapshotComparison:
         """Those whose files have grown on a disk without the marker, until the caller clears it."""
         self.has_new_files = False
         """Whether any verdict has had that. The rows of a deleted file may then be in another, in any shard."""
+        self.moved_paths: set[str] = set()
+        """The deleted files whose content is listed under another path."""
+        self.miscounted_shards: set[str] = set()
+        """Those whose complete listing has another row count than the manifest, so that other holders' files count."""
         self._resumed_verdicts: dict[str, ShardVerdict] = {}
         self._shards = {shard.shard: shard for shard in catalog.shards}
         self._copies: dict[str, dict[Worker, list[FileEntry]]] = defaultdict(dict)
@@ -156,7 +164,28 @@ class SnapshotComparison:
         if not self.has_new_files and any(self.verdicts[name].has_new_files for name in names):
             self.has_new_files, self._changed_shards = True, set(self.verdicts)
             workers |= self.update_verdicts() or set()
+        if names and (moved_files := self._find_moved_files()):
+            self.moved_paths.update(file.path for file in moved_files)
+            self._changed_shards.update(file.shard for file in moved_files)
+            workers |= self.update_verdicts() or set()
         return workers if names else None
+
+    def check_row_counts(self, table: SnapshotTable) -> None:
+        """Compare the shards again whose row counts in `table` may be wrong only because they omit a holder's files."""
+        for name in {table.shards[index].shard for index in table.shard_errors} - self.miscounted_shards:
+            if name in self.verdicts and self.verdicts[name].has_unused_files:
+                self.miscounted_shards.add(name)
+                self._changed_shards.add(name)
+
+    def _find_moved_files(self) -> list[FileEntry]:
+        verdicts = self.verdicts.values()
+        if not (deleted_files := [verdict.files[path] for verdict in verdicts for path in verdict.deleted_paths]):
+            return []
+        listed_files = (
+            file for item in verdicts for path, file in item.files.items() if path not in item.deleted_paths
+        )
+        fingerprints = {file.fingerprint for file in listed_files} - {""}
+        return [file for file in deleted_files if file.fingerprint in fingerprints]
 
     def get_authority(self, file: FileEntry) -> str:
         """`file` is a table's. An unlisted one keeps the authority that the table was built with."""
@@ -289,7 +318,7 @@ class _ShardComparison:
             is_comparable = shard.fingerprint and not self._manifest and has_whole_shard
             is_other_shard = is_comparable and report.fingerprint != shard.fingerprint
             verdict.is_marked |= is_marked
-            if self._manifest and not self._root_files and len(files) < len(held_files):
+            if not self._root_files and len(files) < len(held_files):
                 path = min(file.path for file in held_files if file.path not in files)
                 cause = f"worker {worker.name!r} has the file {path}, which the manifest does not list"
                 verdict.rejections[worker] = dict.fromkeys(files.values(), cause)
@@ -308,18 +337,24 @@ class _ShardComparison:
                 first_files = self._previous.listings.get(worker.name, {})
                 if is_complete and first_files and not expected_paths:
                     verdict.has_new_files |= _count_unchanged_files(files, first_files) < len(files)
-                    files = files if self._snapshot.has_new_files else first_files | files
+                    if not self._snapshot.has_new_files:
+                        deleted_paths = first_files.keys() - files.keys() - self._snapshot.moved_paths
+                        verdict.deleted_paths |= deleted_paths
+                        files = {path: first_files[path] for path in sorted(deleted_paths)} | files
                 if is_complete or expected_paths:
                     verdict.files |= files
                 elif not shard.is_upper_bound:
                     partial_listings.append(files)
                 if is_complete and files.keys() >= expected_paths:
                     listings[worker] = files
-        for (
-            files
-        ) in partial_listings:  # One that lacks a file of a complete listing may have that file's rows in others.
-            if all(files.keys() >= listing.keys() for listing in listings.values()):
+        for files in partial_listings:  # They may be earlier versions of the rows of a complete listing.
+            if not listings or shard.shard in self._snapshot.miscounted_shards:
                 verdict.files |= files
+            verdict.has_unused_files |= not files.keys() <= verdict.files.keys()
+        # Unless a row count would show it, the rows of a deleted file may also be in another file.
+        for path in verdict.deleted_paths if shard.is_upper_bound else ():
+            for copy in copies.pop(path, ()):
+                verdict.rejections[copy.worker][copy.file] = f"file {path} was deleted from a disk with the marker"
         for path in () if self._root_files else sorted(self._manifest.keys() - verdict.files.keys()):
             verdict.files[path] = FileEntry(0, shard.shard, path, 0, False)
         for path, items in copies.items():

@@ -4,9 +4,12 @@ etcd writes its own database in place, and renames a received one over it. A har
 names another file than etcd's path does.
 """
 
+import errno
 import filecmp
 from contextlib import suppress
 from pathlib import Path
+
+from detnewton.errors import DetnewtonError
 
 
 class DatabaseOrigin:
@@ -21,10 +24,14 @@ class DatabaseOrigin:
         except FileNotFoundError:
             return False
 
+    def is_own(self) -> bool:
+        """Unlike `not is_copy()`, it is False while the database is not tracked."""
+        return self._link_path.exists() and not self.is_copy()
+
     def start_tracking(self) -> None:
         """Treat every later database as a copy. An existing link stays."""
         with suppress(FileExistsError, FileNotFoundError):
-            self._link_path.hardlink_to(self._database_path)
+            self._create_link(self._link_path)
 
     def stop_tracking(self) -> None:
         self._link_path.unlink(missing_ok=True)
@@ -32,7 +39,7 @@ class DatabaseOrigin:
     def link_candidate(self) -> None:
         """Call before a comparison, because another copy can arrive during it."""
         self._candidate_path.unlink(missing_ok=True)
-        self._candidate_path.hardlink_to(self._database_path)
+        self._create_link(self._candidate_path)
 
     def adopt_candidate(self) -> None:
         """Treat the database of the last `link_candidate` as the member's own."""
@@ -44,3 +51,11 @@ class DatabaseOrigin:
         if self.is_copy() and filecmp.cmp(self._link_path, self._database_path, shallow=False):
             self.link_candidate()
             self.adopt_candidate()
+
+    def _create_link(self, path: Path) -> None:
+        try:
+            path.hardlink_to(self._database_path)
+        except OSError as error:
+            if error.errno not in (errno.EPERM, errno.ENOTSUP):
+                raise
+            raise DetnewtonError(f"{path.parent} must be on a file system with hard links: {error.strerror}") from error

@@ -42,9 +42,9 @@ class Admissions:
                 raise PeerError(conflict)
             if any(member.is_learner for member in members):
                 await self._check_learner_slot(name)
-            await self._require_current_request(request)
             # The caller is about to discard its database for that of etcd's leader.
             await self._require_equal_database((await self._store.gateway.get_status()).leader)
+            await self._require_current_request(request)
             for member in [member for member in members if member.is_learner]:
                 members = await self._remove_member(member)
             for member in [m for m in members if m.name == name or request.peer_url in m.peer_urls]:

@@ -191,8 +191,9 @@ def _plan_restart(
     is_safe = name not in older - continuous or not _has_quorum([voters[member] for member in older & selected])
     if name not in selected or not is_safe:
         return _wait_for_quorum(selected - {name}, summary)
-    # An intact disk can fall behind while a copy completes the quorum.
-    originals = voters.keys() - (copies or lagging)
+    # An intact disk can fall behind once a copy completes the quorum, but it has every entry up to that copy.
+    copy_index = min((voters[other].snapshot_index for other in copies), default=snapshot_index)
+    originals = [other for other in usable if other not in copies and voters[other].last_index >= copy_index]
     return Resume(name in copies | lagging and (is_forced or len(originals) < majority), witness_names)
 
 

@@ -6,10 +6,10 @@ import itertools
 from contextlib import suppress
 from typing import NoReturn
 
-from detnewton.concurrency.tasks import run_in_background, wait_for_first
+from detnewton.concurrency.tasks import run_in_background, wait_for_event, wait_for_first
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
-from detnewton.storage.consensus.etcd.comparison import DatabaseComparer
+from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, DatabaseComparison
 from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess, lacks_space
 from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, EtcdStore
@@ -54,6 +54,7 @@ class MemberRunner:
         self._peers = peers
         self._state = state
         self._process: MemberProcess | None = None
+        self._copy_arrival = asyncio.Event()
 
     async def run_member(self, start: Start) -> NoReturn:
         """Raises, with the member stopped, when it fails or its log is needed for a restart of the cluster."""
@@ -141,17 +142,20 @@ class MemberRunner:
                 await self._wait_for_quorum()
         except TimeoutError:
             raise MemberError(f"the etcd member did not reach a quorum within {timeout_seconds} s") from None
-        witness_names = start.witness_names if isinstance(start, Resume) else frozenset()
-        while True:
-            await self._verify_database(witness_names)
-            await asyncio.to_thread(self._member.record_data_release)
-            self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
-            await wait_for_first(self._monitor_member(), self._monitor_database())
-            self._state.update_report(phase=Phase.STARTING, has_quorum=False)
-            self._state.set_problem(COPY_PROBLEM)
-            with suppress(TimeoutError):  # etcd answers no read while it opens the copy.
-                async with asyncio.timeout(self._timeouts.unresponsive_member):
-                    await self._wait_for_quorum()
+        await self._verify_database(start.witness_names if isinstance(start, Resume) else frozenset())
+        await asyncio.to_thread(self._member.record_data_release)
+        self._state.update_report(phase=Phase.VOTING, disk=None, has_quorum=True, is_unconfirmed=False)
+        await wait_for_first(self._monitor_member(), self._monitor_database())
+
+    async def _confirm_database(self, witness_names: frozenset[str] = frozenset()) -> DatabaseComparison:
+        """Compare the database, and treat it as the member's own if it is confirmed."""
+        origin = self._member.database_origin
+        if needs_link := not origin.is_own():
+            origin.link_candidate()
+        comparison = await self._comparer.compare_databases(witness_names=witness_names)
+        if comparison.is_confirmed and needs_link:
+            origin.adopt_candidate()
+        return comparison
 
     async def _verify_database(self, witness_names: frozenset[str]) -> None:
         """Return once a majority of the configured replicas has the same database."""
@@ -159,11 +163,9 @@ class MemberRunner:
         try:
             async with asyncio.timeout(self._timeouts.unresponsive_member):
                 while True:
-                    self._member.database_origin.link_candidate()
                     with suppress(StoreError):
-                        comparison = await self._comparer.compare_databases(witness_names=witness_names)
-                        if comparison.is_confirmed:
-                            return self._member.database_origin.adopt_candidate()
+                        if (comparison := await self._confirm_database(witness_names)).is_confirmed:
+                            return
                         if len(comparison.differing_names) >= self._config.majority:
                             raise MemberError(comparison.describe_failure())
                         self._state.update_report(is_unconfirmed=True)
@@ -177,9 +179,10 @@ class MemberRunner:
         """Stop a member that has a quorum, but whose database no majority confirms. Time is counted in comparisons."""
         interval, difference_count, unconfirmed_seconds = self._timeouts.unresponsive_member / 2, 0, 0.0
         while True:
-            await asyncio.sleep(self._timeouts.raft_election if unconfirmed_seconds else interval)
+            await wait_for_event(self._copy_arrival, self._timeouts.raft_election if unconfirmed_seconds else interval)
+            self._copy_arrival.clear()
             try:
-                comparison = await self._comparer.compare_databases()
+                comparison = await self._confirm_database()
             except StoreError:
                 continue
             if comparison.differing_names:
@@ -189,7 +192,8 @@ class MemberRunner:
                 difference_count, unconfirmed_seconds = 0, 0.0
                 continue
             difference_count += bool(comparison.differing_names)
-            unconfirmed_seconds += self._timeouts.read
+            # A copy serves nothing, and may wait: a restart would end its continuity, and so need every replica.
+            unconfirmed_seconds += 0.0 if self._member.database_origin.is_copy() else self._timeouts.read
             if difference_count >= _DIFFERENCE_LIMIT or unconfirmed_seconds > self._timeouts.unresponsive_member:
                 raise MemberError(comparison.describe_failure())
 
@@ -232,18 +236,14 @@ class MemberRunner:
                 return await self._store.gateway.get_status()
         return None
 
-    async def _monitor_member(self) -> None:
-        """Return if the member has received another member's database.
-
-        Time is counted in probes, so that a pause of this process is not taken for a failure of the member.
-        """
+    async def _monitor_member(self) -> NoReturn:
+        """Time is counted in probes, so that a pause of this process is not taken for a failure of the member."""
         interval = self._timeouts.raft_election / 4
         silent_seconds = leaderless_seconds = 0.0
         while not self._store.corruption:
             status = await self._probe_member()
-            if self._member.database_origin.is_copy():
-                return
-            has_quorum = bool(status and status.leader)
+            is_copy = self._member.database_origin.is_copy()
+            has_quorum = bool(status and status.leader) and not is_copy
             silent_seconds = 0.0 if status else silent_seconds + self._timeouts.read
             leaderless_seconds = 0.0 if has_quorum else leaderless_seconds + interval
             self._state.voter_status = status or self._state.voter_status
@@ -252,6 +252,9 @@ class MemberRunner:
                 raise MemberError(f"the etcd member has not answered for {silent_seconds:.0f} s")
             if silent_seconds > self._timeouts.read:
                 self._state.set_problem("the etcd member does not answer")
+            elif is_copy:
+                self._state.set_problem(COPY_PROBLEM)
+                self._copy_arrival.set()
             elif leaderless_seconds > self._timeouts.read:
                 self._state.set_problem("no quorum: a majority of the replicas is down or unreachable")
             elif has_quorum:
