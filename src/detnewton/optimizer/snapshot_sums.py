@@ -26,6 +26,8 @@ _MIN_NONZERO_CELL_COUNT = 32
 _COLUMN_VECTOR_COUNT = 8
 _MAX_CLICK_SHIFT_SNAPSHOT_COUNT = 100
 """A longer window sends no `ColumnSums.click_shifts`, which could exceed the size of a message."""
+_MAX_OFFSET_MAGNITUDE = 30.0
+"""`ScoreSums.offset_moments` clips larger offsets, so that one extreme cell cannot dominate them."""
 
 
 class AddedOffset(msgspec.Struct, frozen=True, array_like=True):
@@ -53,6 +55,8 @@ class ScoreSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """Of the non-clicks and of the clicks."""
     statistics: np.ndarray
     """`compute_statistics` of the base, then of the model in service if there is one, with weights that sum to 1."""
+    offset_moments: tuple[float, float] | None = None
+    """The means of the rows' offsets and of their squares. None in the sums of format 4 and earlier."""
 
     def get_statistics(self) -> np.ndarray:
         return self.statistics.reshape(-1, SNAPSHOT_BINS.statistic_count).astype(np.float64)
@@ -104,6 +108,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and self.columns.keys() <= set(query.column_ages)
             and all(len(values) == length and np.isfinite(values).all() for values, length in arrays)
             and all(0 < weight_sum < math.inf for weight_sum in weight_sums)
+            and all(np.isfinite(item.offset_moments or ()).all() for item in scores)
             and all(0 <= item.click_weight_sum < math.inf for item in columns)
             and all(item.absent_column is None or 0 <= item.absent_column < feature_count for item in columns)
         )
@@ -113,7 +118,11 @@ def combine_scores(parts: list[ScoreSums]) -> ScoreSums:
     weights = np.array([part.weight_sum for part in parts])
     non_click_sum, click_sum = np.sum([part.squared_weight_sums for part in parts], axis=0).tolist()
     statistics = np.average([part.statistics for part in parts], axis=0, weights=weights)
-    return ScoreSums(float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32))
+    moments = [part.offset_moments for part in parts if part.offset_moments]
+    offset_moments = (
+        tuple(np.average(moments, axis=0, weights=weights).tolist()) if len(moments) == len(parts) else None
+    )
+    return ScoreSums(float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32), offset_moments)
 
 
 def combine_columns(parts: list[ColumnSums]) -> ColumnSums:
@@ -187,7 +196,7 @@ class SnapshotAccumulator:
         if is_scored and len(sample.rows):
             values = np.array([array[sample.rows] for array in (block.weights, block.labels, base, *current)])
             values[0] *= sample.multiplicities
-            self._score_parts.append((age, key, _sum_scores(values, center)))
+            self._score_parts.append((age, key, _sum_scores(values, block.offsets[sample.rows], center)))
 
     def build_sums(self) -> SnapshotSums | None:
         score_parts, column_parts = defaultdict(list), defaultdict(list)
@@ -204,13 +213,15 @@ class SnapshotAccumulator:
         return SnapshotSums(scores, columns, losses) if scores or columns or losses else None
 
 
-def _sum_scores(values: np.ndarray, score_center: float) -> ScoreSums:
+def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) -> ScoreSums:
     weights, labels, *margins = values
     weight_sum = float(weights.sum())
     statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
     squares = weights**2
     squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
-    return ScoreSums(weight_sum, squared_weight_sums, np.hstack(statistics, dtype=np.float32))
+    offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
+    offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum
+    return ScoreSums(weight_sum, squared_weight_sums, np.hstack(statistics, dtype=np.float32), offset_moments)
 
 
 def _sum_magnitudes(rows: SplitRows) -> np.ndarray:
