@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.special import expit
 
 from tests.verdicts.test_judge import build_hour, start_trainer
-from tests.verdicts.trainer import Trainer
+from tests.verdicts.trainer import Hour, Trainer
 
 
 def change_column(hour, name, transform):
@@ -89,3 +90,50 @@ def test_a_window_that_does_not_converge_repeats_without_the_hours_that_were_nev
     result = trainer.run_retrain([*hours, build_hour(7)])
     assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
     assert "not converged" in result.skipped["hour-6"]
+
+
+def build_wide_hour(number, signal_count, correlation, factor=1.0, mean=0.0):
+    """Of 200 features with equal correlations, `signal_count` have equal coefficients."""
+    generator, row_count = np.random.default_rng(number), 20_000
+    features = (1 - correlation) ** 0.5 * generator.standard_normal((200, row_count), np.float32)
+    features += correlation**0.5 * generator.standard_normal(row_count, np.float32)
+    margins = features[:signal_count].sum(axis=0)
+    labels = generator.random(row_count) < expit(margins / margins.std() - 2)
+    columns = {f"x{index:03}": factor * (values + mean) for index, values in enumerate(features)}
+    return Hour(number, {"site": columns | {"label": labels}})
+
+
+@pytest.mark.parametrize(
+    ("signal_count", "correlation", "factor", "mean"),
+    [(4, 0.0, 10, 0), (200, 0.0, 10, 0), (200, 0.0, 4, 0), (200, 0.3, 10, 0), (200, 0.3, 0.1, 3)],
+)
+def test_a_small_change_of_the_units_of_many_columns_is_unfit(signal_count, correlation, factor, mean):
+    trainer = Trainer(window=3, l2=1e-3)
+    hours = [build_wide_hour(n, signal_count, correlation, factor if n == 2 else 1, mean) for n in range(4)]
+    trainer.run_retrain(hours[:2])
+    assert "has other units" in "; ".join(trainer.run_retrain(hours[:3]).violations)
+    result = trainer.run_retrain(hours)
+    assert (result.violations, list(result.skipped)) == ([], ["hour-2"])
+
+
+def test_many_flags_may_become_more_frequent_as_a_sale_starts():
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=2, l2=1e-4), []
+    for number, (flag_rate, intercept) in enumerate([(0.01, -2.0), (0.01, -2.0), (0.2, -1.0)]):
+        hours.append(build_hour(number, intercept=intercept))
+        for columns in hours[-1].sites.values():
+            columns |= {f"flag_{index}": generator.random(3000) < flag_rate for index in range(100)}
+        assert trainer.run_retrain(hours).violations == []
+
+
+@pytest.mark.parametrize(("row_count", "is_rejected"), [(3, True), (100, True), (300, False)])
+def test_a_site_that_has_lost_nearly_all_of_its_rows_is_absent(row_count, is_rejected):
+    trainer, _ = start_trainer(window=1)
+    for number in (6, 7):
+        hour = build_hour(number)
+        hour.sites["east"] = {name: values[:row_count] for name, values in hour.sites["east"].items()}
+        result = trainer.run_retrain([hour])
+        cause = (
+            f"site 'east' has only {row_count} of {9000 + row_count} rows, and had 25% of those of a recent snapshot"
+        )
+        assert result.violations == [cause] * (is_rejected and number == 6)
+        trainer.publish_result(result)

@@ -57,6 +57,8 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """The units in use, then those that they replaced, newest first."""
     are_scales_stale: bool = False
     """The model in service has a window of one, which measures no units and may have changed them."""
+    provisional_columns: list[str] = []
+    """Those whose units in use have been measured only in snapshots with excluded splits."""
     column_digest: str = ""
     compatible_keys: list[str] = []
     """Of the snapshots that have the input columns of `column_digest`, in the units in use."""

@@ -1,10 +1,13 @@
 """Finds the snapshots that harm their window's model although they pass every check by themselves."""
 
 from collections.abc import Collection, Mapping
+from functools import cache
 
 import numpy as np
 
+from detnewton.optimizer.reference import CurvatureModel
 from detnewton.optimizer.snapshot_sums import ColumnSums
+from detnewton.optimizer.update import Update
 from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.units import DeviationChange
@@ -17,24 +20,43 @@ _MIN_OPPOSITE_STATISTIC = 25.0
 def find_harmful_changes(
     changes: Mapping[int, list[DeviationChange]],
     comparison: LossComparison,
-    coefficient_changes: np.ndarray,
+    update: Update,
     max_increase: float,
 ) -> dict[int, DeviationChange]:
-    """Return, by age, a change that has moved its column's coefficient so far that the other snapshots fit worse.
+    """Return the costliest change of each age whose changes have moved coefficients so that the others fit worse.
 
-    `coefficient_changes` are those since the model in service, and `max_increase` is a share of its log-loss.
+    A change counts by itself, and together with all rescaled columns. `max_increase` is a share of the log-loss.
     """
-    window, harmful = comparison.window, {}
-
-    def estimate_increase(change: DeviationChange) -> float:
-        margin_change = coefficient_changes[change.column] * change.usual_deviation
-        return float(margin_change * margin_change / 2 * window.label_variance)
-
+    assert update.state.current_point is not None
+    window, coefficient_changes, harmful = comparison.window, update.coefficients - update.state.current_point[:-1], {}
+    max_variance = max_increase * window.candidate / window.label_variance
+    noise = (comparison.optimism + comparison.served_optimism) / window.label_variance
+    get_correlations = cache(lambda: _compute_correlations(update))
     for age, items in changes.items():
-        if estimate_increase(change := max(items, key=estimate_increase)) > max_increase / 2 * window.candidate:
-            harmful[age] = change
+        columns, is_rescaled = [item.column for item in items], np.array([item.is_rescaled for item in items])
+        margin_changes = coefficient_changes[columns] * [item.usual_deviation for item in items]
+        variance = np.square(margin_changes).max()
+        if variance <= max_variance and (rescaled_count := is_rescaled.sum()) > 1:
+            margin_changes, joint_changes = margin_changes * is_rescaled, np.zeros_like(coefficient_changes)
+            joint_changes[columns] = margin_changes
+            # The changed snapshot itself correlates columns whose means have moved, so both estimates count.
+            variance = max(joint_changes @ joint_changes, joint_changes @ get_correlations() @ joint_changes)
+            variance -= noise * min(1.0, rescaled_count / max(comparison.parameter_count, 1.0))
+        if variance > max_variance:
+            harmful[age] = items[int(np.abs(margin_changes).argmax())]
     is_confirmed = comparison.bound_change(comparison.sums.snapshots.keys() - harmful.keys()) > max_increase
     return harmful if is_confirmed else {}
+
+
+def _compute_correlations(update: Update) -> np.ndarray:
+    """Return the features' correlation matrix, with each row weighted by its curvature."""
+    assert update.state.frame is not None
+    model = CurvatureModel(update.state.frame, update.reference)
+    hessian = model.restore_matrix(model.loss_hessian)
+    with np.errstate(all="ignore"):
+        covariances = hessian[:-1, :-1] - np.outer(hessian[-1, :-1], hessian[-1, :-1]) / hessian[-1, -1]
+        deviations = np.sqrt(np.diag(covariances))
+        return np.asarray(np.clip(np.nan_to_num(covariances / deviations / deviations[:, None]), -1.0, 1.0))
 
 
 def find_dominant_snapshots(comparison: LossComparison, ages: Collection[int]) -> list[int]:

@@ -64,14 +64,19 @@ def estimate_information(
 def _compute_information(histograms: np.ndarray, sampling_rate: float) -> float:
     """`histograms` are those of the non-clicks and the clicks, by ascending margin."""
     weights = histograms.T / [sampling_rate, 1.0]
+    total_loss = _compute_loss(*weights.sum(axis=0).tolist())
+    return max(0.0, 1 - compute_isotonic_loss(weights) / total_loss) if total_loss else 0.0
+
+
+def compute_isotonic_loss(weights: np.ndarray) -> float:
+    """Return the least summed log-loss of ascending click rates. Each row has a bin's non-click and click weight."""
     pools: list[tuple[float, float]] = []
     for non_clicks, clicks in weights[weights.any(axis=1)].tolist():
         while pools and pools[-1][1] * non_clicks >= clicks * pools[-1][0]:
             pooled_non_clicks, pooled_clicks = pools.pop()
             non_clicks, clicks = non_clicks + pooled_non_clicks, clicks + pooled_clicks
         pools.append((non_clicks, clicks))
-    total_loss = _compute_loss(*weights.sum(axis=0).tolist())
-    return max(0.0, 1 - sum(_compute_loss(*pool) for pool in pools) / total_loss) if total_loss else 0.0
+    return sum(_compute_loss(*pool) for pool in pools)
 
 
 def _compute_loss(non_click_weight: float, click_weight: float) -> float:

@@ -27,6 +27,7 @@ from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
 from detnewton.verdicts.loss_check import MAX_NOISE_ALLOWANCE, LossComparison
 from detnewton.verdicts.omission import estimate_feature_gain
+from detnewton.verdicts.offsets import OffsetFit, measure_offset
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.review import ColumnDecision, Review
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window
@@ -130,6 +131,7 @@ class _Judge:
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
+            provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
@@ -143,13 +145,10 @@ class _Judge:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""
         if not (self._comparison and self._columns.deviation_changes):
             return []
-        state = self._update.state
-        assert state.current_point is not None
-        changes = self._update.coefficients - state.current_point[:-1]
         harmful = find_harmful_changes(
-            self._columns.deviation_changes, self._comparison, changes, self._settings.gate_max_loss_increase
+            self._columns.deviation_changes, self._comparison, self._update, self._settings.gate_max_loss_increase
         )
-        checks = {age: change.build_check(state.feature_names) for age, change in harmful.items()}
+        checks = {age: change.build_check(self._update.state.feature_names) for age, change in harmful.items()}
         if 0 in checks:  # If the older ones share its change, the model that an override publishes needs them.
             return [checks[0]]
         for age, check in checks.items():
@@ -251,15 +250,16 @@ class _Judge:
             elif age in self._totals:
                 snapshots[age] = measure_scales(sums, self._totals[age].overall.effective_size)
         if 0 not in snapshots:
-            return ColumnDecision(scales=self._baseline.scales)
+            return ColumnDecision(scales=self._baseline.scales, provisional_columns=self._baseline.provisional_columns)
         current, *replaced = self._select_units(snapshots)
-        usual, deviation_changes = current, dict[int, list[DeviationChange]]()
+        current = self._revise_provisional_units(current, snapshots)
+        usual, deviation_changes, accepted = current, dict[int, list[DeviationChange]](), {}
         for age, scales in reversed(snapshots.items()):
-            change, changes = current.find_change(scales, names), usual.list_deviation_changes(scales)
+            change, changes = current.find_change(scales, names), usual.list_deviation_changes(scales, len(snapshots))
             if outlier := next((item for item in changes if item.has_outlier and age > 0), None):
                 change = change or outlier.build_check(names)
             if change is None:
-                current = current.add_snapshot(scales)
+                current, accepted[age] = current.add_snapshot(scales), scales
                 deviation_changes |= {age: changes} if changes else {}
             elif age > 0:
                 self._add_verdict(age, change.message, depends_on_columns=True)
@@ -267,7 +267,35 @@ class _Judge:
                 return self._change_units(snapshots, current, replaced, change)
         if self._review.is_independent and self._settings.gate:
             self._break_label_tie(list(snapshots))
-        return ColumnDecision(scales=[current, *replaced], deviation_changes=deviation_changes)
+        provisional_columns = self._list_provisional_columns(current, self._baseline.scales[:1], accepted)
+        return ColumnDecision(
+            scales=[current, *replaced], provisional_columns=provisional_columns, deviation_changes=deviation_changes
+        )
+
+    def _revise_provisional_units(self, current: ColumnScales, snapshots: dict[int, ColumnScales]) -> ColumnScales:
+        """Measure again, with the rows that have returned, the units that were learned from a part of the rows."""
+        baseline, names = self._baseline, self._baseline.feature_names
+        if not baseline.provisional_columns:
+            return current
+        is_provisional = np.isin(names, baseline.provisional_columns)
+        limits = current.remove_peak_limits(is_provisional)
+        served_ages = {age for age in snapshots if self._review.keys[age] in baseline.served.keys}
+        plausible_ages = {age for age in served_ages | {0} if not limits.find_change(snapshots[age], names)}
+        complete_ages = {age for age in served_ages | plausible_ages if self._totals[age].is_complete}
+        ages = sorted(complete_ages or served_ages & plausible_ages, reverse=True)
+        return current.revise_columns(is_provisional, [snapshots[age] for age in ages]) if ages else current
+
+    def _list_provisional_columns(
+        self, current: ColumnScales, inherited: list[ColumnScales], accepted: dict[int, ColumnScales]
+    ) -> list[str]:
+        """`current` are the units that follow from those of `inherited`, if any, and from the `accepted` snapshots."""
+        names = self._baseline.feature_names
+        is_provisional = current.find_varying_columns()
+        for scales in inherited:
+            is_provisional &= ~scales.find_varying_columns() | np.isin(names, self._baseline.provisional_columns)
+        for scales in (scales for age, scales in accepted.items() if self._totals[age].is_complete):
+            is_provisional &= ~scales.find_varying_columns()
+        return [names[column] for column in np.flatnonzero(is_provisional)]
 
     def _select_units(self, snapshots: dict[int, ColumnScales]) -> list[ColumnScales]:
         """Return the units in use, then those that they replaced."""
@@ -311,7 +339,10 @@ class _Judge:
         if self._verdicts:
             raise UnfitSnapshotsError(self._verdicts, is_permanent=False, failed_check=failed_check)
         history = build_scale_history(scales, [current, *replaced], names)
-        return ColumnDecision(scales=history, changes_units=True, failed_check=failed_check)
+        provisional_columns = self._list_provisional_columns(scales, [] if failed_check else [restored], snapshots)
+        return ColumnDecision(
+            scales=history, provisional_columns=provisional_columns, changes_units=True, failed_check=failed_check
+        )
 
     def _judge_older_snapshots(self) -> tuple[dict[int, Observation], list[Traffic], list[Traffic]]:
         """Return the observations, the baseline of a first window, and the accepted traffic with the older ones'."""
@@ -336,10 +367,12 @@ class _Judge:
             if not checks:
                 traffic = append_traffic(traffic, self._remove_closed_sites(observations[age].summarize_traffic(), age))
             elif not is_excused:
-                self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns=False)
+                depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
+                self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)
         if self._verdicts:
             # The next newest snapshot may lack an absent column too, and a verdict's key does not cover its columns.
             is_permanent = all(sums.absent_column is None for age, sums in self._review.columns.items() if age > 0)
+            is_permanent &= not self._columns.provisional_columns
             raise UnfitSnapshotsError(self._verdicts, is_permanent and self._are_unfit_snapshots_complete())
         return observations, peers, traffic
 
@@ -370,11 +403,12 @@ class _Judge:
         site_scores = self._review.select_scores(age, state.accepted.round_number if is_converged else 0)
         scores: dict[str | None, ScoreSums] = {None: combine_scores(list(site_scores.values()))} if site_scores else {}
         scores.update(site_scores.items())
-        information = None
+        information = offset = None
         if scores and is_converged:
             center = compute_score_center(state.moments)
             click_count = (self._comparison.window if self._comparison else self._window).effective_click_count
             information = estimate_information(scores[None], center, update.parameter_count, click_count, sampling_rate)
+            offset = self._measure_offset(scores[None], center)
         predicted_rates = {site: min(1.0, float(item.get_statistics()[-1, 2])) for site, item in scores.items()}
         return Observation(
             snapshot=self._review.snapshots[age],
@@ -383,9 +417,21 @@ class _Judge:
             sampling_rate=sampling_rate,
             predicted_rates={} if state.current_point is None else predicted_rates,
             information=information,
+            offset=offset,
             size_ratio=self._compute_size_ratio(age),
             replication=find_replication(self._baseline.traffic),
         )
+
+    def _measure_offset(self, scores: ScoreSums, score_center: float) -> OffsetFit | None:
+        """The candidate stands in for a model in service that has another offset column, or none."""
+        column, traffic, comparison = self._settings.offset, self._baseline.traffic, self._comparison
+        if column is None or comparison is None:
+            return None
+        served_level = traffic[-1].offset if traffic and comparison.window.current is not None else None
+        uses_served_model = served_level is not None and served_level.column == column
+        optimism = comparison.optimism + (comparison.served_optimism if uses_served_model else 0.0)
+        sampling_rate = self._settings.negative_sampling_rate
+        return measure_offset(column, scores, score_center, sampling_rate, optimism, uses_served_model)
 
     def _compute_size_ratio(self, age: int) -> float:
         for sums in reversed(self._review.losses.values()):

@@ -54,6 +54,8 @@ class RoundScores(msgspec.Struct, frozen=True, eq=False, array_like=True):
 class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     scales: list[ColumnScales]
     """The next `Baseline.scales`."""
+    provisional_columns: list[str] = []
+    """The next `Baseline.provisional_columns`."""
     changes_units: bool = False
     failed_check: FailedCheck | None = None
     deviation_changes: dict[int, list[DeviationChange]] = {}

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure
 from detnewton.verdicts.information import Information
+from detnewton.verdicts.offsets import OffsetFit, OffsetLevel, build_median_level
 from detnewton.verdicts.totals import SnapshotTotals, Totals
 
 RECENT_SNAPSHOT_COUNT = 24
@@ -21,6 +22,8 @@ _MIN_EXPECTED_INFORMATION_RATIO = 0.1
 """The model in service excuses a fall to this share at most: it expects no information from constant features."""
 _REQUIRED_SITE_SHARE = 0.1
 _MIN_EXPECTED_SITE_ROW_COUNT = 20
+_MIN_SITE_SHARE_RATIO = 0.05
+"""A site counts as absent below this part of its lowest recent share."""
 _MIN_UNATTRIBUTED_SHARE_RATIO = 0.25
 """Rows without a single known site may be those of a site if they are at least this part of its lowest share."""
 
@@ -45,6 +48,7 @@ class Traffic(msgspec.Struct, frozen=True, array_like=True):
     """Those of which most rows had a copy in another site, so that their loss would not show."""
     holder_counts: dict[str, int] = {}
     """`SnapshotTotals.holder_counts` of the sites that shared rows with another."""
+    offset: OffsetLevel | None = None
 
     def retire_sites(self, sites: Collection[str | None]) -> "Traffic":
         return replace(
@@ -82,6 +86,7 @@ class Observation:
     predicted_rates: dict[str | None, float]
     """The click rates in the files that the model in service predicts: by site, and under None for all sites."""
     information: Information | None
+    offset: OffsetFit | None = None
     size_ratio: float = 1.0
     """The effective size for its click rate over Kish's, which assumes that the weights ignore the label."""
     replication: Replication
@@ -99,6 +104,7 @@ class Observation:
             key=self.key,
             replicated_sites=sorted(replicated_sites),
             holder_counts={site: self.totals.holder_counts.get(site, 0) for site in sorted(shared_counts)},
+            offset=self.offset.level if self.offset else None,
         )
 
     def list_failed_checks(
@@ -110,6 +116,7 @@ class Observation:
             *self._check_sites(recent),
             *self._check_information(accepted),
             *self._check_click_rates(accepted, min_click_ratio),
+            *filter(None, [self.offset and self.offset.find_change([item.offset for item in accepted])]),
         ]
 
     def _select_owners(self) -> dict[str, Totals]:
@@ -126,10 +133,16 @@ class Observation:
         totals = self.totals
         if not totals.sites:
             return
-        absent_shares = defaultdict(list)
+        recent_shares = defaultdict(list)
         for item in recent:
-            for site in item.site_shares.keys() - totals.sites.keys() - totals.excluded_sites:
-                absent_shares[site].append(item.site_shares[site])
+            for site in item.site_shares.keys() - totals.excluded_sites:
+                recent_shares[site].append(item.site_shares[site])
+        row_counts = {site: totals.sites.get(site, Totals()).row_count for site in recent_shares}
+        absent_shares = {
+            site: shares
+            for site, shares in recent_shares.items()
+            if row_counts[site] < _MIN_SITE_SHARE_RATIO * min(shares) * totals.overall.row_count
+        }
         # The rows of a replicated site that is down are read from their other copies.
         for site in self.replication.sites - totals.responsive_sites:
             absent_shares.pop(site, None)
@@ -139,9 +152,10 @@ class Observation:
             may_have_rows = unattributed_share >= _MIN_UNATTRIBUTED_SHARE_RATIO * min(shares)
             is_significant = sum(shares) / len(shares) * totals.overall.row_count >= _MIN_EXPECTED_SITE_ROW_COUNT
             if max(shares) > _REQUIRED_SITE_SHARE and is_significant and not may_have_rows:
-                message = f"site {site!r} has no rows, and had {max(shares):.0%} of those of a recent snapshot"
-                measure = GateMeasure.SITE_SHARE
-                yield FailedCheck(measure=measure, value=0.0, baseline=max(shares), message=message, site=site)
+                share, measure = row_counts[site] / totals.overall.row_count, GateMeasure.SITE_SHARE
+                rows = f"only {row_counts[site]:.0f} of {totals.overall.row_count:.0f} rows" if share else "no rows"
+                message = f"site {site!r} has {rows}, and had {max(shares):.0%} of those of a recent snapshot"
+                yield FailedCheck(measure=measure, value=share, baseline=max(shares), message=message, site=site)
 
     def _distribute_unknown_share(self, absent_shares: dict[str, list[float]]) -> dict[str, float]:
         """Return the part of `unknown_share` that may be each absent site's. No row counts for two sites.
@@ -230,6 +244,7 @@ def build_median_traffic(peers: Sequence[Traffic]) -> Traffic:
         {site: find_median([p.site_click_rates[site] for p in peers if site in p.site_click_rates]) for site in sites},
         {},
         find_median(information_levels) if information_levels else None,
+        offset=build_median_level([peer.offset for peer in peers if peer.offset]),
     )
 
 

@@ -27,7 +27,9 @@ _CONTRACTION = 1 / 96
 _MAX_MEDOID_CANDIDATE_COUNT = 25
 _MAX_REPLACED_UNITS_COUNT = 16
 _LOG_DEVIATION_LIMIT = np.log(2.5)
-_MAX_DEVIATION_CHANGE_COUNT = 8
+_LOG_RESCALING_LIMIT = np.log(2.0)
+_MAX_DEVIATION_CHANGE_COUNT = 2**16
+"""Of all snapshots together, since each checkpoint stores them."""
 _OUTLIER_DEVIATION_RATIO = 1e4
 
 
@@ -38,6 +40,8 @@ class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
     deviation: float
     usual_deviation: float
     """The nearer end of that range."""
+    is_rescaled: bool = False
+    """The cells' magnitudes have moved with it, which they do not if only the share of zeros changes."""
 
     @property
     def has_outlier(self) -> bool:
@@ -90,6 +94,23 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             bounds, is_changed = np.where(has_returned, earlier.get_bounds(), bounds), is_changed & ~has_returned
         return self.from_bounds(*bounds)
 
+    def revise_columns(self, is_provisional: np.ndarray, snapshots: Sequence["ColumnScales"]) -> "ColumnScales":
+        """Return these units, with those of most `snapshots` in each provisional column. A tie keeps the units."""
+        bounds, masks = self.get_bounds(), np.array([self._find_changed_columns(item) for item in snapshots], bool)
+        is_outvoted = is_provisional & (2 * masks.sum(axis=0) > len(snapshots))
+        for snapshot, is_changed in zip(snapshots, masks, strict=True):
+            bounds = np.where(is_outvoted & is_changed, snapshot.get_bounds(), bounds)
+        return self.from_bounds(*bounds)
+
+    def remove_peak_limits(self, is_selected: np.ndarray) -> "ColumnScales":
+        """A minority of added rows may raise a column's peak and deviation at will, but not its typical magnitude."""
+        lows, highs = self.get_bounds().copy()
+        highs[_PEAK, is_selected] = np.nan
+        return self.from_bounds(lows, highs)
+
+    def find_varying_columns(self) -> np.ndarray:
+        return np.asarray(~np.isnan(self.get_bounds()[1, _DEVIATION]))
+
     def find_change(self, snapshot: "ColumnScales", feature_names: list[str]) -> FailedCheck | None:
         for is_changed, exceeds in self._iterate_changes(snapshot):
             if is_changed.any():
@@ -118,14 +139,20 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             is_changed = exceeds[_DEVIATION] & (exceeds[_TYPICAL] | exceeds[_PEAK]) | (gaps[_PEAK] > _LOG_OFFSET_LIMIT)
             yield is_changed, exceeds
 
-    def list_deviation_changes(self, snapshot: "ColumnScales") -> list[DeviationChange]:
-        """Return the largest few, in descending order."""
+    def list_deviation_changes(self, snapshot: "ColumnScales", snapshot_count: int) -> list[DeviationChange]:
+        """Return them in descending order. If there are too many for `snapshot_count` snapshots, return the largest."""
         (lows, highs), deviations = self.get_bounds()[:, _DEVIATION], snapshot.get_bounds()[0, _DEVIATION]
         usual = np.clip(deviations, lows, highs)
         gaps = np.nan_to_num(np.abs(deviations - usual))
+        magnitudes, usual_magnitudes = (
+            item.get_bounds()[:, [_TYPICAL, _PEAK]].mean(axis=0) for item in (snapshot, self)
+        )
+        is_rescaled = (np.sign(deviations - usual) * (magnitudes - usual_magnitudes) > _LOG_RESCALING_LIMIT).any(axis=0)
         return [
-            DeviationChange(int(column), math.exp(deviations[column]), math.exp(usual[column]))
-            for column in np.argsort(-gaps, kind="stable")[:_MAX_DEVIATION_CHANGE_COUNT]
+            DeviationChange(
+                int(column), math.exp(deviations[column]), math.exp(usual[column]), bool(is_rescaled[column])
+            )
+            for column in np.argsort(-gaps, kind="stable")[: _MAX_DEVIATION_CHANGE_COUNT // snapshot_count]
             if gaps[column] > _LOG_DEVIATION_LIMIT
         ]
 

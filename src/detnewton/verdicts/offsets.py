@@ -1,0 +1,125 @@
+"""Detects a change of the offset's units between snapshots.
+
+An offset may move freely, as a correction for a varying sampling rate does, if the labels follow it. It has other
+units only if it has left its accepted range, and a model's predictions have thereby become wrong.
+"""
+
+import math
+from collections.abc import Sequence
+from statistics import median
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from detnewton.formats.reports import FailedCheck, GateMeasure
+from detnewton.optimizer.loss_sums import SNAPSHOT_BINS
+from detnewton.optimizer.snapshot_sums import ScoreSums
+from detnewton.verdicts.information import compute_isotonic_loss
+
+_MAX_MEAN_RISE, _MAX_MEAN_FALL = math.log(2.5), math.log(4.0)
+"""A sampling rate that follows the click rate turns a change of that rate into a shift of the offset."""
+_MAX_DEVIATION_RATIO = 1.5
+_MAX_EXCESS_LOSS = 0.03
+_ISOTONIC_PARAMETER_COUNT = 30
+"""A bound on the gain of an isotonic recalibration from noise, in units of one parameter's optimism."""
+_MIN_PEER_COUNT = 3
+_MAX_INTERCEPT_ERROR = 40.0
+_BISECTION_COUNT = 20
+
+
+class OffsetLevel(msgspec.Struct, frozen=True, array_like=True):
+    """Of one snapshot's offset column, without the correction for `negative_sampling_rate`."""
+
+    column: str
+    mean: float
+    deviation: float
+    excess_loss: float
+    """The share of the log-loss that a model loses by more than its intercept, beyond sampling noise."""
+
+
+class OffsetFit(NamedTuple):
+    """How well a model predicts one snapshot with that snapshot's offsets."""
+
+    level: OffsetLevel
+    intercept_error: float
+    """By how much the model's margins are too high, beyond sampling noise."""
+    curvature: float
+    """The relative increase of the log-loss from errors of variance 1 in the margins."""
+
+    def find_change(self, accepted: Sequence[OffsetLevel | None]) -> FailedCheck | None:
+        level = self.level
+        if not (levels := [item for item in accepted if item and item.column == level.column]):
+            return None
+        usual = _clip_to_range(level.deviation, [item.deviation for item in levels])
+        smaller, larger = sorted([usual, level.deviation])
+        excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
+        explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
+        if larger > _MAX_DEVIATION_RATIO * smaller and explained_loss > _MAX_EXCESS_LOSS:
+            return self._build_check("standard deviation", level.deviation, usual)
+        usual = _clip_to_range(level.mean, [item.mean for item in levels])
+        smaller, larger = sorted([level.mean - usual, self.intercept_error])
+        if smaller > _MAX_MEAN_RISE or larger < -_MAX_MEAN_FALL:
+            return self._build_check("mean", level.mean, usual)
+        return None
+
+    def _build_check(self, statistic: str, value: float, baseline: float) -> FailedCheck:
+        message = (
+            f"offset column {self.level.column!r} has other units: its {statistic} is {value:.3g}, against "
+            f"{baseline:.3g} in the other snapshots, and the clicks do not follow it"
+        )
+        return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=value, baseline=baseline, message=message)
+
+
+def measure_offset(
+    column: str,
+    scores: ScoreSums,
+    score_center: float,
+    sampling_rate: float,
+    optimism: float,
+    uses_served_model: bool,
+) -> OffsetFit | None:
+    """Score the model in service if `uses_served_model`, or else the candidate. Return None for rows of one class.
+
+    `optimism` is the part of the difference between the two models' log-losses that overfitting explains.
+    """
+    histograms = scores.get_statistics()[:, 3:].reshape(-1, 2, SNAPSHOT_BINS.count)
+    scored = histograms[-1 if uses_served_model else 0]
+    shares, squared_shares = scored.sum(axis=1), np.divide(scores.squared_weight_sums, scores.weight_sum**2)
+    if scores.offset_moments is None or not shares.all():
+        return None
+    margins = score_center + SNAPSHOT_BINS.compute_midpoints()
+    error = _estimate_intercept_error(scored, margins)
+    loss = float(np.sum(scored * np.logaddexp(0, np.outer([1, -1], margins - error))))
+    label_variance, intercept_variance = float(shares.prod()), float(np.sum(squared_shares / shares**2))
+    best_loss = min(compute_isotonic_loss(scored.T), compute_isotonic_loss(histograms[0].T) + optimism)
+    best_loss += _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
+    mean, mean_square = scores.offset_moments
+    deviation = math.sqrt(max(0.0, mean_square - mean**2))
+    return OffsetFit(
+        OffsetLevel(column, mean + math.log(sampling_rate), deviation, max(0.0, loss / best_loss - 1)),
+        math.copysign(max(0.0, abs(error) - 3 * math.sqrt(intercept_variance)), error),
+        label_variance / 2 / best_loss,
+    )
+
+
+def build_median_level(levels: Sequence[OffsetLevel]) -> OffsetLevel | None:
+    """Return None if `levels` are too few for a majority."""
+    if len(levels) < _MIN_PEER_COUNT:
+        return None
+    values = np.median([(item.mean, item.deviation, item.excess_loss) for item in levels], axis=0)
+    return OffsetLevel(levels[0].column, *values.tolist())
+
+
+def _estimate_intercept_error(histograms: np.ndarray, margins: np.ndarray) -> float:
+    """Return the amount whose subtraction from `margins` makes the predicted click rate equal the observed one."""
+    low, high = -_MAX_INTERCEPT_ERROR, _MAX_INTERCEPT_ERROR
+    for _ in range(_BISECTION_COUNT):
+        middle = (low + high) / 2
+        predicted_rate = histograms.sum(axis=0) @ (1 / (1 + np.exp(middle - margins)))
+        low, high = (middle, high) if predicted_rate > histograms[1].sum() else (low, middle)
+    return (low + high) / 2
+
+
+def _clip_to_range(value: float, accepted: list[float]) -> float:
+    return min(max(value, min(accepted)), max(accepted))

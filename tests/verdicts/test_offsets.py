@@ -1,0 +1,88 @@
+"""An offset may move if the clicks follow it, and otherwise has other units."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.special import expit
+
+from tests.verdicts.trainer import Hour, Trainer
+
+
+def build_hour(number, transform=lambda offsets: offsets, shift=0.0, spread=1.0, lift=0.0, sampling_rates=(1.0, 1.0)):
+    """The clicks follow `shift` and `spread`, but not `transform`. Each half of the rows has one of `sampling_rates`."""
+    generator, row_count = np.random.default_rng(number), 20_000
+    relevance, position = generator.normal(size=(2, row_count))
+    offsets = shift - 2.5 + spread * (0.7 * generator.normal(size=row_count) + 0.7 * relevance)
+    labels = generator.random(row_count) < expit(offsets + 0.3 * relevance - 0.5 * position + lift)
+    rates = np.repeat(sampling_rates, row_count // 2)
+    columns = {"relevance": relevance, "position": position, "label": labels}
+    columns["offset"] = transform(offsets - np.log(rates))
+    is_kept = labels | (generator.random(row_count) < rates)
+    return Hour(number, {"site": {name: values[is_kept] for name, values in columns.items()}})
+
+
+def start_trainer(window):
+    trainer, hours = Trainer(window=window, offset="offset"), [build_hour(number) for number in range(3)]
+    assert trainer.run_retrain(hours).violations == []
+    return trainer, hours
+
+
+FAULTS = pytest.mark.parametrize(
+    "transform",
+    [
+        pytest.param(lambda offsets: 10 * offsets, id="times 10"),
+        pytest.param(lambda offsets: 3 * (offsets + 2.5) - 2.5, id="spread times 3"),
+        pytest.param(lambda offsets: offsets / math.log(10), id="decimal logarithm"),
+        pytest.param(lambda offsets: np.full_like(offsets, -2.5), id="constant"),
+        pytest.param(lambda offsets: offsets + 2, id="plus 2"),
+        pytest.param(lambda offsets: offsets - 2, id="minus 2"),
+        pytest.param(expit, id="probabilities"),
+    ],
+)
+
+
+@FAULTS
+@pytest.mark.parametrize("window", [1, 3])
+def test_an_hour_whose_offset_has_other_units_is_rejected_and_then_skipped(transform, window):
+    trainer, hours = start_trainer(window)
+    hours.append(build_hour(3, transform))
+    assert "offset column 'offset' has other units" in "; ".join(trainer.run_retrain(hours).violations)
+    result = trainer.run_retrain([*hours, build_hour(4)])
+    assert (result.violations, list(result.skipped)) == ([], ["hour-3"] * (window > 1))
+
+
+@pytest.mark.parametrize("transform", [lambda offsets: 10 * offsets, lambda offsets: offsets + 4])
+def test_a_first_window_skips_an_older_hour_whose_offset_has_other_units(transform):
+    hours = [build_hour(0), build_hour(1, transform), build_hour(2)]
+    result = Trainer(window=3, offset="offset").run_retrain(hours)
+    assert (result.violations, list(result.skipped)) == ([], ["hour-1"])
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"shift": 1.5}, {"shift": -1.5}, {"spread": 2.5}, {"sampling_rates": (0.1, 0.1)}, {"sampling_rates": (1.0, 0.05)}],
+    ids=str,
+)
+@pytest.mark.parametrize("lift", [0.0, 0.75])
+@pytest.mark.parametrize("window", [1, 3])
+def test_an_offset_that_the_clicks_follow_may_move_even_as_a_sale_starts(change, lift, window):
+    trainer, hours = start_trainer(window)
+    result = trainer.run_retrain([*hours, build_hour(3, lift=lift, **change)])
+    assert (result.violations, result.skipped) == ([], {})
+
+
+def test_a_lasting_change_of_the_offset_needs_one_override():
+    trainer, hours = start_trainer(3)
+    for number in range(3, 8):
+        hours.append(build_hour(number, lambda offsets: offsets + 2))
+        result = trainer.run_retrain(hours)
+        assert bool(result.violations) == (number == 3)
+        trainer.publish_result(result)
+
+
+def test_an_offset_is_not_compared_with_that_of_another_column():
+    trainer, hours = start_trainer(1)
+    trainer.settings = replace(trainer.settings, offset="other_offset")
+    assert trainer.run_retrain([*hours, build_hour(3, lambda offsets: offsets + 2)]).violations == []
