@@ -11,7 +11,7 @@ from tests.verdicts.trainer import Hour, Trainer
 
 
 def build_hour(number, transform=lambda offsets: offsets, shift=0.0, spread=1.0, lift=0.0, sampling_rates=(1.0, 1.0)):
-    """The clicks follow `shift` and `spread`, but not `transform`. Each half of the rows has one of `sampling_rates`."""
+    """The clicks follow `shift` and `spread`, but not `transform`. `sampling_rates` are of each half of the rows."""
     generator, row_count = np.random.default_rng(number), 20_000
     relevance, position = generator.normal(size=(2, row_count))
     offsets = shift - 2.5 + spread * (0.7 * generator.normal(size=row_count) + 0.7 * relevance)

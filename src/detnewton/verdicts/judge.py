@@ -26,8 +26,8 @@ from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
 from detnewton.verdicts.loss_check import MAX_NOISE_ALLOWANCE, LossComparison
-from detnewton.verdicts.omission import estimate_feature_gain
 from detnewton.verdicts.offsets import OffsetFit, measure_offset
+from detnewton.verdicts.omission import estimate_feature_gain
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.review import ColumnDecision, Review
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window

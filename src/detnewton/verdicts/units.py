@@ -97,6 +97,8 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
     def revise_columns(self, is_provisional: np.ndarray, snapshots: Sequence["ColumnScales"]) -> "ColumnScales":
         """Return these units, with those of most `snapshots` in each provisional column. A tie keeps the units."""
         bounds, masks = self.get_bounds(), np.array([self._find_changed_columns(item) for item in snapshots], bool)
+        for is_changed, snapshot in zip(masks, snapshots, strict=True):  # A heavy tail leaves the peak unknown.
+            is_changed |= snapshot.get_bounds()[0, _DEVIATION] - bounds[1, _DEVIATION] > _LOG_LIMITS[_DEVIATION]
         is_outvoted = is_provisional & (2 * masks.sum(axis=0) > len(snapshots))
         for snapshot, is_changed in zip(snapshots, masks, strict=True):
             bounds = np.where(is_outvoted & is_changed, snapshot.get_bounds(), bounds)
