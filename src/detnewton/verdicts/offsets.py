@@ -17,10 +17,12 @@ from detnewton.optimizer.loss_sums import SNAPSHOT_BINS
 from detnewton.optimizer.snapshot_sums import ScoreSums
 from detnewton.verdicts.information import compute_isotonic_loss
 
-_MAX_MEAN_RISE, _MAX_MEAN_FALL = math.log(2.5), math.log(4.0)
+_MAX_MEAN_RISE, _MAX_MEAN_FALL = math.log(3.0), math.log(4.0)
 """A sampling rate that follows the click rate turns a change of that rate into a shift of the offset."""
 _MAX_DEVIATION_RATIO = 1.5
 _MAX_EXCESS_LOSS = 0.03
+_OPTIMISM_FACTOR = 2.0
+"""The estimated optimism is too low for sparse and heavy-tailed columns."""
 _ISOTONIC_PARAMETER_COUNT = 30
 """A bound on the gain of an isotonic recalibration from noise, in units of one parameter's optimism."""
 _MIN_PEER_COUNT = 3
@@ -92,7 +94,9 @@ def measure_offset(
     error = _estimate_intercept_error(scored, margins)
     loss = float(np.sum(scored * np.logaddexp(0, np.outer([1, -1], margins - error))))
     label_variance, intercept_variance = float(shares.prod()), float(np.sum(squared_shares / shares**2))
-    best_loss = min(compute_isotonic_loss(scored.T), compute_isotonic_loss(histograms[0].T) + optimism)
+    best_loss = min(
+        compute_isotonic_loss(scored.T), compute_isotonic_loss(histograms[0].T) + _OPTIMISM_FACTOR * optimism
+    )
     best_loss += _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
     mean, mean_square = scores.offset_moments
     deviation = math.sqrt(max(0.0, mean_square - mean**2))
