@@ -121,10 +121,22 @@ class ExclusionPolicy:
             return
         self.lost_splits = set()
         newest, *older = np.split(is_due, self._table.offsets[1:-1])
-        names = [name for name, flags in zip(self._table.snapshots[1:], older, strict=True) if flags.all()]
-        if names and not newest.all():
-            cause = "no worker has any of its files"
-            raise InvalidDataError(f"snapshot {names[0]!r}: {cause}", {}, dict.fromkeys(names, cause))
+        causes, has_newest = {}, not is_unavailable[: len(newest)].any()
+        for age, flags in enumerate(older, 1):
+            if flags.all():
+                causes[self._table.snapshots[age]] = "no worker has any of its files"
+            elif has_newest and (site := self._find_closed_site(age, flags)):
+                cause = f"no worker has its files of site {site!r}, which has none in the newest snapshot"
+                causes[self._table.snapshots[age]] = cause
+        if causes and not newest.all():
+            name, cause = next(iter(causes.items()))
+            raise InvalidDataError(f"snapshot {name!r}: {cause}", {}, causes)
+
+    def _find_closed_site(self, age: int, is_due: np.ndarray) -> str | None:
+        """Return a site that the newest snapshot lacks, and whose splits of snapshot `age` are all in `is_due`."""
+        open_sites, site_splits = (self._table.tables[index].site_splits for index in (0, age))
+        closed_sites = sorted(site_splits.keys() - open_sites.keys() - {""}) if any(open_sites) else []
+        return next((site for site in closed_sites if is_due[site_splits[site]].all()), None)
 
     def exclude_silent(self, statuses: np.ndarray, coverage: Coverage, now: float) -> None:
         clock = self._scheduler.clock

@@ -1,0 +1,16 @@
+"""A window does not wait for a site that has no files in its newest snapshot."""
+
+import pytest
+
+from tests.verdicts.test_site_attribution import POOLS, ROW_COUNTS, SiteSimulation, build_files
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_older_snapshots_are_skipped_only_if_the_site_without_workers_has_closed(is_closed):
+    files = build_files(1, ROW_COUNTS)
+    if is_closed:
+        del files["north"]
+    older = {f"old-{path}": rows for path, rows in build_files(0, ROW_COUNTS).items()}
+    result = SiteSimulation().run_retrain(files, older=[older], workers=POOLS[:2], timeout=30)
+    cause = "no worker has its files of site 'north', which has none in the newest snapshot"
+    assert (result.outcome and result.outcome.damaged_snapshots) == ({"hour-1": cause} if is_closed else None)
