@@ -1,14 +1,17 @@
 """Units that were measured on a part of the rows are measured again once the others have returned."""
 
+import numpy as np
 import pytest
 
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Hour, Trainer
 
 
-def build_currency_hour(number, unit=1, small_site_unit=1000):
-    """The site `south` has 6% of the rows."""
-    sites = build_hour(number, units=[unit] * 3 + [unit * small_site_unit]).sites
+def build_currency_hour(number, unit=1, small_site_unit=1000, max_price=3.0):
+    """The site `south` has 6% of the rows. Without `max_price`, the tail leaves the peak of some hours unknown."""
+    sites = build_hour(number).sites
+    for site, columns in sites.items():
+        columns["price"] = np.minimum(columns["price"], max_price) * unit * (small_site_unit if site == "south" else 1)
     return Hour(number, sites | {"south": {name: values[:600] for name, values in sites["south"].items()}})
 
 
@@ -18,11 +21,13 @@ def run_retrain(trainer, hours, down_sites=()):
     return result.violations, list(result.skipped)
 
 
-@pytest.mark.parametrize("small_site_unit", [1000, 1e6])
+@pytest.mark.parametrize(("small_site_unit", "max_price"), [(1000, 3.0), (1e6, 3.0), (1000, np.inf)])
 @pytest.mark.parametrize("partial_hour_count", [1, 3])
 @pytest.mark.parametrize("has_follow_up", [False, True])
-def test_complete_hours_are_accepted_after_partial_first_hours(small_site_unit, partial_hour_count, has_follow_up):
-    trainer, hours = Trainer(window=3), [build_currency_hour(number, 1, small_site_unit) for number in range(6)]
+def test_complete_hours_are_accepted_after_partial_first_hours(
+    small_site_unit, max_price, partial_hour_count, has_follow_up
+):
+    trainer, hours = Trainer(window=3), [build_currency_hour(n, 1, small_site_unit, max_price) for n in range(6)]
     for count in range(1, partial_hour_count + 1):
         assert run_retrain(trainer, hours[:count], ["south"]) == ([], [])
     for count in range(partial_hour_count + (not has_follow_up), 7):
