@@ -12,4 +12,4 @@ for a site without files in the newest one. The gate then reports the absent sit
 **Test.** `tests/retrain/test_closed_site.py`.
 
 **Cost.** Each retrain restarts once, after 5 s, until those snapshots have left the window. A site that only the workers' disks define
-is unknown for files that nobody reports, so its windows still wait.
+is unknown for files that nobody reports, so by the code its windows still wait.

@@ -21,7 +21,7 @@ goes from constant to varying whenever the rate changes within an hour.
 
 **False rejections.** The generator had six kinds of offset: seasonal, an adaptive sampling rate, rates by segment, a lagging upstream
 model, heavy tails, and one whose true coefficient is 0.6. It also had drift, sales, sites that come and go, outages, counters that
-are reset, windows of 1 to 8, and hours from about 100 rows. The first version rejected 2 of 3,443 healthy retrains: one
+are reset, windows of 1 to 8, and hours from a few hundred rows. The first version rejected 2 of 3,443 healthy retrains: one
 for an overfitted model in service, one for an upstream model that lagged a sale. The allowance for overfitting was doubled, and
 the upward limit rose from ln 2.5. With new seeds, this check then rejected or skipped nothing in 5,198 retrains.
 
@@ -34,5 +34,5 @@ the loss check covers. With factors from 1e-6 to 1e6 in a window of 3 without dr
 retrain after an upgrade has no accepted offsets. Score sums and accepted traffic gain a field each. The time was not measured.
 
 **Still open.** A smaller shift passes. It has the rows of a changed click rate under a sampling rate that follows it, and the gate
-accepts that. At a click rate of 13%, a shift by 1 cost 12 to 18% with a window of one, and 1 to 2% with a window of 3. An offset that
+accepts that. At a click rate of 12%, a shift by 1 cost 12 to 18% with a window of one, and 1 to 2% with a window of 3. An offset that
 is mirrored about its mean keeps both statistics, and passed in a window of one.
