@@ -19,6 +19,8 @@ from detnewton.verdicts.information import compute_isotonic_loss
 
 _MAX_MEAN_RISE, _MAX_MEAN_FALL = math.log(3.0), math.log(4.0)
 """A sampling rate that follows the click rate turns a change of that rate into a shift of the offset."""
+_MAX_RESCALED_MEAN_RISE = math.log(2.0)
+"""Applies if the deviation has changed too, as both do when logits are multiplied by a factor."""
 _MAX_DEVIATION_RATIO = 1.5
 _MAX_EXCESS_LOSS = 0.03
 _OPTIMISM_FACTOR = 2.0
@@ -57,11 +59,12 @@ class OffsetFit(NamedTuple):
         smaller, larger = sorted([usual, level.deviation])
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
-        if larger > _MAX_DEVIATION_RATIO * smaller and explained_loss > _MAX_EXCESS_LOSS:
+        is_rescaled = larger > _MAX_DEVIATION_RATIO * smaller
+        if is_rescaled and explained_loss > _MAX_EXCESS_LOSS:
             return self._build_check("standard deviation", level.deviation, usual)
         usual = _clip_to_range(level.mean, [item.mean for item in levels])
         smaller, larger = sorted([level.mean - usual, self.intercept_error])
-        if smaller > _MAX_MEAN_RISE or larger < -_MAX_MEAN_FALL:
+        if smaller > (_MAX_RESCALED_MEAN_RISE if is_rescaled else _MAX_MEAN_RISE) or larger < -_MAX_MEAN_FALL:
             return self._build_check("mean", level.mean, usual)
         return None
 
