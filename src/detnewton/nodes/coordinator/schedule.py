@@ -13,6 +13,8 @@ import time
 from collections import deque
 from functools import partial
 
+from msgspec.structs import replace
+
 from detnewton.api import ScheduleStatus
 from detnewton.concurrency.tasks import start_task
 from detnewton.config.coordinator import ScheduleSettings
@@ -24,6 +26,7 @@ from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.discovery import find_newest_snapshot, find_other_forms
 from detnewton.nodes.coordinator.form_change import FormChange
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import create_location
@@ -219,6 +222,11 @@ class ScheduleRunner:
             snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
         )
         retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
+        if allows_older and settings.snapshot_pattern:
+            named_at = due_at - settings.snapshot_lag_seconds
+            retrain = replace(
+                retrain, name_cycle=NameCycle(settings.snapshot_pattern, named_at, settings.interval_seconds)
+            )
         retrain_id = await operations.submit_retrain(
             self._term,
             self._config.snapshots,
