@@ -10,6 +10,7 @@ the candidate had been fitted.
 accepted range, and the clicks do not follow it:
 
 - The mean has moved by over ln 3 upward or ln 4 downward, and the model in service is wrong by as much, in the same direction.
+  The upward limit is ln 2 if the deviation has changed too, as with decimal logarithms.
 - The deviation has changed 1.5-fold, and the model in service loses 3% more than usual after its intercept is fitted again. The
   comparison is with the better of the two models after an isotonic recalibration, so a sale does not count.
 
@@ -23,7 +24,8 @@ goes from constant to varying whenever the rate changes within an hour.
 model, heavy tails, and one whose true coefficient is 0.6. It also had drift, sales, sites that come and go, outages, counters that
 are reset, windows of 1 to 8, and hours from a few hundred rows. The first version rejected 2 of 3,443 healthy retrains: one
 for an overfitted model in service, one for an upstream model that lagged a sale. The allowance for overfitting was doubled, and
-the upward limit rose from ln 2.5. With new seeds, this check then rejected or skipped nothing in 5,198 retrains.
+the upward limit rose from ln 2.5. With new seeds, this check then rejected or skipped nothing in 5,198 retrains. That limit
+missed decimal logarithms, so the limit of ln 2 was added, and the check rejected nothing in 4,287 further retrains.
 
 **The weight column** needs no such check. A factor on all of an hour's weights only changes that hour's share of the window, which
 the loss check covers. With factors from 1e-6 to 1e6 in a window of 3 without drift, no model was over 0.3% worse.
