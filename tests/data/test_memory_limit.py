@@ -87,7 +87,7 @@ def test_long_row_group_has_the_same_content_under_any_limit(long_source):
 def test_batches_are_measured_from_their_metadata(tmp_path, create_writer, compression, batch_row_count, expected):
     path = write_batches(tmp_path / "a.arrow", {"x": np.zeros(100_000)}, batch_row_count, create_writer, compression)
     with pa.OSFile(str(path)) as source:
-        assert measure_batch_bytes(source, None) == pytest.approx(expected, rel=0.01)
+        assert measure_batch_bytes(source, None).peak_byte_count == pytest.approx(expected, rel=0.01)
 
 
 def test_batch_above_the_limit_is_refused_before_it_is_read(tmp_path, monkeypatch):
@@ -134,8 +134,7 @@ def test_rows_stay_cached_until_they_leave_every_models_window(tmp_path, monkeyp
     assert [pipeline.is_cached(source, COLUMNS.settings) for source in sources] == [False, True, True, True]
 
 
-@pytest.mark.xfail(strict=True, reason="a compressed variable-size list is estimated at 16 bytes for each row")
 def test_compressed_batch_of_lists_is_measured_with_its_elements(tmp_path):
     columns = {"x": pa.ListArray.from_arrays(np.arange(1001, dtype=np.int32) * 200, np.zeros(200_000, np.float32))}
     with pa.OSFile(str(write_batches(tmp_path / "a.arrow", columns, 1000, compression="zstd"))) as source:
-        assert measure_batch_bytes(source, None) >= 800_000
+        assert measure_batch_bytes(source, None).peak_byte_count >= 800_000

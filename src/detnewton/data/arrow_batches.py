@@ -5,6 +5,7 @@ import struct
 from collections.abc import Iterator
 from contextlib import suppress
 from operator import itemgetter
+from typing import NamedTuple
 
 import pyarrow as pa
 
@@ -13,15 +14,18 @@ from detnewton.errors import InputError
 FILE_MAGIC = b"ARROW1"
 _BLOCK = struct.Struct("<qi4xq")
 """A batch's offset, metadata size and body size."""
-_BATCHES_SLOT = 10
-"""The offset of `Footer.recordBatches` in its FlatBuffers vtable."""
+_BUFFER = struct.Struct("<qq")
+"""A buffer's offset in its message's body, and its stored size."""
+_DICTIONARIES_SLOT, _BATCHES_SLOT = 8, 10
+"""The offsets of `Footer.dictionaries` and `Footer.recordBatches` in their FlatBuffers vtable."""
 _HEADER_TYPE_SLOT, _HEADER_SLOT, _BODY_LENGTH_SLOT = 6, 8, 10
 """Of `Message`."""
-_LENGTH_SLOT, _COMPRESSION_SLOT = 4, 10
+_LENGTH_SLOT, _BUFFERS_SLOT, _COMPRESSION_SLOT, _VIEW_COUNTS_SLOT = 4, 8, 10, 12
 """Of `RecordBatch`."""
-_RECORD_BATCH_TYPE = 3
+_DICTIONARY_ID_SLOT, _DICTIONARY_DATA_SLOT, _IS_DELTA_SLOT = 4, 6, 8
+"""Of `DictionaryBatch`."""
+_DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
-_VARIABLE_CELL_BYTES = 16
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -44,17 +48,19 @@ def find_footer_gap(source: pa.NativeFile) -> tuple[int, int]:
     return max(map(sum, blocks), default=0), footer_start
 
 
-def _read_footer_blocks(source: pa.NativeFile) -> tuple[list[tuple[int, ...]], int]:
-    """Return a `_BLOCK` for each batch, and where the footer starts."""
+def _read_footer_blocks(source: pa.NativeFile, slot: int = _BATCHES_SLOT) -> tuple[list[tuple[int, ...]], int]:
+    """Return a `_BLOCK` for each batch or dictionary, and where the footer starts."""
     footer_end = source.size() - len(FILE_MAGIC) - 4
     footer_size = int.from_bytes(source.read_at(4, footer_end), "little")
     footer = source.read_at(footer_size, footer_start := footer_end - footer_size)
-    vector = _find_field(footer, _follow_offset(footer, 0), _BATCHES_SLOT)
-    if not vector:
-        return [], footer_start
-    vector = _follow_offset(footer, vector)
-    blocks = footer[vector + 4 :][: _BLOCK.size * _read_integer(footer, "I", vector)]
-    return list(_BLOCK.iter_unpack(blocks)), footer_start
+    return list(_BLOCK.iter_unpack(_read_vector(footer, _follow_offset(footer, 0), slot, _BLOCK.size))), footer_start
+
+
+def _read_vector(buffer: bytes, table: int, slot: int, item_size: int) -> bytes:
+    if not (field := _find_field(buffer, table, slot)):
+        return b""
+    start = _follow_offset(buffer, field) + 4
+    return buffer[start : start + item_size * _read_integer(buffer, "I", start - 4)]
 
 
 def _read_integer(buffer: bytes, code: str, offset: int) -> int:
@@ -77,50 +83,114 @@ def _read_long_field(buffer: bytes, table: int, slot: int) -> int:
     return field and _read_integer(buffer, "q", field)
 
 
-def _measure_message(source: pa.NativeFile, offset: int, row_byte_count: float) -> tuple[int, int]:
-    """Return the bytes that Arrow allocates for the message at `offset`, and the offset of the next one."""
+class BatchSizes(NamedTuple):
+    peak_byte_count: int = 0
+    """Of the two largest batches and versions of each dictionary: one is read while the previous one is referenced."""
+    total_byte_count: int = 0
+    """Of all record batches."""
+
+
+class _MessageSize(NamedTuple):
+    byte_count: int
+    """What Arrow allocates for the message."""
+    next_offset: int
+    dictionary_id: int | None = None
+    is_delta: bool = False
+
+
+class _BatchLayout:
+    """Which buffers of a record batch have a size that follows from its row count."""
+
+    def __init__(self, schema: pa.Schema) -> None:
+        self.row_byte_count = 0.0
+        self._runs: list[tuple[int | None, bool]] = []
+        """Consecutive buffers: their count, or None for a view's data buffers, and whether their sizes are unknown."""
+        for data_type in schema.types:
+            self._add_type(data_type, 1)
+
+    def _add_type(self, data_type: pa.DataType, cell_count: int) -> None:
+        """`cell_count` is the number of cells in each row, or 0 if it varies."""
+        data_type = getattr(data_type, "storage_type", data_type)
+        has_no_bitmap = pa.types.is_null(data_type) or pa.types.is_union(data_type)
+        buffer_count = data_type.num_buffers - (has_no_bitmap or pa.types.is_run_end_encoded(data_type))
+        try:
+            self.row_byte_count += cell_count * data_type.bit_width / 8
+            self._runs.append((buffer_count, not cell_count))
+        except ValueError:
+            self._runs.append((buffer_count, True))
+        if pa.types.is_string_view(data_type) or pa.types.is_binary_view(data_type):
+            self._runs.append((None, True))
+        for index in range(data_type.num_fields):
+            self._add_type(data_type.field(index).type, cell_count * getattr(data_type, "list_size", 0))
+
+    def select_variable_buffers(self, buffers: bytes, view_buffer_counts: bytes) -> bytes:
+        """The arguments are `RecordBatch.buffers` and `RecordBatch.variadicBufferCounts`."""
+        start, selected, counts = 0, [], struct.iter_unpack("<q", view_buffer_counts)
+        for count, is_variable in self._runs:
+            stop = start + _BUFFER.size * (next(counts, (0,))[0] if count is None else count)
+            if is_variable:
+                selected.append(buffers[start:stop])
+            start = stop
+        return b"".join(selected)
+
+
+def _measure_message(source: pa.NativeFile, offset: int, layout: _BatchLayout) -> _MessageSize:
     prefix = source.read_at(8, offset)
     prefix_size = 8 if prefix.startswith(_CONTINUATION_MARKER) else 4
     metadata_size, offset = _read_integer(prefix, "I", prefix_size - 4), offset + prefix_size
     if not metadata_size or offset + metadata_size > source.size():
-        return 0, offset + metadata_size
-    metadata = source.read_at(metadata_size, offset)
+        return _MessageSize(0, offset + metadata_size)
+    metadata, body_start = source.read_at(metadata_size, offset), offset + metadata_size
     message = _follow_offset(metadata, 0)
     byte_count = body_size = max(_read_long_field(metadata, message, _BODY_LENGTH_SLOT), 0)
-    if metadata[_find_field(metadata, message, _HEADER_TYPE_SLOT)] == _RECORD_BATCH_TYPE:
-        batch = _follow_offset(metadata, _find_field(metadata, message, _HEADER_SLOT))
-        if _find_field(metadata, batch, _COMPRESSION_SLOT):
-            byte_count += round(row_byte_count * _read_long_field(metadata, batch, _LENGTH_SLOT))
-    offset += metadata_size + body_size
-    return byte_count if offset <= source.size() else 0, offset
+    header_type, next_offset = metadata[_find_field(metadata, message, _HEADER_TYPE_SLOT)], body_start + body_size
+    if next_offset > source.size() or header_type not in (_DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE):
+        return _MessageSize(0, next_offset)
+    batch = _follow_offset(metadata, _find_field(metadata, message, _HEADER_SLOT))
+    dictionary_id, is_delta = None, False
+    if header_type == _DICTIONARY_BATCH_TYPE:
+        dictionary_id = _read_long_field(metadata, batch, _DICTIONARY_ID_SLOT)
+        is_delta = bool((field := _find_field(metadata, batch, _IS_DELTA_SLOT)) and metadata[field])
+        batch = _follow_offset(metadata, _find_field(metadata, batch, _DICTIONARY_DATA_SLOT))
+    if _find_field(metadata, batch, _COMPRESSION_SLOT):
+        buffers = _read_vector(metadata, batch, _BUFFERS_SLOT, _BUFFER.size)
+        if dictionary_id is None:
+            byte_count += round(layout.row_byte_count * _read_long_field(metadata, batch, _LENGTH_SLOT))
+            buffers = layout.select_variable_buffers(buffers, _read_vector(metadata, batch, _VIEW_COUNTS_SLOT, 8))
+        # A compressed buffer starts with its uncompressed length, or with -1 if it is stored as it is.
+        starts = [start for start, size in _BUFFER.iter_unpack(buffers) if size > 8 and 0 <= start <= body_size - 8]
+        byte_count += sum(max(_read_integer(source.read_at(8, body_start + start), "q", 0), 0) for start in starts)
+    return _MessageSize(byte_count, next_offset, dictionary_id, is_delta)
 
 
-def measure_batch_bytes(source: pa.NativeFile, max_message_count: int | None) -> int:
-    """Return the bytes of the two largest batches, because one is read while the previous one is still referenced.
-
-    No batch is read. Of a stream, only the first `max_message_count` messages are examined. Corrupt metadata ends the
-    search, and is left for Arrow's reader to report.
-    """
-    row_byte_count, byte_counts = sum(map(_estimate_cell_bytes, open_batches(source)[0].types)), []
+def _measure_messages(source: pa.NativeFile, max_message_count: int | None) -> Iterator[_MessageSize]:
+    layout = _BatchLayout(open_batches(source)[0])
     with suppress(struct.error, IndexError):
         if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
-            for offset, *_ in heapq.nlargest(2, _read_footer_blocks(source)[0], itemgetter(2)):
+            blocks = sorted(_read_footer_blocks(source)[0], key=itemgetter(2), reverse=True)
+            blocks = blocks[: None if max_message_count is None else 2]
+            for offset, *_ in *blocks, *_read_footer_blocks(source, _DICTIONARIES_SLOT)[0][:max_message_count]:
                 if 0 <= offset < source.size():
-                    byte_counts.append(_measure_message(source, offset, row_byte_count)[0])
+                    yield _measure_message(source, offset, layout)
         else:
-            offset = 0
-            while offset < source.size() and len(byte_counts) != max_message_count:
-                byte_count, offset = _measure_message(source, offset, row_byte_count)
-                byte_counts.append(byte_count)
-    return sum(heapq.nlargest(2, byte_counts))
+            offset = count = 0
+            while offset < source.size() and count != max_message_count:
+                yield (size := _measure_message(source, offset, layout))
+                offset, count = size.next_offset, count + 1
 
 
-def _estimate_cell_bytes(data_type: pa.DataType) -> float:
-    if pa.types.is_fixed_size_list(data_type):
-        return float(data_type.list_size * _estimate_cell_bytes(data_type.value_type))
-    with suppress(ValueError):
-        return float(data_type.bit_width / 8)
-    return _VARIABLE_CELL_BYTES
+def measure_batch_bytes(source: pa.NativeFile, max_message_count: int | None) -> BatchSizes:
+    """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report.
+
+    If `max_message_count` is set, only a stream's first messages are examined, or a file's first dictionaries and the
+    two batches that are stored largest.
+    """
+    byte_counts: dict[int | None, list[int]] = {}
+    for size in _measure_messages(source, max_message_count):
+        counts = byte_counts.setdefault(size.dictionary_id, [0])
+        counts.append(size.byte_count + size.is_delta * counts[-1])
+    peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
+    return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())))
 
 
 def _read_streams(source: pa.NativeFile, stream: pa.ipc.RecordBatchStreamReader) -> Iterator[pa.RecordBatch]:

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from detnewton.arrow_arrays import convert_to_arrow
 from detnewton.data import cells
-from detnewton.data.table_file import RowSpan
+from detnewton.data.table_file import RowSpan, read_column_parts
 from detnewton.errors import InputError
 from detnewton.objective.encoder import CategoryEncoder, compute_feature
 from detnewton.objective.encoding import Encoding, Feature, InputColumn
@@ -23,11 +23,13 @@ def encode_span(span: RowSpan, encoding: Encoding | None) -> RowSpan:
 
 
 def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryEncoder) -> np.ndarray:
-    (stored,) = span.read_columns([column.name])
     if not encoder.matches_values and any("\\x" in category for category in column.categories or ()):
         span = replace(span, text_source=None)  # Release 0.2.0 trained on undecodable bytes, as escape sequences.
-    values, indices = cells.factorize_categories(stored, column.name, span)
-    return np.asarray(encoder.encode_cells(values)[indices])
+    offsets = []
+    for name, part, stored in read_column_parts(span, [column.name]):
+        values, indices = cells.factorize_categories(stored, name, part)
+        offsets.append(encoder.encode_cells(values)[indices])
+    return np.concatenate(offsets)
 
 
 @lru_cache(maxsize=4)

@@ -1,5 +1,6 @@
 """Division of a split into chunks of consecutive rows, which `chunks.py` loads."""
 
+import heapq
 import itertools
 import math
 import posixpath
@@ -15,7 +16,7 @@ import numpy as np
 import pyarrow as pa
 import xxhash
 
-from detnewton.data.arrow_batches import measure_batch_bytes
+from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
 from detnewton.data.direct_io import bypass_page_cache
@@ -24,11 +25,12 @@ from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import measure_split
-from detnewton.data.names import FileFormat
+from detnewton.data.names import FileFormat, get_codec
 from detnewton.data.remote_parquet import read_tail
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
+from detnewton.data.table_file import SPAN_BYTES
 from detnewton.data.tables import TableFile, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DataSettings
@@ -39,6 +41,12 @@ from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
 
+PARSER_SHARE = 0.25
+"""Of the memory limit, for all CSV, Arrow and remote files that are being read."""
+_PARSER_RATIO = 8
+"""The memory that parsing a small file takes, as a multiple of its size."""
+_COMPRESSED_CSV_RATIO = 1024
+"""Such a file does not state its decompressed size, so this is about the largest ratio of gzip."""
 _PACKED_ROW_COUNT = 32_768
 _PACKED_COLUMN_COUNT = 2**14
 """Of all files of a chunk. An open Parquet file takes over 1 KB for each column."""
@@ -105,8 +113,9 @@ class SplitSource(NamedTuple):
 
 def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     """Return the memory that reading takes between chunks: CSV and Arrow rows are parsed before they are counted."""
-    byte_count = sum(file.size for file in source.files if not file.is_splittable)
-    return source.response_byte_count + min(8 * byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+    files = (file for file in source.files if not file.is_splittable)
+    byte_count = sum(file.size * (_COMPRESSED_CSV_RATIO if get_codec(file.path) else _PARSER_RATIO) for file in files)
+    return source.response_byte_count + min(byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
 
 
 def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
@@ -116,21 +125,26 @@ def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
 
 def check_batch_bytes(source: SplitSource, memory_limit: int) -> int:
     """Return the memory for the split's Arrow batches, which are read whole. Raise `InputError` if they do not fit."""
-    max_byte_count = 0
+    sizes = []
     for file in source.files:
-        if (byte_count := _measure_file_batches(file)) > max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES):
+        sizes.append(_measure_file_batches(file))
+        if (byte_count := sizes[-1].peak_byte_count) > max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES):
             source.verify_files()
             raise InputError(
                 f"file {file.path}: its record batches need {byte_count / 1e6:.0f} MB at once, which is too much for "
                 f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller batches, or raise the limit to "
                 f"{math.ceil(byte_count / _MAX_BATCH_SHARE / 1e6)}MB"
             )
-        max_byte_count = max(max_byte_count, byte_count)
-    return min(max_byte_count, int(_MAX_BATCH_SHARE * memory_limit))
+    # The first batch of a packed file is read while the last one of the previous file is referenced.
+    byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
+    total_byte_count = sum(size.total_byte_count for size in sizes)
+    if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
+        byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
+    return min(byte_count, int(_MAX_BATCH_SHARE * memory_limit))
 
 
-def _measure_file_batches(file: DataFile) -> int:
-    """Return 0 for invalid content, whose cause the reader reports."""
+def _measure_file_batches(file: DataFile) -> BatchSizes:
+    """Return zeros for invalid content, whose cause the reader reports."""
     if file.format is FileFormat.ARROW and (file.is_local or file.size > _MEASURED_REMOTE_FILE_BYTES):
         with (
             suppress(InputError),
@@ -138,7 +152,7 @@ def _measure_file_batches(file: DataFile) -> int:
             file.open_input() if file.is_local else ReadAhead(file, []).open_input() as stream,
         ):
             return measure_batch_bytes(stream, None if file.is_local else _REMOTE_MESSAGE_COUNT)
-    return 0
+    return BatchSizes()
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
@@ -147,7 +161,7 @@ def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str
         table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)
-        is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file) > _PARSER_BYTES
+        is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
         return names, is_large or any(table.read_spans(names[:1]))
 
 
@@ -202,7 +216,8 @@ class SplitReader:
                 group, row_count, byte_count = [], 0, 0
             group.append(segment)
             row_count, byte_count = row_count + segment.span.row_count, byte_count + segment.peak_byte_count
-            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count:
+            held_byte_count = sum(item.span.held_byte_count for item in group)
+            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count or held_byte_count >= SPAN_BYTES:
                 yield group
                 group, row_count, byte_count = [], 0, 0
         if group:

@@ -20,7 +20,7 @@ from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
 from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
-from detnewton.data.loading import SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
+from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
 from detnewton.data.scans import LoadFailure, PipelineSplit, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
@@ -49,8 +49,6 @@ _RESERVE_SHARE = 1 / 16
 _MAX_RESERVE_BYTES = 384 * 2**20
 """The reserve is the part of the limit in which no rows are kept: it serves read buffers and streamed backups."""
 _DEFAULT_MEMORY_RATIO = 1.5
-PARSER_SHARE = 0.25
-"""Of the limit, for all CSV, Arrow and remote files that are being read."""
 _STALLED_PARSER_SHARE = 0.75
 """As `PARSER_SHARE`, with the stalled reads. They keep their buffers, because all of them may resume at once."""
 
@@ -63,12 +61,21 @@ def has_parser_memory(byte_count: int, reads: Collection[tuple[int, bool]], memo
     return not total_bytes or (fits_active and total_bytes + byte_count <= _STALLED_PARSER_SHARE * memory_limit)
 
 
-def probe_files(source: SplitSource) -> None:
-    """Block until each local file has returned its first byte, which needs no buffers. The full read reports errors."""
+def needs_full_probe(byte_count: int, reads: Iterable[tuple[int, bool]], memory_limit: int) -> bool:
+    """Return whether stalled reads would hold more than `PARSER_SHARE` if one with `byte_count` stalled as well.
+
+    Its files are then read once without a parser, so a file that hangs at any offset does so without its buffers.
+    """
+    return byte_count + sum(count for count, is_stalled in reads if is_stalled) > PARSER_SHARE * memory_limit
+
+
+def probe_files(source: SplitSource, is_full: bool, report_progress: Callable[[], None]) -> None:
+    """Block until each local file has returned its first byte, or all if `is_full`. The parser reports errors."""
     for file in source.files:
         if file.is_local and file.size:
             with suppress(OSError):
-                list(file.read_blocks(0, 1))
+                for _ in file.read_blocks(0, file.size if is_full and not file.is_splittable else 1):
+                    report_progress()
 
 
 class _LoadCancelledError(Exception):
@@ -82,7 +89,8 @@ class _Load:
     cached: CachedSplit
     owner: PipelineSplit | None
     parser_byte_count: int
-    """Reserved from its start to its end, unless it stalls in its split's first checks."""
+    """Reserved from its start to its end, unless it stalls in the checks that precede parsing."""
+    has_passed_checks: bool
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
@@ -298,7 +306,7 @@ class SplitPipeline:
         """A load of a lower priority, or of a split that is no longer allocated, takes no other load's thread."""
         self._condition.notify_all()
         for load in self._loads.values():
-            if load.parser_byte_count and load.cached.batch_byte_count is None and load.is_stalled:
+            if load.parser_byte_count and not load.has_passed_checks and load.is_stalled:
                 self._cache.release_bytes(load.parser_byte_count)
                 load.parser_byte_count, load.has_released_parser_bytes = 0, True
         for split in sorted(self._splits.values(), key=lambda split: split.priority):
@@ -311,10 +319,14 @@ class SplitPipeline:
             parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
             parser_bytes = min(parser_bytes, int(PARSER_SHARE * self._count_usable_bytes(split)))
             parser_bytes = max(parser_bytes, split.cached.batch_byte_count or 0)
-            reads = [(load.parser_byte_count, load.is_stalled) for load in loads]
+            # Buffers above the share leave no memory for a second set, whatever the priorities.
+            max_byte_count = max([parser_bytes, *(load.parser_byte_count for load in self._loads.values())])
+            is_exclusive = parser_bytes and max_byte_count > PARSER_SHARE * self.memory_limit
+            reads = _list_reads(self._loads.values() if is_exclusive else loads)
             if not has_parser_memory(parser_bytes, reads, self.memory_limit):
                 return
-            self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes)
+            self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes, split.has_passed_checks)
+            split.has_passed_checks = False
             self._cache.evict_to_fit(parser_bytes)
             self._cache.reserve_bytes(0, parser_bytes)
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
@@ -332,7 +344,7 @@ class SplitPipeline:
         return min(fitting_count, max(min(useful_count, _REMOTE_FILE_COUNT // len(source.files)), local_count))
 
     def _run_load(self, load: _Load, source: SplitSource) -> None:
-        cached, failure = load.cached, None
+        cached, failure, parser_byte_count = load.cached, None, load.parser_byte_count
         # A split that is streamed can gain from the page cache, if the machine has memory beyond the limit.
         is_direct = cached.summary is None or is_memory_scarce()
         reader = SplitReader(
@@ -345,13 +357,8 @@ class SplitPipeline:
         is_verified = False
         try:
             source.verify_files()
-            if cached.batch_byte_count is None:
-                if load.parser_byte_count:
-                    probe_files(source)
-                cached.batch_byte_count = check_batch_bytes(source, self.memory_limit)
-            with self._condition:
-                if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
-                    raise _LoadCancelledError  # `_start_loads` reserves the buffers and the batches.
+            if not load.has_passed_checks:
+                self._check_files(load, source, parser_byte_count)
             is_verified = True
             self._load_split(load, reader)
         except _LoadCancelledError:
@@ -362,6 +369,8 @@ class SplitPipeline:
             failure = LoadFailure(error.with_traceback(None), SplitSize())
             if is_verified:
                 failure = LoadFailure(*source.attribute_failure(reader.explain_error(error), reader.measure_size()))
+        if cached.batch_byte_count:
+            _trim_heap()  # The last batch is freed after its last chunk.
         with self._condition:
             del self._loads[cached]
             self._cache.release_bytes(load.parser_byte_count)
@@ -373,6 +382,24 @@ class SplitPipeline:
             elif load.owner:
                 self._update_finished(load.owner)
             self._start_loads()
+
+    def _check_files(self, load: _Load, source: SplitSource, byte_count: int) -> None:
+        """Measure the batches and probe the files. `byte_count` is the load's reservation before any stall."""
+        cached = load.cached
+        report_progress = partial(self._record_progress, load, 0, 0.0)
+        if cached.batch_byte_count is None:
+            if byte_count:
+                probe_files(source, False, report_progress)
+            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit)
+        with self._condition:
+            reads = _list_reads(other for other in self._loads.values() if other.has_passed_checks)
+        if needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):
+            probe_files(source, True, report_progress)
+        with self._condition:
+            if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
+                load.get_owner().has_passed_checks = True
+                raise _LoadCancelledError  # `_start_loads` reserves the buffers and the batches.
+            load.has_passed_checks = True
 
     def _load_split(self, load: _Load, reader: SplitReader) -> None:
         cached, chunk_count = load.cached, 0
@@ -545,6 +572,10 @@ class SplitPipeline:
     def _reject_change(self, cached: CachedSplit) -> Exception:
         self._cache.forget_split(cached)
         return DataUnavailableError(f"file {cached.path}: its rows changed since they were first read")
+
+
+def _list_reads(loads: Iterable[_Load]) -> list[tuple[int, bool]]:
+    return [(load.parser_byte_count, load.is_stalled) for load in loads]
 
 
 def _is_unchanged(split: PipelineSplit, source: SplitSource, columns: ColumnKey) -> bool:

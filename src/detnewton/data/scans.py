@@ -41,6 +41,8 @@ class PipelineSplit:
     failure: LoadFailure | None = None
     is_deferred: bool = False
     """It does not fit in memory, so only a scan makes it load."""
+    has_passed_checks: bool = False
+    """Its last load ended after its checks, only to reserve its buffers, so the next one does not repeat them."""
     scan: "Scan | None" = None
     taken_chunks: set[int] = field(default_factory=set)
     finished_chunks: set[int] = field(default_factory=set)

@@ -8,14 +8,22 @@ from functools import cached_property, partial
 import pyarrow as pa
 
 from detnewton.cell_text import fold_name
-from detnewton.data.file_context import FileContext
+from detnewton.data.file_context import TEXT_TYPES, FileContext
 from detnewton.data.parquet_pages import SpanPages
 from detnewton.numerics.tile_memory import TileMemory
 
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
+SPAN_BYTES = 64 * 2**20
+"""Record batches are merged only up to this size, which long texts or thousands of columns reach in fewer rows."""
 BATCH_ROW_COUNT = 2**20
 """A column of a longer row group is decoded in batches, so that its buffers do not grow with the row group."""
+TEXT_BATCH_ROW_COUNT = 1024
+"""Of a Parquet column of text, whose decoded size the footer does not bound. Writers fill pages in such steps."""
+_PART_BYTES = 8 * 2**20
+"""Of text that is factorized at once, which copies it several times."""
+_OFFSET_TEXT_TYPES = TEXT_TYPES - {pa.string_view(), pa.binary_view()}
+"""The types whose slices report their own size."""
 
 
 @dataclass(frozen=True)
@@ -45,7 +53,9 @@ class RowSpan:
     context: FileContext | None = None
     """Set by `open_table`, and shared by the spans of one `read_spans` call."""
     read_batches: Callable[[str], Iterator[pa.Array] | None] = lambda _name: None
-    """Returns a column in batches of `BATCH_ROW_COUNT` rows, or None if only `read_columns` can read it."""
+    """Returns a column in batches of at most `BATCH_ROW_COUNT` rows, or None if only `read_columns` can read it."""
+    held_byte_count: int = 0
+    """Of the record batches that the span keeps in memory."""
 
     def get_context(self) -> FileContext:
         assert self.context is not None
@@ -86,29 +96,63 @@ class TableFile:
         return names
 
 
-def merge_batches(batches: Iterator[pa.RecordBatch], first_row: int) -> Iterator[RowSpan]:
+def merge_batches(
+    batches: Iterator[pa.RecordBatch],
+    first_row: int,
+    select_columns: Callable[[pa.RecordBatch], pa.RecordBatch] = lambda batch: batch,
+) -> Iterator[RowSpan]:
+    """A batch counts with all its columns, because those that `select_columns` returns may share their memory."""
     pending: list[pa.RecordBatch] = []
-    row_count = 0
+    row_count = byte_count = 0
+    dictionary_indexes = None
     for batch in itertools.chain(batches, [None]):
         if batch is not None:
-            pending.append(batch)
+            if dictionary_indexes is None:
+                dictionary_indexes = [i for i, item in enumerate(batch.schema.types) if pa.types.is_dictionary(item)]
+            shared_byte_count = sum(batch.column(i).dictionary.get_total_buffer_size() for i in dictionary_indexes)
+            byte_count += max(batch.get_total_buffer_size() - shared_byte_count, 0)
+            pending.append(batch := select_columns(batch))
             row_count += batch.num_rows
-        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and batch is None):
-            yield RowSpan(first_row, row_count, partial(map, pa.Table.from_batches(pending).column))
-            first_row, row_count, pending = first_row + row_count, 0, []
+        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and (batch is None or byte_count >= SPAN_BYTES)):
+            read_columns = partial(map, pa.Table.from_batches(pending).column)
+            yield RowSpan(first_row, row_count, read_columns, held_byte_count=byte_count)
+            first_row, row_count, byte_count, pending = first_row + row_count, 0, 0, []
 
 
 def read_column_parts(span: RowSpan, names: list[str]) -> Iterator[tuple[str, RowSpan, pa.ChunkedArray]]:
-    """Yield each column in parts of at most `BATCH_ROW_COUNT` rows, each with a span that only locates its rows."""
-    if span.row_count <= BATCH_ROW_COUNT:
-        yield from zip(names, itertools.repeat(span), span.read_columns(names))
-        return
-    for name in names:
+    """Yield each column in parts of bounded rows and bytes, each with a span that only locates its rows."""
+    readers = list(map(span.read_batches, names))
+    columns = span.read_columns([name for name, batches in zip(names, readers, strict=True) if batches is None])
+    for name, batches in zip(names, readers, strict=True):
         first_row = span.first_row
-        for batch in span.read_batches(name) or next(span.read_columns([name])).iterchunks():
-            for start in range(0, len(batch), BATCH_ROW_COUNT):
-                column = pa.chunked_array([batch.slice(start, BATCH_ROW_COUNT)])
-                yield name, replace(span, first_row=first_row, row_count=len(column)), column
-                first_row += len(column)
+        for column in _divide_column(next(columns)) if batches is None else _join_batches(batches):
+            part = span if len(column) == span.row_count else replace(span, first_row=first_row, row_count=len(column))
+            yield name, part, column
+            first_row += len(column)
         if (row_count := first_row - span.first_row) != span.row_count:
             raise ValueError(f"column {name!r} has {row_count} rows where the footer states {span.row_count}")
+
+
+def _divide_column(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
+    if len(column) > BATCH_ROW_COUNT:
+        middle = BATCH_ROW_COUNT
+    elif len(column) > 1 and column.type in _OFFSET_TEXT_TYPES and column.nbytes > 2 * _PART_BYTES:
+        middle = len(column) // 2
+    else:
+        yield column
+        return
+    for start in range(0, len(column), middle):
+        yield from _divide_column(column.slice(start, middle))
+
+
+def _join_batches(batches: Iterator[pa.Array]) -> Iterator[pa.ChunkedArray]:
+    pending: list[pa.Array] = []
+    row_count = byte_count = 0
+    for batch in itertools.chain(batches, [None]):
+        if batch is not None:
+            pending.append(batch)
+            row_count, byte_count = row_count + len(batch), byte_count + batch.get_total_buffer_size()
+        if pending and (batch is None or byte_count >= _PART_BYTES or row_count > BATCH_ROW_COUNT // 2):
+            column = pa.chunked_array([pa.concat_arrays(pending)] if len(pending) > 1 else pending)
+            pending, row_count, byte_count = [], 0, 0
+            yield from _divide_column(column)

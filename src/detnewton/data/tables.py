@@ -18,7 +18,7 @@ from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
 from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.file_context import FileContext, TextFormat
+from detnewton.data.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.data.names import FileFormat
 from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.remote_parquet import plan_inputs, read_tail
@@ -26,6 +26,7 @@ from detnewton.data.snapshots import DataFile, list_directory_files, list_root_f
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
     SPAN_ROW_COUNT,
+    TEXT_BATCH_ROW_COUNT,
     RowSpan,
     TableFile,
     merge_batches,
@@ -103,9 +104,10 @@ def _adapt_table(
 
     def read_batches(span: RowSpan, name: str) -> Iterator[pa.Array] | None:
         name = table.resolve_name(name)
-        if span.pages is None or span.row_count <= BATCH_ROW_COUNT or name not in span.pages.layout.leaf_indexes:
+        if span.pages is None or name not in span.pages.layout.leaf_indexes:
             return None
-        return span.pages.read_batches(name, BATCH_ROW_COUNT)
+        row_count = TEXT_BATCH_ROW_COUNT if whole.schema.field(name).type in TEXT_TYPES else BATCH_ROW_COUNT
+        return span.pages.read_batches(name, row_count) if span.row_count > row_count else None
 
     def read_whole_columns(names: list[str]) -> Iterator[tuple[str, pa.ChunkedArray]]:
         for span in whole.read_spans(names):
@@ -315,8 +317,8 @@ def _open_arrow(file: DataFile) -> TableFile:
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with file.open_input() as source:
-            batches = (validate_batch(batch.select(names), is_text) for batch in open_batches(source)[1])
-            yield from merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
+            batches, first_row = open_batches(source)[1], int(metadata.get(SOURCE_ROW_KEY, 0))
+            yield from merge_batches(batches, first_row, lambda batch: validate_batch(batch.select(names), is_text))
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
     return restore_text_table(TableFile(path, schema, read_spans))

@@ -11,13 +11,13 @@ import numpy as np
 
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.listing import measure_split
-from detnewton.data.loading import check_batch_bytes, estimate_profile_bytes
+from detnewton.data.loading import PARSER_SHARE, check_batch_bytes, estimate_profile_bytes
 from detnewton.data.pipeline import (
-    PARSER_SHARE,
     ScanAbortedError,
     SplitPipeline,
     SplitSource,
     has_parser_memory,
+    needs_full_probe,
     probe_files,
 )
 from detnewton.data.profiling import profile_split
@@ -122,15 +122,14 @@ class Profiler:
     def _reserve_memory(self, job: "_ProfileJob") -> Iterator[None]:
         """Wait until the split's buffers fit beside those of the splits that are being profiled."""
         limit, reserved = self._pipeline.memory_limit, self._reserved_byte_counts
-        job.progress_time = time.monotonic()
-        probe_files(job.source)
+        job.record_progress()
+        probe_files(job.source, False, job.record_progress)
         byte_count = min(estimate_profile_bytes(job.source, len(self._column_names)), int(PARSER_SHARE * limit))
         byte_count = max(byte_count, check_batch_bytes(job.source, limit))
-        job.progress_time = None
-        with self._memory_condition:
-            while not has_parser_memory(byte_count, [(n, other.is_stalled) for other, n in reserved.items()], limit):
-                self._memory_condition.wait(_POLL_SECONDS)  # A stall has no notification.
-            reserved[job] = byte_count
+        if not self._wait_for_buffers(job, byte_count, is_probed=False):
+            job.record_progress()
+            probe_files(job.source, True, job.record_progress)
+            self._wait_for_buffers(job, byte_count, is_probed=True)
         try:
             with self._pipeline.reserve_buffers(byte_count):
                 yield
@@ -138,6 +137,19 @@ class Profiler:
             with self._memory_condition:
                 del reserved[job]
                 self._memory_condition.notify_all()
+
+    def _wait_for_buffers(self, job: "_ProfileJob", byte_count: int, *, is_probed: bool) -> bool:
+        """Reserve `byte_count` and return True, or return False as soon as the job's files need a full probe."""
+        limit, job.progress_time = self._pipeline.memory_limit, None
+        with self._memory_condition:
+            while True:
+                reads = [(count, other.is_stalled) for other, count in self._reserved_byte_counts.items()]
+                if not is_probed and needs_full_probe(byte_count, reads, limit):
+                    return False
+                if has_parser_memory(byte_count, reads, limit):
+                    self._reserved_byte_counts[job] = byte_count
+                    return True
+                self._memory_condition.wait(_POLL_SECONDS)  # A stall has no notification.
 
 
 def _get_job_key(source: SplitSource) -> tuple[str, Split, tuple[DataFile, ...]]:
@@ -160,12 +172,15 @@ class _ProfileJob:
         progress_time = self.progress_time
         return progress_time is not None and time.monotonic() > progress_time + _STALL_TIMEOUT_SECONDS
 
+    def record_progress(self) -> None:
+        self.progress_time = time.monotonic()
+
     def read_profile(self, settings: DataSettings, names: list[str]) -> None:
         def report_progress() -> None:
             """The number of steps is unknown, so each covers a fixed share of what remains."""
             if not self.is_needed():
                 raise ScanAbortedError
-            self.progress_time = time.monotonic()
+            self.record_progress()
             self.completed_share += (_MAX_UNFINISHED_SHARE - self.completed_share) / (16 * len(names))
 
         profiles, whole, self.progress_time = [], self.source.split, time.monotonic()
