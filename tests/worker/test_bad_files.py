@@ -11,11 +11,14 @@ from detnewton.data import pipeline as pipeline_module
 from detnewton.data.data_file import DataFile
 from detnewton.data.fingerprint_cache import FingerprintCache, FingerprintRequest
 from detnewton.data.pipeline import SplitPipeline
+from detnewton.data.profiling import profile_split
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
+from tests.data.test_memory_limit import COLUMNS, build_source, write_batches
 from tests.data.test_pipeline import start_pipeline, write_sources
+from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
 
 FREQUENT_PAGE = "frequent"
@@ -156,14 +159,56 @@ def test_buffers_of_hung_files_do_not_block_the_other_profiles(
         assert future.result(30).splits == list(range(8))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a read that stalls after its first byte keeps its buffers"
-)
-def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
-    gates = stall_files(monkeypatch, reads, 4, hangs_at_start=False)
-    pipeline = start_pipeline(write_sources(tmp_path, [100] * 8))
-    try:
-        wait_until(lambda: any(state.summary for state in pipeline.get_states().values()), timeout_seconds=3)
-    finally:
-        for gate in gates:
-            gate.set()
+@pytest.mark.parametrize("is_profiled", [False, True], ids=["loads", "profiles"])
+def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(tmp_path, monkeypatch, reads, is_profiled):
+    """Whoever reads the last byte of one of the first six files blocks, with or without a parser."""
+    read_blocks = DataFile.read_blocks
+
+    def read_controlled_blocks(file, start, stop):
+        if stop == file.size:
+            reads.intercept_read(Path(file.path).stem)
+        return read_blocks(file, start, stop)
+
+    def profile_controlled_split(file, *arguments):
+        reads.intercept_read(Path(file.path).stem)
+        return profile_split(file, *arguments)
+
+    def list_finished_splits():
+        if is_profiled:
+            return [index for index, item in profiler.get_progress().items() if item.completed_share == 1]
+        return [index for index, state in pipeline.get_states().items() if state.summary]
+
+    sources = {}
+    for index in range(8):
+        sources[index] = build_source(write_batches(tmp_path / f"part-{index:03}.arrow", build_columns(100, 2), 50))
+    monkeypatch.setattr(DataFile, "read_blocks", read_controlled_blocks)
+    monkeypatch.setattr(profiler_module, "profile_split", profile_controlled_split)
+    gates = stall_files(monkeypatch, reads, 6, hangs_at_start=False)
+    pipeline = SplitPipeline(10**9, 2, lambda: None)
+    profiler = Profiler("worker", DataSettings(missing="indicator"), pipeline)
+    with ThreadPoolExecutor() as executor:
+        try:
+            if is_profiled:
+                profiler.set_splits(sources, ["x0"])
+                executor.submit(profiler.create_part(0, list(sources), False))
+            else:
+                pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+            wait_until(lambda: list_finished_splits() == [6, 7])
+        finally:
+            for gate in gates:
+                gate.set()
+        wait_until(lambda: list_finished_splits() == list(sources))
+
+
+def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
+    paths = [write_batches(tmp_path / f"{seed}.arrow", build_columns(100_000, 50, seed), 100_000) for seed in range(2)]
+    sources, pipeline = dict(enumerate(map(build_source, paths))), SplitPipeline(40 * 10**6, 2, lambda: None)
+    gate = reads.stall_file("0")
+    pipeline.allocate_splits({0: sources[0]}, COLUMNS, ["hour"])
+    wait_until(lambda: reads.counts["0"])
+    pipeline.allocate_splits(sources, COLUMNS, ["hour"])
+    scan = pipeline.start_scan([1])
+
+    assert [load.owner.index for load in pipeline._loads.values()] == [0]
+    gate.set()
+    assert sum(rows.row_count for _, _, rows in pipeline.read_scan(scan)) == 100_000

@@ -16,16 +16,19 @@ _BLOCK = struct.Struct("<qi4xq")
 """A batch's offset, metadata size and body size."""
 _BUFFER = struct.Struct("<qq")
 """A buffer's offset in its message's body, and its stored size."""
+_NODE = struct.Struct("<qq")
+"""The length and the null count of a column, or of an array nested in one."""
 _DICTIONARIES_SLOT, _BATCHES_SLOT = 8, 10
 """The offsets of `Footer.dictionaries` and `Footer.recordBatches` in their FlatBuffers vtable."""
 _HEADER_TYPE_SLOT, _HEADER_SLOT, _BODY_LENGTH_SLOT = 6, 8, 10
 """Of `Message`."""
-_LENGTH_SLOT, _BUFFERS_SLOT, _COMPRESSION_SLOT, _VIEW_COUNTS_SLOT = 4, 8, 10, 12
+_LENGTH_SLOT, _NODES_SLOT, _BUFFERS_SLOT, _COMPRESSION_SLOT, _VIEW_COUNTS_SLOT = 4, 6, 8, 10, 12
 """Of `RecordBatch`."""
 _DICTIONARY_ID_SLOT, _DICTIONARY_DATA_SLOT, _IS_DELTA_SLOT = 4, 6, 8
 """Of `DictionaryBatch`."""
 _DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
+_PROBED_MESSAGE_COUNT = 8
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -96,6 +99,8 @@ class _MessageSize(NamedTuple):
     next_offset: int
     dictionary_id: int | None = None
     is_delta: bool = False
+    nodes: bytes = b""
+    """A `_NODE` for each array, in pre-order."""
 
 
 class _BatchLayout:
@@ -160,7 +165,9 @@ def _measure_message(source: pa.NativeFile, offset: int, layout: _BatchLayout) -
         # A compressed buffer starts with its uncompressed length, or with -1 if it is stored as it is.
         starts = [start for start, size in _BUFFER.iter_unpack(buffers) if size > 8 and 0 <= start <= body_size - 8]
         byte_count += sum(max(_read_integer(source.read_at(8, body_start + start), "q", 0), 0) for start in starts)
-    return _MessageSize(byte_count, next_offset, dictionary_id, is_delta)
+    return _MessageSize(
+        byte_count, next_offset, dictionary_id, is_delta, _read_vector(metadata, batch, _NODES_SLOT, _NODE.size)
+    )
 
 
 def _measure_messages(source: pa.NativeFile, max_message_count: int | None) -> Iterator[_MessageSize]:
@@ -191,6 +198,27 @@ def measure_batch_bytes(source: pa.NativeFile, max_message_count: int | None) ->
         counts.append(size.byte_count + size.is_delta * counts[-1])
     peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
     return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())))
+
+
+def find_list_length(source: pa.NativeFile, name: str, min_byte_count: int) -> int | None:
+    """Return the length of the lists in column `name` if the metadata of a batch above `min_byte_count` shows it."""
+    schema = open_batches(source)[0]
+    index = schema.get_field_index(name)
+    if index < 0 or not isinstance(schema.types[index], pa.ListType | pa.LargeListType):
+        return None
+    start = _NODE.size * sum(map(_count_nodes, schema.types[:index]))
+    for size in _measure_messages(source, _PROBED_MESSAGE_COUNT):
+        nodes = size.nodes[start : start + 2 * _NODE.size]
+        if size.dictionary_id is None and size.byte_count > min_byte_count and len(nodes) == 2 * _NODE.size:
+            (row_count, null_count), (element_count, _) = _NODE.iter_unpack(nodes)
+            if row_count > 0 and not null_count and element_count % row_count == 0:
+                return int(element_count // row_count)
+    return None
+
+
+def _count_nodes(data_type: pa.DataType) -> int:
+    data_type = getattr(data_type, "storage_type", data_type)
+    return 1 + sum(_count_nodes(data_type.field(index).type) for index in range(data_type.num_fields))
 
 
 def _read_streams(source: pa.NativeFile, stream: pa.ipc.RecordBatchStreamReader) -> Iterator[pa.RecordBatch]:

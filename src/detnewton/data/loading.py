@@ -31,9 +31,9 @@ from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import SPAN_BYTES
-from detnewton.data.tables import TableFile, open_table
+from detnewton.data.tables import TableFile, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
-from detnewton.formats.settings import DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.limits import count_row_bytes
 from detnewton.numerics.parallel import map_in_threads
@@ -123,16 +123,20 @@ def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
     return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
 
 
-def check_batch_bytes(source: SplitSource, memory_limit: int) -> int:
-    """Return the memory for the split's Arrow batches, which are read whole. Raise `InputError` if they do not fit."""
+def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names: Sequence[str]) -> int:
+    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `InputError` if they do not fit."""
     sizes = []
     for file in source.files:
-        sizes.append(_measure_file_batches(file))
+        sizes.append(
+            _measure_file_pages(file, categorical_names) if file.is_splittable else _measure_file_batches(file)
+        )
         if (byte_count := sizes[-1].peak_byte_count) > max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES):
             source.verify_files()
+            unit = "pages" if file.is_splittable else "batches"
+            subject = "the pages of its categorical columns" if file.is_splittable else "its record batches"
             raise InputError(
-                f"file {file.path}: its record batches need {byte_count / 1e6:.0f} MB at once, which is too much for "
-                f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller batches, or raise the limit to "
+                f"file {file.path}: {subject} need {byte_count / 1e6:.0f} MB at once, which is too much for "
+                f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
                 f"{math.ceil(byte_count / _MAX_BATCH_SHARE / 1e6)}MB"
             )
     # The first batch of a packed file is read while the last one of the previous file is referenced.
@@ -141,6 +145,16 @@ def check_batch_bytes(source: SplitSource, memory_limit: int) -> int:
     if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
         byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
     return min(byte_count, int(_MAX_BATCH_SHARE * memory_limit))
+
+
+def _measure_file_pages(file: DataFile, names: Sequence[str]) -> BatchSizes:
+    """Threads may decode all of the columns `names` at once. Return zeros for invalid content."""
+    if names:
+        with suppress(InputError), translate_read_errors(f"file {file.path}"):
+            table = open_stored_table(file, DETECTED_DIALECT)
+            stored_names = set(map(table.resolve_name, names)).intersection(table.schema.names)
+            return BatchSizes(sum(map(table.measure_page_bytes, stored_names)))
+    return BatchSizes()
 
 
 def _measure_file_batches(file: DataFile) -> BatchSizes:

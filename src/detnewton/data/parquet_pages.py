@@ -1,6 +1,7 @@
 """Reads the column chunks of a Parquet file for the page decoder in `numerics.parquet`."""
 
 import itertools
+import math
 import re
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
@@ -18,11 +19,21 @@ _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
 _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (7,), (9,), (11,), (12, 3)]
 """`type`, `codec`, `num_values`, `total_compressed_size`, the data and dictionary page offsets, and `null_count`."""
+_UNCOMPRESSED_PAGE_SIZE = (2,)
+"""Of a page header."""
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
 """Reading such a gap costs less than another read."""
 _STREAM_BUFFER_BYTES = 4 * 2**20
+_TEXT_BATCH_ROW_COUNT = 1024
+"""The most cells of text that are decoded at once. Writers check a page's size at such intervals."""
+_TEXT_BATCH_BYTES = 4 * 2**20
+_TEXT_BATCH_GROWTH = 8
+_LARGE_CHUNK_BYTES = 16 * 2**20
+_PAGE_HEADER_BYTES = 2**14
+_PAGE_COPY_COUNT = 4
+"""A page as it is stored and decompressed, and the decoded values or dictionary, whose buffer grows by doubling."""
 
 
 @dataclass
@@ -43,6 +54,33 @@ class ParquetLayout:
         if self._jobs is None:
             self._jobs = self._build_jobs()
         return self._jobs
+
+    def measure_page_bytes(self, name: str) -> int:
+        """Return the memory for decoding a page of the column `name`, or 0 if its pages are small.
+
+        The footer states no page sizes. The largest chunk's first page, which is its dictionary if it has one, and its
+        average cell stand for the others.
+        """
+        groups, leaf = (
+            list(map(self.metadata.row_group, range(self.metadata.num_row_groups))),
+            self.leaf_indexes[name][0],
+        )
+        sizes = {
+            index: group.column(leaf).total_uncompressed_size
+            for index, group in enumerate(groups)
+            if group.total_byte_size > _LARGE_CHUNK_BYTES
+        }
+        if max(sizes.values(), default=0) <= _LARGE_CHUNK_BYTES:
+            return 0
+        byte_counts = [
+            size * _TEXT_BATCH_ROW_COUNT // max(groups[i].num_rows, _TEXT_BATCH_ROW_COUNT) for i, size in sizes.items()
+        ]
+        index = max(sizes, key=sizes.__getitem__)
+        if 0 < (start := int(self.get_jobs()[index, leaf, Job.SOURCE_ADDRESS])) < self.file.size:
+            header = b"".join(self.file.read_blocks(start, min(start + _PAGE_HEADER_BYTES, self.file.size)))
+            page_sizes = _read_records(np.frombuffer(header, np.uint8), (), [_UNCOMPRESSED_PAGE_SIZE], 1)
+            byte_counts += np.minimum(page_sizes[:, 0], sizes[index]).tolist()
+        return _PAGE_COPY_COUNT * int(max(byte_counts)) if max(byte_counts) > _TEXT_BATCH_BYTES else 0
 
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
@@ -106,8 +144,11 @@ class SpanPages:
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
 
-    def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
-        """Yield a column in batches of `row_count` rows, without holding its whole chunk."""
+    def read_batches(self, name: str, row_count: int | None) -> Iterator[pa.Array]:
+        """Yield a column in batches of `row_count` rows, without holding its whole chunk.
+
+        None is for text, whose size the footer does not bound: each batch's size then determines the next row count.
+        """
         metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
         with self.open_input() as source:
             reader = pq.ParquetReader()
@@ -115,7 +156,12 @@ class SpanPages:
             reader.open(source, metadata=metadata, **options)
             byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
             row_byte_count = byte_count / sum(metadata.row_group(index).num_rows for index in self.row_groups)
-            for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
+            for batch in reader.iter_batches(
+                row_count or _TEXT_BATCH_GROWTH, self.row_groups, leaves, use_threads=False
+            ):
+                if row_count is None:
+                    growth = min(_TEXT_BATCH_BYTES / (batch.get_total_buffer_size() + 1), _TEXT_BATCH_GROWTH)
+                    reader.set_batch_size(min(math.ceil(growth * max(len(batch), 1)), _TEXT_BATCH_ROW_COUNT))
                 self.layout.count_bytes(round(row_byte_count * len(batch)))
                 yield batch.column(name)
 

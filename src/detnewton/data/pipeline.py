@@ -390,7 +390,8 @@ class SplitPipeline:
         if cached.batch_byte_count is None:
             if byte_count:
                 probe_files(source, False, report_progress)
-            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit)
+            categorical_names = encoding.list_categorical_names() if (encoding := cached.key.columns.encoding) else ()
+            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit, categorical_names)
         with self._condition:
             reads = _list_reads(other for other in self._loads.values() if other.has_passed_checks)
         if needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):

@@ -18,8 +18,6 @@ SPAN_BYTES = 64 * 2**20
 """Record batches are merged only up to this size, which long texts or thousands of columns reach in fewer rows."""
 BATCH_ROW_COUNT = 2**20
 """A column of a longer row group is decoded in batches, so that its buffers do not grow with the row group."""
-TEXT_BATCH_ROW_COUNT = 1024
-"""Of a Parquet column of text, whose decoded size the footer does not bound. Writers fill pages in such steps."""
 _PART_BYTES = 8 * 2**20
 """Of text that is factorized at once, which copies it several times."""
 _OFFSET_TEXT_TYPES = TEXT_TYPES - {pa.string_view(), pa.binary_view()}
@@ -76,6 +74,8 @@ class TableFile:
     vector_lengths: dict[str, int] = field(default_factory=dict)
     select_rows: Callable[[range], "TableFile"] | None = None
     """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
+    measure_page_bytes: Callable[[str], int] = lambda _name: 0
+    """`ParquetLayout.measure_page_bytes`."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.cell_text import fold_name
-from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, open_batches, validate_batch
+from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, find_list_length, open_batches, validate_batch
 from detnewton.data.concatenation import check_single_file
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
@@ -25,8 +25,8 @@ from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files, list_root_files
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
+    SPAN_BYTES,
     SPAN_ROW_COUNT,
-    TEXT_BATCH_ROW_COUNT,
     RowSpan,
     TableFile,
     merge_batches,
@@ -106,8 +106,9 @@ def _adapt_table(
         name = table.resolve_name(name)
         if span.pages is None or name not in span.pages.layout.leaf_indexes:
             return None
-        row_count = TEXT_BATCH_ROW_COUNT if whole.schema.field(name).type in TEXT_TYPES else BATCH_ROW_COUNT
-        return span.pages.read_batches(name, row_count) if span.row_count > row_count else None
+        if whole.schema.field(name).type in TEXT_TYPES:
+            return span.pages.read_batches(name, None)
+        return span.pages.read_batches(name, BATCH_ROW_COUNT) if span.row_count > BATCH_ROW_COUNT else None
 
     def read_whole_columns(names: list[str]) -> Iterator[tuple[str, pa.ChunkedArray]]:
         for span in whole.read_spans(names):
@@ -207,6 +208,10 @@ def _read_sibling_length(file: DataFile, field: pa.Field) -> int | None:
 def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
     """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
     with suppress(pa.ArrowInvalid, KeyError):
+        if file.format is FileFormat.ARROW and file.is_local:  # Reading a schema reserves no memory for a batch.
+            with file.open_input() as source:
+                if length := find_list_length(source, field.name, SPAN_BYTES):
+                    return length
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
                 return length
@@ -292,7 +297,9 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     def select_rows(rows: range) -> TableFile:
         return TableFile(file.path, schema, partial(read_spans, rows))
 
-    return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
+    return replace(
+        select_rows(range(sys.maxsize)), select_rows=select_rows, measure_page_bytes=layout.measure_page_bytes
+    )
 
 
 def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:

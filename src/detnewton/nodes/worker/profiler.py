@@ -9,6 +9,7 @@ from functools import partial
 
 import numpy as np
 
+from detnewton.data.columns import select_categorical
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.listing import measure_split
 from detnewton.data.loading import PARSER_SHARE, check_batch_bytes, estimate_profile_bytes
@@ -125,7 +126,9 @@ class Profiler:
         job.record_progress()
         probe_files(job.source, False, job.record_progress)
         byte_count = min(estimate_profile_bytes(job.source, len(self._column_names)), int(PARSER_SHARE * limit))
-        byte_count = max(byte_count, check_batch_bytes(job.source, limit))
+        byte_count = max(
+            byte_count, check_batch_bytes(job.source, limit, select_categorical(self._column_names, self._settings))
+        )
         if not self._wait_for_buffers(job, byte_count, is_probed=False):
             job.record_progress()
             probe_files(job.source, True, job.record_progress)

@@ -1,0 +1,139 @@
+"""Cells whose size does not follow from the row count are measured, or are read in bounded parts."""
+
+import gzip
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from detnewton.data.arrow_batches import measure_batch_bytes
+from detnewton.data.encoded_columns import read_category_offsets
+from detnewton.data.loading import check_batch_bytes, estimate_parser_bytes, read_feature_names
+from detnewton.data.row_ranges import slice_span
+from detnewton.data.table_file import read_column_parts
+from detnewton.data.tables import open_table
+from detnewton.errors import InputError
+from detnewton.formats.settings import DataSettings
+from detnewton.objective.encoder import CategoryEncoder
+from detnewton.objective.encoding import InputColumn
+from tests.data.test_memory_limit import build_source, write_batches
+
+ROW_COUNT = 1000
+TEXTS = [f"{index:04}" * 250 for index in range(ROW_COUNT)]
+LISTS = np.zeros((ROW_COUNT, 125)).tolist()
+COLUMNS = {
+    "string": pa.array(TEXTS),
+    "large binary": pa.array(TEXTS, pa.large_binary()),
+    "view": pa.array(TEXTS, pa.string_view()),
+    "dictionary": pa.array(TEXTS).dictionary_encode(),
+    "list": pa.array(LISTS),
+    "fixed list": pa.array(LISTS, pa.list_(pa.float64(), 125)),
+    "fixed list of texts": pa.FixedSizeListArray.from_arrays(pa.array(TEXTS), 1),
+    "struct": pa.StructArray.from_arrays([pa.nulls(ROW_COUNT), pa.array(LISTS)], ["a", "b"]),
+    "map": pa.array([[(1, text)] for text in TEXTS], pa.map_(pa.int8(), pa.string())),
+    "union": pa.UnionArray.from_sparse(pa.array([0] * ROW_COUNT, pa.int8()), [pa.array(TEXTS)]),
+    "runs": pa.RunEndEncodedArray.from_arrays(np.arange(ROW_COUNT, dtype=np.int32) + 1, TEXTS),
+}
+"""Each has about 1 MB."""
+WRITERS = pytest.mark.parametrize("create_writer", [pa.ipc.new_file, pa.ipc.new_stream])
+
+
+def measure_peak_bytes(path):
+    with pa.OSFile(str(path)) as source:
+        return measure_batch_bytes(source, None).peak_byte_count
+
+
+def list_spans(path, names):
+    return open_table(build_source(path).files[0], DataSettings()).read_spans(names)
+
+
+@WRITERS
+@pytest.mark.parametrize("name", COLUMNS)
+def test_compressed_column_is_measured_with_the_columns_after_it(tmp_path, create_writer, name):
+    columns = {"x": np.zeros(ROW_COUNT), "a": COLUMNS[name], "y": np.zeros(ROW_COUNT), "b": pa.array(TEXTS)}
+    path = write_batches(tmp_path / "a.arrow", columns, ROW_COUNT, create_writer, "zstd")
+    assert 2_000_000 < measure_peak_bytes(path) < 2_100_000
+
+
+def test_largest_batch_need_not_be_stored_largest(tmp_path):
+    texts = [np.random.default_rng(seed).bytes(10_000) for seed in range(3)] + [bytes(10**6)]
+    assert measure_peak_bytes(write_batches(tmp_path / "a.arrow", {"text": texts}, 1, compression="zstd")) > 10**6
+
+
+@pytest.mark.parametrize(("has_deltas", "min_byte_count"), [(True, 1_000_000), (False, 200_000)])
+def test_dictionary_deltas_add_up_and_replacements_do_not(tmp_path, has_deltas, min_byte_count):
+    options = pa.ipc.IpcWriteOptions(compression="zstd", emit_dictionary_deltas=has_deltas)
+    schema = pa.schema({"text": pa.dictionary(pa.int32(), pa.string())})
+    with pa.ipc.new_stream(path := tmp_path / "a.arrows", schema, options=options) as writer:
+        for stop in range(100, ROW_COUNT + 1, 100):
+            column = pa.array(TEXTS[0 if has_deltas else stop - 100 : stop]).dictionary_encode()
+            writer.write_batch(pa.record_batch([column], schema))
+    assert min_byte_count < measure_peak_bytes(path) < 2 * min_byte_count
+
+
+@pytest.mark.parametrize("name", ["a.arrow", "a.csv.gz"])
+def test_small_batches_of_long_texts_are_merged_and_reserved_by_size(tmp_path, name):
+    """The texts have 150 MB. An Arrow file's count although they are not selected, because they share its buffers."""
+    path, row_count, text = tmp_path / name, 15_000, "a" * 10_000
+    if name == "a.arrow":
+        write_batches(path, {"x": np.zeros(row_count), "text": pa.repeat(text, row_count)}, 100, compression="zstd")
+    else:
+        path.write_bytes(gzip.compress(b"x,text\n" + f"0,{text}\n".encode() * row_count))
+    row_counts = [span.row_count for span in list_spans(path, ["x"] if name == "a.arrow" else ["x", "text"])]
+    source = build_source(path)
+
+    assert sum(row_counts) == row_count and max(row_counts) < 7500
+    assert max(estimate_parser_bytes(source, 1), check_batch_bytes(source, 10**9, [])) > 2**27
+
+
+@pytest.mark.parametrize("encoding", ["PLAIN", "dictionary", "DELTA_BYTE_ARRAY", "arrow"])
+def test_long_categories_are_decoded_in_bounded_parts(tmp_path, encoding):
+    """The texts have 100 MB, of which the footer shows only 0.2 MB unless they are plain."""
+    texts = ["a" * 100_000 + "0", "a" * 100_000 + "1", None]
+    indices = np.where(np.arange(ROW_COUNT) == 700, 2, np.arange(ROW_COUNT) // 7 % 2)
+    columns = {"text": pa.array(texts).take(indices)}
+    if encoding == "arrow":
+        write_batches(path := tmp_path / "a.arrow", columns, ROW_COUNT, compression="zstd")
+    else:
+        options = {} if encoding == "dictionary" else {"use_dictionary": False, "column_encoding": encoding}
+        pq.write_table(pa.table(columns), path := tmp_path / "a.parquet", compression="zstd", **options)
+    (span,) = list_spans(path, ["text"])
+    parts = [(part.first_row, len(column)) for _, part, column in read_column_parts(span, ["text"])]
+    column = InputColumn("text", tuple(texts[:2]))
+    encoder = CategoryEncoder(column, True)
+
+    assert max(row_count for _, row_count in parts) <= 170
+    assert [0, *map(sum, parts)] == [*(first_row for first_row, _ in parts), ROW_COUNT]
+    offsets = read_category_offsets(slice_span(span, 333, 901), column, encoder)
+    assert offsets.tolist() == encoder.encode_cells(texts)[indices[333:901]].tolist()
+
+
+@pytest.mark.parametrize("use_dictionary", [True, False])
+def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, use_dictionary):
+    table = pa.table({"x": np.zeros(50_000), "Text": [f"{index:05}" * 200 for index in range(50_000)]})
+    options = {"data_page_size": 2**27, "dictionary_pagesize_limit": 2**27, "max_rows_per_page": 10**6}
+    pq.write_table(table, tmp_path / "a.parquet", compression="zstd", use_dictionary=use_dictionary, **options)
+    pq.write_table(table, tmp_path / "b.parquet", compression="zstd", use_dictionary=use_dictionary)
+    source = build_source(tmp_path / "a.parquet")
+
+    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 201 MB"):
+        check_batch_bytes(source, 10**8, ["text"])
+    assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(201e6, rel=0.01)
+    assert check_batch_bytes(source, 10**8, ["x", "absent"]) == 0
+    assert check_batch_bytes(build_source(tmp_path / "b.parquet"), 10**8, ["text"]) == 0
+
+
+@WRITERS
+def test_vector_length_of_a_large_batch_is_found_without_reading_it(tmp_path, monkeypatch, create_writer):
+    row_count, length = 100_000, 250
+    offsets = np.arange(row_count + 1, dtype=np.int32) * length
+    columns = {
+        "other": pa.StructArray.from_arrays([np.zeros(row_count)] * 2, ["a", "b"]),
+        "v": pa.ListArray.from_arrays(offsets, np.zeros(row_count * length, np.float64)),
+        "label": np.zeros(row_count),
+    }
+    path = write_batches(tmp_path / "a.arrow", columns, row_count, create_writer, "zstd")
+    monkeypatch.setattr("detnewton.data.tables.validate_batch", lambda *_: pytest.fail("a batch was read"))
+    names, _ = read_feature_names(build_source(path).files[0], DataSettings(exclude=("other",)))
+    assert names == [f"v[{index}]" for index in range(length)]
