@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 
 _BATCH_VALUE_COUNT = 2**14
+_BATCH_BYTES = 4 * 2**20
 
 
 def factorize_column(column: pa.Array | pa.ChunkedArray) -> tuple[Iterator[Any], np.ndarray]:
@@ -31,8 +32,9 @@ def _convert_dictionary(dictionary: pa.Array) -> Iterator[Any]:
     is_text = dictionary.type in (pa.string(), pa.large_string(), pa.string_view())
     dictionary = dictionary.cast(pa.large_binary()) if is_text else dictionary
     yield None
-    for start in range(0, len(dictionary), _BATCH_VALUE_COUNT):
-        yield from dictionary.slice(start, _BATCH_VALUE_COUNT).to_pylist()
+    count = min(_BATCH_BYTES * len(dictionary) // (dictionary.get_total_buffer_size() + 1) + 1, _BATCH_VALUE_COUNT)
+    for start in range(0, len(dictionary), count):
+        yield from dictionary.slice(start, count).to_pylist()
 
 
 def convert_to_arrow(values: np.ndarray) -> pa.Array:

@@ -412,6 +412,7 @@ class SplitPipeline:
             cached.max_chunk_bytes -= cached.max_chunk_bytes % choose_page_size(cached.max_chunk_bytes)
             if load.parser_byte_count:
                 self._wait_for_memory(load, 0, 0)
+                self._cache.reserve_bytes(0, 0)  # The evicted rows' pages would remain as spare ones beside a batch.
         for index, chunk in enumerate(reader.read_chunks(cached.max_chunk_bytes)):
             chunk_count += 1
             with self._condition:
