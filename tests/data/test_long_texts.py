@@ -7,8 +7,10 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from detnewton.arrow_arrays import factorize_column
 from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.encoded_columns import read_category_offsets
+from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.loading import check_batch_bytes, estimate_parser_bytes, read_feature_names
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.table_file import read_column_parts
@@ -99,14 +101,28 @@ def test_long_categories_are_decoded_in_bounded_parts(tmp_path, encoding):
         options = {} if encoding == "dictionary" else {"use_dictionary": False, "column_encoding": encoding}
         pq.write_table(pa.table(columns), path := tmp_path / "a.parquet", compression="zstd", **options)
     (span,) = list_spans(path, ["text"])
-    parts = [(part.first_row, len(column)) for _, part, column in read_column_parts(span, ["text"])]
+    parts = [(part.first_row, len(cells), cells.nbytes) for _, part, cells in read_column_parts(span, ["text"])]
     column = InputColumn("text", tuple(texts[:2]))
     encoder = CategoryEncoder(column, True)
 
-    assert max(row_count for _, row_count in parts) <= 170
-    assert [0, *map(sum, parts)] == [*(first_row for first_row, _ in parts), ROW_COUNT]
+    assert max(byte_count for *_, byte_count in parts) <= 2**24
+    assert [0, *(start + count for start, count, _ in parts)] == [*(start for start, *_ in parts), ROW_COUNT]
     offsets = read_category_offsets(slice_span(span, 333, 901), column, encoder)
     assert offsets.tolist() == encoder.encode_cells(texts)[indices[333:901]].tolist()
+
+
+@pytest.mark.parametrize("data_type", sorted(TEXT_TYPES, key=str), ids=str)
+@pytest.mark.parametrize("encoding", [None, "PLAIN", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"])
+def test_parts_have_the_cells_of_every_text_type_and_encoding(tmp_path, data_type, encoding):
+    texts = [None if index % 11 == 0 or index < 4000 else b"text %d" % (index // 3) for index in range(10_000)]
+    table, options = pa.table({"text": pa.array(texts, data_type)}), {"column_encoding": encoding}
+    pq.write_table(table, path := tmp_path / "a.parquet", 3000, use_dictionary=encoding is None, **options)
+    (span,) = list_spans(path, ["text"])
+    cells = []
+    for _, _, column in read_column_parts(slice_span(span, 10, 9100), ["text"]):
+        values, indices = factorize_column(column)
+        cells += np.array(list(values), object)[indices].tolist()
+    assert cells == texts[10:9100]
 
 
 @pytest.mark.parametrize("use_dictionary", [True, False])

@@ -30,6 +30,8 @@ _TEXT_BATCH_ROW_COUNT = 1024
 """The most cells of text that are decoded at once. Writers check a page's size at such intervals."""
 _TEXT_BATCH_BYTES = 4 * 2**20
 _TEXT_BATCH_GROWTH = 8
+_DELTA_ENCODINGS = {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
+"""Arrow cannot decode them as dictionaries."""
 _LARGE_CHUNK_BYTES = 16 * 2**20
 _PAGE_HEADER_BYTES = 2**14
 _PAGE_COPY_COUNT = 4
@@ -144,26 +146,45 @@ class SpanPages:
         offsets += ([buffer.address for buffer in buffers] - starts)[starts.searchsorted(offsets, "right") - 1]
         return buffers
 
-    def read_batches(self, name: str, row_count: int | None) -> Iterator[pa.Array]:
-        """Yield a column in batches of `row_count` rows, without holding its whole chunk.
+    def read_batches(self, name: str, row_count: int) -> Iterator[pa.Array]:
+        """Yield a column in batches of `row_count` rows, without holding its whole chunk."""
+        return (batch for _, batch in self._decode_batches(name, row_count))
 
-        None is for text, whose size the footer does not bound: each batch's size then determines the next row count.
+    def read_text_batches(self, name: str, max_row_count: int) -> Iterator[pa.Array] | None:
+        """Return a column of text in batches of bounded size, or None if it is small even if every cell is the longest.
+
+        Small chunks are decoded as dictionaries, which repeat no cell. Otherwise each batch sizes the next.
         """
+        (leaf,), metadata = self.layout.leaf_indexes[name], self.layout.metadata
+        chunks = [metadata.row_group(index).column(leaf) for index in self.row_groups]
+        if sum(chunk.total_uncompressed_size * chunk.num_values for chunk in chunks) <= _LARGE_CHUNK_BYTES:
+            return None
+        is_small = sum(chunk.total_uncompressed_size for chunk in chunks) <= _TEXT_BATCH_BYTES
+        if is_small and _DELTA_ENCODINGS.isdisjoint(item for chunk in chunks for item in chunk.encodings):
+            batches = self._decode_batches(name, max_row_count, read_dictionary=[leaf])
+            # Unlike the reader, `from_arrays` validates the indices.
+            return (pa.DictionaryArray.from_arrays(batch.indices, batch.dictionary) for _, batch in batches)
+        return self._decode_growing_batches(name)
+
+    def _decode_growing_batches(self, name: str) -> Iterator[pa.Array]:
+        for reader, batch in self._decode_batches(name, _TEXT_BATCH_GROWTH):
+            growth = min(_TEXT_BATCH_BYTES / (batch.get_total_buffer_size() + 1), _TEXT_BATCH_GROWTH)
+            reader.set_batch_size(min(math.ceil(growth * max(len(batch), 1)), _TEXT_BATCH_ROW_COUNT))
+            yield batch
+
+    def _decode_batches(
+        self, name: str, row_count: int, **options: object
+    ) -> Iterator[tuple[pq.ParquetReader, pa.Array]]:
         metadata, leaves = self.layout.metadata, self.layout.leaf_indexes[name]
         with self.open_input() as source:
             reader = pq.ParquetReader()
-            options = {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
+            options |= {"buffer_size": _STREAM_BUFFER_BYTES, "pre_buffer": False, "page_checksum_verification": True}
             reader.open(source, metadata=metadata, **options)
             byte_count = self.layout.get_jobs()[self.row_groups][:, leaves, Job.BYTE_COUNT].sum()
-            row_byte_count = byte_count / sum(metadata.row_group(index).num_rows for index in self.row_groups)
-            for batch in reader.iter_batches(
-                row_count or _TEXT_BATCH_GROWTH, self.row_groups, leaves, use_threads=False
-            ):
-                if row_count is None:
-                    growth = min(_TEXT_BATCH_BYTES / (batch.get_total_buffer_size() + 1), _TEXT_BATCH_GROWTH)
-                    reader.set_batch_size(min(math.ceil(growth * max(len(batch), 1)), _TEXT_BATCH_ROW_COUNT))
+            row_byte_count = float(byte_count) / sum(metadata.row_group(index).num_rows for index in self.row_groups)
+            for batch in reader.iter_batches(row_count, self.row_groups, leaves, use_threads=False):
                 self.layout.count_bytes(round(row_byte_count * len(batch)))
-                yield batch.column(name)
+                yield reader, batch.column(name)
 
     def _read_range(self, source: pa.NativeFile, start: int, stop: int) -> pa.Buffer:
         source.seek(start)

@@ -145,12 +145,20 @@ def _divide_column(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
         yield from _divide_column(column.slice(start, middle))
 
 
+def _trim_dictionary(batch: pa.Array) -> pa.Array:
+    """Each value of a dictionary is interpreted in Python, so a slice keeps only its own."""
+    if not isinstance(batch, pa.DictionaryArray) or len(batch.dictionary) <= len(batch):
+        return batch
+    used = batch.indices.dictionary_encode()
+    return pa.DictionaryArray.from_arrays(used.indices, batch.dictionary.take(used.dictionary))
+
+
 def _join_batches(batches: Iterator[pa.Array]) -> Iterator[pa.ChunkedArray]:
     pending: list[pa.Array] = []
     row_count = byte_count = 0
     for batch in itertools.chain(batches, [None]):
         if batch is not None:
-            pending.append(batch)
+            pending.append(batch := _trim_dictionary(batch))
             row_count, byte_count = row_count + len(batch), byte_count + batch.get_total_buffer_size()
         if pending and (batch is None or byte_count >= _PART_BYTES or row_count > BATCH_ROW_COUNT // 2):
             column = pa.chunked_array([pa.concat_arrays(pending)] if len(pending) > 1 else pending)

@@ -103,7 +103,7 @@ def _adapt_table(
         if span.pages is None or name not in span.pages.layout.leaf_indexes:
             return None
         if whole.schema.field(name).type in TEXT_TYPES:
-            return span.pages.read_batches(name, None)
+            return span.pages.read_text_batches(name, BATCH_ROW_COUNT)
         return span.pages.read_batches(name, BATCH_ROW_COUNT) if span.row_count > BATCH_ROW_COUNT else None
 
     def read_whole_columns(names: list[str]) -> Iterator[tuple[str, pa.ChunkedArray]]:
