@@ -15,7 +15,8 @@ from detnewton.numerics.tile_memory import TileMemory
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 SPAN_BYTES = 64 * 2**20
-"""Record batches are merged only up to this size, which long texts or thousands of columns reach in fewer rows."""
+"""Record batches are merged only up to this size, or twice that for many columns, for which more is reserved."""
+_SPAN_COLUMN_BYTES = 14 * SPAN_ROW_COUNT
 BATCH_ROW_COUNT = 2**20
 """A column of a longer row group is decoded in batches, so that its buffers do not grow with the row group."""
 _PART_BYTES = 8 * 2**20
@@ -103,7 +104,7 @@ def merge_batches(
 ) -> Iterator[RowSpan]:
     """A batch counts with all its columns, because those that `select_columns` returns may share their memory."""
     pending: list[pa.RecordBatch] = []
-    row_count = byte_count = 0
+    row_count = byte_count = max_byte_count = 0
     dictionary_indexes = None
     for batch in itertools.chain(batches, [None]):
         if batch is not None:
@@ -113,7 +114,8 @@ def merge_batches(
             byte_count += max(batch.get_total_buffer_size() - shared_byte_count, 0)
             pending.append(batch := select_columns(batch))
             row_count += batch.num_rows
-        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and (batch is None or byte_count >= SPAN_BYTES)):
+            max_byte_count = min(max(_SPAN_COLUMN_BYTES * batch.num_columns, SPAN_BYTES), 2 * SPAN_BYTES)
+        if row_count >= SPAN_ROW_COUNT or (row_count > 0 and (batch is None or byte_count >= max_byte_count)):
             read_columns = partial(map, pa.Table.from_batches(pending).column)
             yield RowSpan(first_row, row_count, read_columns, held_byte_count=byte_count)
             first_row, row_count, byte_count, pending = first_row + row_count, 0, 0, []
@@ -134,15 +136,16 @@ def read_column_parts(span: RowSpan, names: list[str]) -> Iterator[tuple[str, Ro
 
 
 def _divide_column(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
+    may_be_large = len(column) > 1 and column.get_total_buffer_size() > 2 * _PART_BYTES
     if len(column) > BATCH_ROW_COUNT:
-        middle = BATCH_ROW_COUNT
-    elif len(column) > 1 and column.type in _OFFSET_TEXT_TYPES and column.nbytes > 2 * _PART_BYTES:
-        middle = len(column) // 2
+        step = BATCH_ROW_COUNT
+    elif may_be_large and column.type in _OFFSET_TEXT_TYPES and column.nbytes > 2 * _PART_BYTES:
+        step = (len(column) + 1) // 2
     else:
         yield column
         return
-    for start in range(0, len(column), middle):
-        yield from _divide_column(column.slice(start, middle))
+    for start in range(0, len(column), step):
+        yield from _divide_column(column.slice(start, step))
 
 
 def _trim_dictionary(batch: pa.Array) -> pa.Array:
