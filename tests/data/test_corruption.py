@@ -2,9 +2,12 @@
 
 import contextlib
 import gzip
+import resource
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -13,6 +16,8 @@ import pyarrow.feather
 import pyarrow.parquet as pq
 import pytest
 
+from detnewton.data import parquet_pages
+from detnewton.data.loading import check_batch_bytes
 from detnewton.data.profiling import profile_split
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import count_rows
@@ -21,10 +26,12 @@ from detnewton.export.predictions import score_file
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
+from tests.data.test_memory_limit import build_source, write_batches
 from tests.support.loading import load_shard
 from tests.support.models import build_encoded_model
 
 ROW_COUNT, FLIP_COUNT = 60, 250
+TIMEOUT_SECONDS, MAX_DATA_BYTES = 900, 4 * 2**30
 SITES = np.random.default_rng(0).choice(["news", "sports", "a long name of a site"], ROW_COUNT)
 TABLE = pa.table(
     {
@@ -49,6 +56,11 @@ def encode_csv():
     return sink.getvalue().to_pybytes()
 
 
+def write_compressed_csv(codec, path):
+    with pa.CompressedOutputStream(str(path), codec) as sink:
+        sink.write(encode_csv())
+
+
 WRITERS = {
     "plain.parquet": lambda path: pq.write_table(TABLE, path, compression="none", row_group_size=40),
     "snappy.parquet": lambda path: pq.write_table(TABLE, path, data_page_version="2.0"),
@@ -57,17 +69,33 @@ WRITERS = {
     "stream.arrows": lambda path: path.write_bytes(encode_stream(TABLE)),
     "plain.csv": lambda path: path.write_bytes(encode_csv()),
     "gzip.csv.gz": lambda path: path.write_bytes(gzip.compress(encode_csv(), mtime=0)),
+    **{f"{codec}.csv.{codec}": partial(write_compressed_csv, codec) for codec in ("bz2", "zstd", "lz4")},
+    "utf16-csv.tsv": lambda path: path.write_bytes(encode_csv().decode().replace(",", "\t").encode("utf-16")),
+    **{
+        f"{codec}.parquet": partial(pq.write_table, TABLE, compression=codec)
+        for codec in ("zstd", "gzip", "lz4", "brotli")
+    },
+    "delta.parquet": partial(pq.write_table, TABLE, use_dictionary=False, column_encoding={"site": "DELTA_BYTE_ARRAY"}),
+    "zstd.arrow": partial(pyarrow.feather.write_feather, TABLE, compression="zstd"),
+    "zstd.arrows": lambda path: write_batches(path, TABLE, 25, pa.ipc.new_stream, "zstd"),
 }
 
 
 def read_damaged_copies(path, flip_count):
-    """Load, profile and score `path` with one flipped bit at a time. Return the number of refusals."""
+    """Measure, load, profile and score `path` with one flipped bit at a time. Return the number of refusals."""
     numeric_names = ["x", "count", *["v[1]"] * ("csv" not in path.name)]
     columns = *map(InputColumn, numeric_names), InputColumn("site", ("news",)), InputColumn("kind", ("news",))
     model, settings = build_encoded_model(Encoding(columns=columns)), DataSettings(categorical=("site", "kind"))
     shard, content = path.name.partition(".")[0], path.read_bytes()
     split = Split(FileEntry(0, shard, path.name, len(content), False))
+
+    def profile_as_large_file():
+        with mock.patch.object(parquet_pages, "_LARGE_CHUNK_BYTES", 0):
+            check_batch_bytes(source := build_source(path), 10**9, ["site", "kind"])
+            profile_split(source.files[0], split, settings, ["site", "kind"])
+
     readers = [
+        profile_as_large_file,
         lambda: load_shard(path.parent, shard, DataSettings(exclude=("site", "kind")), thread_count=1),
         lambda: profile_split(find_files(str(path))[0], split, settings, ["site", "kind"]),
         lambda: score_file(model, str(path), None, ["site"]),
@@ -92,7 +120,13 @@ def read_damaged_copies(path, flip_count):
 def test_flipped_bits_never_end_the_process(tmp_path, name):
     WRITERS[name](tmp_path / name)
     command = [sys.executable, "-m", "tests.data.test_corruption", tmp_path / name, str(FLIP_COUNT)]
-    result = subprocess.run(command, cwd=Path(__file__).parents[2], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+    result = subprocess.run(
+        command,
+        cwd=Path(__file__).parents[2],
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        timeout=TIMEOUT_SECONDS,
+    )
     assert result.returncode == 0, result.stderr[-3000:].decode(errors="replace")
 
 
@@ -129,6 +163,7 @@ def test_feather_version_1_is_refused_with_its_cause(tmp_path):
 
 
 if __name__ == "__main__":
+    resource.setrlimit(resource.RLIMIT_DATA, (MAX_DATA_BYTES, MAX_DATA_BYTES))
     assert read_damaged_copies(Path(sys.argv[1]), int(sys.argv[2]))
 
 

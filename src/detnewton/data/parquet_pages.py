@@ -4,6 +4,7 @@ import itertools
 import math
 import re
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,8 +18,8 @@ from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, e
 
 _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
-_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (7,), (9,), (11,), (12, 3)]
-"""`type`, `codec`, `num_values`, `total_compressed_size`, the data and dictionary page offsets, and `null_count`."""
+_CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
+"""`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
 _UNCOMPRESSED_PAGE_SIZE = (2,)
 """Of a page header."""
 _OPTIONAL = 1
@@ -30,8 +31,6 @@ _TEXT_BATCH_ROW_COUNT = 1024
 """The most cells of text that are decoded at once. Writers check a page's size at such intervals."""
 _TEXT_BATCH_BYTES = 4 * 2**20
 _TEXT_BATCH_GROWTH = 8
-_DELTA_ENCODINGS = {"DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY"}
-"""Arrow cannot decode them as dictionaries."""
 _LARGE_CHUNK_BYTES = 16 * 2**20
 _PAGE_HEADER_BYTES = 2**14
 _PAGE_COPY_COUNT = 4
@@ -47,6 +46,7 @@ class ParquetLayout:
     leaf_indexes: dict[str, list[int]]
     count_bytes: Callable[[int], object]
     _jobs: np.ndarray | None = None
+    _uncompressed_sizes: np.ndarray | None = None
 
     def get_jobs(self) -> np.ndarray:
         """Return a `Job` for each row group and leaf column, with a file offset as its source.
@@ -57,27 +57,24 @@ class ParquetLayout:
             self._jobs = self._build_jobs()
         return self._jobs
 
+    def get_chunk_sizes(self, row_groups: Sequence[int], leaf: int) -> tuple[np.ndarray, np.ndarray]:
+        """Return the value counts and the uncompressed sizes of a column's chunks, as floats. Unknown ones are 0."""
+        row_counts = self.get_jobs()[row_groups, leaf, Job.ROW_COUNT].astype(float)
+        sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
+        return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
+
     def measure_page_bytes(self, name: str) -> int:
         """Return the memory for decoding a page of the column `name`, or 0 if its pages are small.
 
         The footer states no page sizes. The largest chunk's first page, which is its dictionary if it has one, and its
         average cell stand for the others.
         """
-        groups, leaf = (
-            list(map(self.metadata.row_group, range(self.metadata.num_row_groups))),
-            self.leaf_indexes[name][0],
-        )
-        sizes = {
-            index: group.column(leaf).total_uncompressed_size
-            for index, group in enumerate(groups)
-            if group.total_byte_size > _LARGE_CHUNK_BYTES
-        }
-        if max(sizes.values(), default=0) <= _LARGE_CHUNK_BYTES:
+        leaf = self.leaf_indexes[name][0]
+        row_counts, sizes = self.get_chunk_sizes(range(self.metadata.num_row_groups), leaf)
+        if sizes.max(initial=0) <= _LARGE_CHUNK_BYTES:
             return 0
-        byte_counts = [
-            size * _TEXT_BATCH_ROW_COUNT // max(groups[i].num_rows, _TEXT_BATCH_ROW_COUNT) for i, size in sizes.items()
-        ]
-        index = max(sizes, key=sizes.__getitem__)
+        byte_counts = (sizes * _TEXT_BATCH_ROW_COUNT / np.maximum(row_counts, _TEXT_BATCH_ROW_COUNT)).tolist()
+        index = int(sizes.argmax())
         if 0 < (start := int(self.get_jobs()[index, leaf, Job.SOURCE_ADDRESS])) < self.file.size:
             header = b"".join(self.file.read_blocks(start, min(start + _PAGE_HEADER_BYTES, self.file.size)))
             page_sizes = _read_records(np.frombuffer(header, np.uint8), (), [_UNCOMPRESSED_PAGE_SIZE], 1)
@@ -97,7 +94,7 @@ class ParquetLayout:
         if len(types) != shape[1] or len(chunks) != shape[0] * shape[1]:
             return jobs
         chunk_types, *values = chunks.T.reshape(-1, *shape)
-        codecs, row_counts, sizes, data_offsets, dictionary_offsets, null_counts = values
+        codecs, row_counts, self._uncompressed_sizes, sizes, data_offsets, dictionary_offsets, null_counts = values
         starts = np.minimum(np.where(dictionary_offsets > 0, dictionary_offsets, data_offsets), data_offsets)
         fields = jobs.transpose(2, 0, 1)
         fields[[Job.SOURCE_ADDRESS, Job.BYTE_COUNT, Job.CODEC, Job.ROW_COUNT]] = starts, sizes, codecs, row_counts
@@ -155,18 +152,24 @@ class SpanPages:
 
         Small chunks are decoded as dictionaries, which repeat no cell. Otherwise each batch sizes the next.
         """
-        (leaf,), metadata = self.layout.leaf_indexes[name], self.layout.metadata
-        chunks = [metadata.row_group(index).column(leaf) for index in self.row_groups]
-        if sum(chunk.total_uncompressed_size * chunk.num_values for chunk in chunks) <= _LARGE_CHUNK_BYTES:
+        row_counts, sizes = self.layout.get_chunk_sizes(self.row_groups, self.layout.leaf_indexes[name][0])
+        if row_counts @ sizes <= _LARGE_CHUNK_BYTES:
             return None
-        is_small = sum(chunk.total_uncompressed_size for chunk in chunks) <= _TEXT_BATCH_BYTES
-        if is_small and _DELTA_ENCODINGS.isdisjoint(item for chunk in chunks for item in chunk.encodings):
-            batches = self._decode_batches(name, max_row_count, read_dictionary=[leaf])
-            # Unlike the reader, `from_arrays` validates the indices.
-            return (pa.DictionaryArray.from_arrays(batch.indices, batch.dictionary) for _, batch in batches)
-        return self._decode_growing_batches(name)
+        is_small = sizes.sum() <= _TEXT_BATCH_BYTES and row_counts.sum() <= max_row_count
+        return self._decode_text(name, max_row_count if is_small else 0)
 
-    def _decode_growing_batches(self, name: str) -> Iterator[pa.Array]:
+    def _decode_text(self, name: str, dictionary_row_count: int) -> Iterator[pa.Array]:
+        dictionaries = []
+        if dictionary_row_count:
+            # Arrow cannot decode the delta encodings as dictionaries. Any other error recurs below.
+            with suppress(OSError, NotImplementedError):
+                leaves = self.layout.leaf_indexes[name]
+                dictionaries = [
+                    batch for _, batch in self._decode_batches(name, dictionary_row_count, read_dictionary=leaves)
+                ]
+        if dictionaries:  # Unlike the reader, `from_arrays` validates the indices.
+            yield from (pa.DictionaryArray.from_arrays(batch.indices, batch.dictionary) for batch in dictionaries)
+            return
         for reader, batch in self._decode_batches(name, _TEXT_BATCH_GROWTH):
             growth = min(_TEXT_BATCH_BYTES / (batch.get_total_buffer_size() + 1), _TEXT_BATCH_GROWTH)
             reader.set_batch_size(min(math.ceil(growth * max(len(batch), 1)), _TEXT_BATCH_ROW_COUNT))

@@ -6,6 +6,7 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import IO
@@ -47,6 +48,8 @@ _MAX_THREAD_COUNT = 4
 
 
 def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
+    whole_span = replace(span, read_batches=lambda _name: None)  # Batches need a kernel, which may not be compiled.
+
     def read_columns() -> Iterator[tuple[Term, np.ndarray]]:
         stored = span.read_columns([term.name for term in terms if isinstance(term, NumericTerm)])
         for term in terms:
@@ -57,7 +60,7 @@ def _multiply_columns(span: RowSpan, terms: Sequence[Term]) -> np.ndarray:
                     cells.convert_column(column, term.name, span, allows_missing=allows_missing),
                 )
             else:
-                yield term, read_category_offsets(span, term.column, term.encoder)
+                yield term, read_category_offsets(whole_span, term.column, term.encoder)
 
     products = sum_terms(read_columns(), span.row_count)
     if not np.isfinite(products).all():
