@@ -12,6 +12,7 @@ from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.model import Model
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.verdicts.ledger import Verdict
 
 T = TypeVar("T")
@@ -59,6 +60,12 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     is_manifest_current: bool = False
     """The content was read from the data root, and no manifest was sent with the request."""
     skipped_snapshots: dict[str, str] = {}
+    change_digest: str = ""
+    """Of the change times of the window's files, which the retrain id omits."""
+    is_reread: bool = False
+    """A follow-up because of another `change_digest`. The content may be the same, so it must not undo any change."""
+    name_cycle: NameCycle | None = None
+    """Set by a schedule whose names wrap around."""
 
 
 class Sampling(msgspec.Struct, frozen=True):
@@ -125,6 +132,16 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     """It failed because of a later publication or a pause, so it is not its model's `last_outcome`."""
     sampling: Sampling | None = None
     """It is stored even if `settings` are too long for the record."""
+    change_digest: str = ""
+    is_reread: bool = False
+    name_cycle: NameCycle | None = None
+    """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
+    confirmation_revision: int = 0
+    """At which an operator last repeated its request while it was unfinished."""
+
+    @property
+    def last_request_revision(self) -> int:
+        return max(self.request_revision, self.confirmation_revision)
 
     def get_sampling(self) -> Sampling | None:
         """A record of format version 3 or below has it only in its settings."""
@@ -182,9 +199,22 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     decision_revision: int = 0
     """Of the last republication, or the last published request with `allow_older` or `allow_label_change`."""
     expired_cancellation_revision: int = 0
-    """The highest `cancelled_revision` of the records that have expired."""
+    """The highest `cancelled_revision` of the records that have expired, or of a failed retrain's cancellation."""
     unpublished_label: str | None = None
     """Of the last candidate or rejected retrain."""
+    newest_snapshot: str = ""
+    """No newer snapshot has ever been in service. It is empty until it is derived from the version log."""
+    confirmation_revision: int = 0
+    """At which an operator last asked for the model that was already in service."""
+    stated_rates: dict[str, float] = {}
+    """The `negative_sampling_rate` of each recent snapshot, least recently stated first."""
+    rate_columns: tuple[str | None, ...] = ()
+    """The `Sampling.columns` of the last of them."""
+
+    @property
+    def service_revision(self) -> int:
+        """A write that replaces the model in service by one that is not newer must know of this revision."""
+        return max(self.publication_revision, self.confirmation_revision)
 
 
 class ControlState(msgspec.Struct, kw_only=True):
