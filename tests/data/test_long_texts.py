@@ -11,7 +11,7 @@ from detnewton.arrow_arrays import factorize_column
 from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.file_context import TEXT_TYPES
-from detnewton.data.loading import check_batch_bytes, estimate_parser_bytes, read_feature_names
+from detnewton.data.loading import SplitReader, check_batch_bytes, estimate_parser_bytes, read_feature_names
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.table_file import read_column_parts
 from detnewton.data.tables import open_table
@@ -89,19 +89,35 @@ def test_small_batches_of_long_texts_are_merged_and_reserved_by_size(tmp_path, n
     assert max(estimate_parser_bytes(source, 1), check_batch_bytes(source, 10**9, [])) > 2**27
 
 
-@pytest.mark.parametrize("encoding", ["PLAIN", "dictionary", "DELTA_BYTE_ARRAY", "arrow"])
+def test_spans_of_a_wide_csv_file_follow_the_size_of_the_chunks(tmp_path):
+    """The rows take 44 MB as Arrow strings, and their 100 features 8 MB."""
+    names = [f"x{index}" for index in range(100)]
+    (path := tmp_path / "a.csv").write_text(
+        ",".join([*names, "label\n"]) + ("0.1250000000000000," * 100 + "1\n") * 20_000
+    )
+    reader = SplitReader(build_source(path), DataSettings(), names)
+
+    assert max(chunk.row_count for chunk in reader.read_chunks(60 * 10**6)) < 8000
+    assert [chunk.row_count for chunk in reader.read_chunks(10**9)] == [20_000]
+
+
+@pytest.mark.parametrize("encoding", ["PLAIN", "dictionary", "DELTA_BYTE_ARRAY", "arrow", "view"])
 def test_long_categories_are_decoded_in_bounded_parts(tmp_path, encoding):
     """The texts have 100 MB, of which the footer shows only 0.2 MB unless they are plain."""
     texts = ["a" * 100_000 + "0", "a" * 100_000 + "1", None]
     indices = np.where(np.arange(ROW_COUNT) == 700, 2, np.arange(ROW_COUNT) // 7 % 2)
     columns = {"text": pa.array(texts).take(indices)}
-    if encoding == "arrow":
+    if encoding in ("arrow", "view"):
+        columns["text"] = columns["text"].cast(pa.string_view() if encoding == "view" else pa.string())
         write_batches(path := tmp_path / "a.arrow", columns, ROW_COUNT, compression="zstd")
     else:
         options = {} if encoding == "dictionary" else {"use_dictionary": False, "column_encoding": encoding}
         pq.write_table(pa.table(columns), path := tmp_path / "a.parquet", compression="zstd", **options)
     (span,) = list_spans(path, ["text"])
-    parts = [(part.first_row, len(cells), cells.nbytes) for _, part, cells in read_column_parts(span, ["text"])]
+    parts = [
+        (part.first_row, len(cells), cells.nbytes * (encoding != "view" or len(cells) / ROW_COUNT))
+        for _, part, cells in read_column_parts(span, ["text"])
+    ]
     column = InputColumn("text", tuple(texts[:2]))
     encoder = CategoryEncoder(column, True)
 

@@ -23,7 +23,7 @@ if TYPE_CHECKING:
 _FORMAT_KEY = b"detnewton.text_format"
 
 
-def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows) -> TableFile:
+def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_span_bytes: int) -> TableFile:
     """Read every cell as text: inferring types from the first block would reject a later 0.5 in a column of zeros."""
     check_file_end(file)
     header = read_header(file, dialect)
@@ -50,7 +50,9 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows) -> Tabl
 
         stored_names = [name for name in names if name != LINE_COLUMN]
         with open_text(file, dialect) as source:
-            yield from merge_batches(read_batches(source, header, stored_names, empty_rows, get_quoting), 0)
+            yield from merge_batches(
+                read_batches(source, header, stored_names, empty_rows, get_quoting), 0, max_span_bytes
+            )
 
     return restore_text_table(TableFile(file.path, pa.schema(fields, {_FORMAT_KEY: content}), read_spans))
 

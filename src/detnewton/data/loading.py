@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
 from dataclasses import replace
-from functools import lru_cache
+from functools import lru_cache, partial
 from typing import NamedTuple
 
 import msgspec
@@ -30,7 +30,7 @@ from detnewton.data.remote_parquet import read_tail
 from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
-from detnewton.data.table_file import SPAN_BYTES
+from detnewton.data.table_file import MAX_SPAN_BYTES, SPAN_BYTES
 from detnewton.data.tables import TableFile, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
@@ -47,6 +47,9 @@ _PARSER_RATIO = 8
 """The memory that parsing a small file takes, as a multiple of its size."""
 _COMPRESSED_CSV_RATIO = 1024
 """Such a file does not state its decompressed size, so this is about the largest ratio of gzip."""
+_SPAN_DIVISOR = 6
+"""Two spans are referenced at once, and the heaps of the parser threads hold about twice as much again."""
+_MIN_SPAN_BYTES = 8 * 2**20
 _PACKED_ROW_COUNT = 32_768
 _PACKED_COLUMN_COUNT = 2**14
 """Of all files of a chunk. An open Parquet file takes over 1 KB for each column."""
@@ -116,6 +119,11 @@ def estimate_parser_bytes(source: SplitSource, feature_count: int) -> int:
     files = (file for file in source.files if not file.is_splittable)
     byte_count = sum(file.size * (_COMPRESSED_CSV_RATIO if get_codec(file.path) else _PARSER_RATIO) for file in files)
     return source.response_byte_count + min(byte_count, _PARSER_BYTES + _PARSED_COLUMN_BYTES * feature_count)
+
+
+def choose_span_bytes(byte_count: int) -> int:
+    """Return the size of the CSV and Arrow spans of a read whose chunks or buffers may take `byte_count`."""
+    return min(max(byte_count // _SPAN_DIVISOR, _MIN_SPAN_BYTES), MAX_SPAN_BYTES)
 
 
 def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
@@ -222,6 +230,7 @@ class SplitReader:
 
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
         max_count = 1 if len(self.source.files) == 1 else _PACKED_COLUMN_COUNT // (32 + len(self._feature_names))
+        max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
         group: list[Segment] = []
         row_count = byte_count = 0
         for segment in self._read_segments(max_byte_count):
@@ -231,23 +240,24 @@ class SplitReader:
             group.append(segment)
             row_count, byte_count = row_count + segment.span.row_count, byte_count + segment.peak_byte_count
             held_byte_count = sum(item.span.held_byte_count for item in group)
-            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count or held_byte_count >= SPAN_BYTES:
+            if row_count >= _PACKED_ROW_COUNT or len(group) >= max_count or held_byte_count >= max_held_bytes:
                 yield group
                 group, row_count, byte_count = [], 0, 0
         if group:
             yield group
 
-    def _open_table(self, file: DataFile) -> TableFile:
+    def _open_table(self, max_span_bytes: int, file: DataFile) -> TableFile:
         file = bypass_page_cache(file) if self._is_direct and file.is_splittable else file
         with translate_read_errors(f"file {file.path}"):
-            return open_table(file, self._settings, count_bytes=self._count_bytes)
+            return open_table(file, self._settings, count_bytes=self._count_bytes, max_span_bytes=max_span_bytes)
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
         thread_count = 1 if self.source.files[0].is_local else min(len(split.files), _REMOTE_FILE_COUNT)
         files = map_in_threads(_fetch_schema, self.source.files, thread_count)
         has_vectors = any(name.endswith("]") for name in self._feature_names)  # Their lengths take another request.
-        tables = map_in_threads(self._open_table, files, thread_count if has_vectors else 1)
+        open_file = partial(self._open_table, choose_span_bytes(max_byte_count))
+        tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
                 with _PLAN_LOCK:

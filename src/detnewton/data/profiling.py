@@ -14,7 +14,7 @@ from detnewton.data.columns import check_columns, is_numeric_type, match_columns
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile
-from detnewton.data.table_file import read_column_parts
+from detnewton.data.table_file import MAX_SPAN_BYTES, read_column_parts
 from detnewton.data.tables import open_table
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
@@ -31,13 +31,14 @@ def profile_split(
     settings: DataSettings,
     column_names: list[str],
     report_progress: Callable[[], None] = lambda: None,
+    max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> SplitProfile:
     """A column that the file lacks is missing. `report_progress` follows each column; it may raise to abort.
 
     Raise `InputError` or `DataUnavailableError`, as loading does.
     """
     with translate_read_errors(f"file {file.path}"):
-        table = open_table(file, settings)
+        table = open_table(file, settings, max_span_bytes=max_span_bytes)
     counts: dict[str, Counter[str]] = {name: Counter() for name in select_categorical(column_names, settings)}
     stored_names = set(match_columns(table, column_names).values())
     categorical_names = [name for name in counts if name in stored_names]

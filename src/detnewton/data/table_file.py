@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 
+import numpy as np
 import pyarrow as pa
 
 from detnewton.cell_text import fold_name
@@ -15,14 +16,14 @@ from detnewton.numerics.tile_memory import TileMemory
 SPAN_ROW_COUNT = 32_768
 """Smaller row groups and record batches are merged, which amortises the interpreter's work for each column."""
 SPAN_BYTES = 64 * 2**20
-"""Record batches are merged only up to this size, or twice that for many columns, for which more is reserved."""
+"""Record batches are merged only up to this size, or more for many columns, for which more is reserved."""
+MAX_SPAN_BYTES = 256 * 2**20
 _SPAN_COLUMN_BYTES = 14 * SPAN_ROW_COUNT
 BATCH_ROW_COUNT = 2**20
 """A column of a longer row group is decoded in batches, so that its buffers do not grow with the row group."""
 _PART_BYTES = 8 * 2**20
 """Of text that is factorized at once, which copies it several times."""
-_OFFSET_TEXT_TYPES = TEXT_TYPES - {pa.string_view(), pa.binary_view()}
-"""The types whose slices report their own size."""
+_VIEW_TYPES = pa.string_view(), pa.binary_view()
 
 
 @dataclass(frozen=True)
@@ -100,6 +101,7 @@ class TableFile:
 def merge_batches(
     batches: Iterator[pa.RecordBatch],
     first_row: int,
+    max_span_bytes: int,
     select_columns: Callable[[pa.RecordBatch], pa.RecordBatch] = lambda batch: batch,
 ) -> Iterator[RowSpan]:
     """A batch counts with all its columns, because those that `select_columns` returns may share their memory."""
@@ -114,7 +116,7 @@ def merge_batches(
             byte_count += max(batch.get_total_buffer_size() - shared_byte_count, 0)
             pending.append(batch := select_columns(batch))
             row_count += batch.num_rows
-            max_byte_count = min(max(_SPAN_COLUMN_BYTES * batch.num_columns, SPAN_BYTES), 2 * SPAN_BYTES)
+            max_byte_count = min(max(_SPAN_COLUMN_BYTES * batch.num_columns, SPAN_BYTES), max_span_bytes)
         if row_count >= SPAN_ROW_COUNT or (row_count > 0 and (batch is None or byte_count >= max_byte_count)):
             read_columns = partial(map, pa.Table.from_batches(pending).column)
             yield RowSpan(first_row, row_count, read_columns, held_byte_count=byte_count)
@@ -139,13 +141,22 @@ def _divide_column(column: pa.ChunkedArray) -> Iterator[pa.ChunkedArray]:
     may_be_large = len(column) > 1 and column.get_total_buffer_size() > 2 * _PART_BYTES
     if len(column) > BATCH_ROW_COUNT:
         step = BATCH_ROW_COUNT
-    elif may_be_large and column.type in _OFFSET_TEXT_TYPES and column.nbytes > 2 * _PART_BYTES:
+    elif may_be_large and column.type in TEXT_TYPES and _count_text_bytes(column) > 2 * _PART_BYTES:
         step = (len(column) + 1) // 2
     else:
         yield column
         return
     for start in range(0, len(column), step):
         yield from _divide_column(column.slice(start, step))
+
+
+def _count_text_bytes(column: pa.ChunkedArray) -> int:
+    """For a slice of views, `nbytes` counts the whole data buffers. The first word of each view is its length."""
+    if column.type not in _VIEW_TYPES:
+        return int(column.nbytes)
+    chunks = filter(len, column.chunks)
+    views = (np.frombuffer(chunk.buffers()[1], np.uint32, 4 * len(chunk), 16 * chunk.offset) for chunk in chunks)
+    return sum(int(words[::4].sum()) for words in views)
 
 
 def _trim_dictionary(batch: pa.Array) -> pa.Array:

@@ -24,6 +24,7 @@ from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
+    MAX_SPAN_BYTES,
     SPAN_BYTES,
     SPAN_ROW_COUNT,
     RowSpan,
@@ -58,14 +59,15 @@ def open_table(
     count_bytes: Callable[[int], object] = int,
     default_lengths: Mapping[str, int] | None = None,
     input_names: Collection[str] | None = None,
+    max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
     A vector column `NAME` becomes the columns `NAME[i]`. If it has no vector, `default_lengths` gives its length, by
     folded name. Columns are requested by any name that `resolve_name` accepts. `empty_rows` applies to CSV files.
-    `input_names` are the columns in use, if `dialect` does not select them.
+    `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
-    table = open_stored_table(file, dialect, empty_rows, count_bytes)
+    table = open_stored_table(file, dialect, empty_rows, count_bytes, max_span_bytes)
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -134,6 +136,7 @@ def open_stored_table(
     dialect: CsvDialect,
     empty_rows: EmptyRows = EmptyRows.OMIT,
     count_bytes: Callable[[int], object] = int,
+    max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
     if file.format is FileFormat.UNKNOWN:
@@ -144,7 +147,8 @@ def open_stored_table(
     if file.format is FileFormat.PARQUET:
         return _open_parquet(file, count_bytes)
     file = file.buffer_ends()
-    table = open_csv(file, dialect, empty_rows) if file.format is FileFormat.CSV else _open_arrow(file)
+    is_csv = file.format is FileFormat.CSV
+    table = open_csv(file, dialect, empty_rows, max_span_bytes) if is_csv else _open_arrow(file, max_span_bytes)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         return (replace(span, buffer_byte_count=min(file.size, READ_AHEAD_BYTES)) for span in table.read_spans(names))
@@ -290,7 +294,7 @@ def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[i
             first_row, row_count, row_groups = first_row + row_count, 0, []
 
 
-def _open_arrow(file: DataFile) -> TableFile:
+def _open_arrow(file: DataFile, max_span_bytes: int) -> TableFile:
     """The file is not memory-mapped, since rewriting a mapped file ends its reader with SIGBUS."""
     with file.open_input() as source:
         schema, _ = open_batches(source)
@@ -302,7 +306,9 @@ def _open_arrow(file: DataFile) -> TableFile:
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with file.open_input() as source:
             batches, first_row = open_batches(source)[1], int(metadata.get(SOURCE_ROW_KEY, 0))
-            yield from merge_batches(batches, first_row, lambda batch: validate_batch(batch.select(names), is_text))
+            yield from merge_batches(
+                batches, first_row, max_span_bytes, lambda batch: validate_batch(batch.select(names), is_text)
+            )
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
     return restore_text_table(TableFile(path, schema, read_spans))

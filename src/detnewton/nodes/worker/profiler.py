@@ -12,7 +12,7 @@ import numpy as np
 from detnewton.data.columns import select_categorical
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.listing import measure_split
-from detnewton.data.loading import PARSER_SHARE, check_batch_bytes, estimate_profile_bytes
+from detnewton.data.loading import PARSER_SHARE, check_batch_bytes, choose_span_bytes, estimate_profile_bytes
 from detnewton.data.pipeline import (
     ScanAbortedError,
     SplitPipeline,
@@ -111,7 +111,8 @@ class Profiler:
     def _run_job(self, job: "_ProfileJob") -> None:
         try:
             with self._reserve_memory(job):
-                job.read_profile(self._settings, self._column_names)
+                max_span_bytes = choose_span_bytes(int(PARSER_SHARE * self._pipeline.memory_limit))
+                job.read_profile(self._settings, self._column_names, max_span_bytes)
         except Exception as error:
             job.failure = describe_failure(error, SplitSize())
         finally:
@@ -178,7 +179,7 @@ class _ProfileJob:
     def record_progress(self) -> None:
         self.progress_time = time.monotonic()
 
-    def read_profile(self, settings: DataSettings, names: list[str]) -> None:
+    def read_profile(self, settings: DataSettings, names: list[str], max_span_bytes: int) -> None:
         def report_progress() -> None:
             """The number of steps is unknown, so each covers a fixed share of what remains."""
             if not self.is_needed():
@@ -194,7 +195,7 @@ class _ProfileJob:
                 return
             split = Split(entry, whole.part, whole.part_count)
             try:
-                profiles.append(profile_split(file, split, settings, names, report_progress))
+                profiles.append(profile_split(file, split, settings, names, report_progress, max_span_bytes))
             except ScanAbortedError:
                 return
             except Exception as error:
