@@ -12,18 +12,20 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.cell_text import fold_name
-from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, open_batches, validate_batch
+from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, find_list_length, open_batches, validate_batch
 from detnewton.data.concatenation import check_single_file, check_single_parquet_file
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
 from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
-from detnewton.data.file_context import FileContext, TextFormat
+from detnewton.data.file_context import TEXT_TYPES, FileContext, TextFormat
 from detnewton.data.names import FileFormat
 from detnewton.data.parquet_pages import ParquetLayout, SpanPages
 from detnewton.data.remote_parquet import plan_inputs, read_tail
 from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
+    MAX_SPAN_BYTES,
+    SPAN_BYTES,
     SPAN_ROW_COUNT,
     RowSpan,
     TableFile,
@@ -57,14 +59,15 @@ def open_table(
     count_bytes: Callable[[int], object] = int,
     default_lengths: Mapping[str, int] | None = None,
     input_names: Collection[str] | None = None,
+    max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> TableFile:
     """Read the file's schema. Call this function, and read the spans, inside `translate_read_errors`.
 
     A vector column `NAME` becomes the columns `NAME[i]`. If it has no vector, `default_lengths` gives its length, by
     folded name. Columns are requested by any name that `resolve_name` accepts. `empty_rows` applies to CSV files.
-    `input_names` are the columns in use, if `dialect` does not select them.
+    `input_names` are the columns in use, if `dialect` does not select them. `max_span_bytes` applies to CSV and Arrow.
     """
-    table = open_stored_table(file, dialect, empty_rows, count_bytes)
+    table = open_stored_table(file, dialect, empty_rows, count_bytes, max_span_bytes)
 
     def find_default_length(field: pa.Field) -> int | None:
         if not _may_be_used(field.name, dialect, input_names):
@@ -99,9 +102,11 @@ def _adapt_table(
 
     def read_batches(span: RowSpan, name: str) -> Iterator[pa.Array] | None:
         name = table.resolve_name(name)
-        if span.pages is None or span.row_count <= BATCH_ROW_COUNT or name not in span.pages.layout.leaf_indexes:
+        if span.pages is None or name not in span.pages.layout.leaf_indexes:
             return None
-        return span.pages.read_batches(name, BATCH_ROW_COUNT)
+        if whole.schema.field(name).type in TEXT_TYPES:
+            return span.pages.read_text_batches(name, BATCH_ROW_COUNT)
+        return span.pages.read_batches(name, BATCH_ROW_COUNT) if span.row_count > BATCH_ROW_COUNT else None
 
     def read_whole_columns(names: list[str]) -> Iterator[tuple[str, pa.ChunkedArray]]:
         for span in whole.read_spans(names):
@@ -131,6 +136,7 @@ def open_stored_table(
     dialect: CsvDialect,
     empty_rows: EmptyRows = EmptyRows.OMIT,
     count_bytes: Callable[[int], object] = int,
+    max_span_bytes: int = MAX_SPAN_BYTES,
 ) -> TableFile:
     """Return the columns exactly as the file names and stores them."""
     if file.format is FileFormat.UNKNOWN:
@@ -141,7 +147,8 @@ def open_stored_table(
     if file.format is FileFormat.PARQUET:
         return _open_parquet(file, count_bytes)
     file = file.buffer_ends()
-    table = open_csv(file, dialect, empty_rows) if file.format is FileFormat.CSV else _open_arrow(file)
+    is_csv = file.format is FileFormat.CSV
+    table = open_csv(file, dialect, empty_rows, max_span_bytes) if is_csv else _open_arrow(file, max_span_bytes)
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         return (replace(span, buffer_byte_count=min(file.size, READ_AHEAD_BYTES)) for span in table.read_spans(names))
@@ -185,6 +192,10 @@ def _read_sibling_length(file: DataFile, field: pa.Field) -> int | None:
 def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
     """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
     with suppress(pa.ArrowInvalid, KeyError):
+        if file.format is FileFormat.ARROW and file.is_local:  # Reading a schema reserves no memory for a batch.
+            with file.open_input() as source:
+                if length := find_list_length(source, field.name, SPAN_BYTES):
+                    return length
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
                 return length
@@ -266,7 +277,9 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
     def select_rows(rows: range) -> TableFile:
         return TableFile(file.path, schema, partial(read_spans, rows))
 
-    return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
+    return replace(
+        select_rows(range(sys.maxsize)), select_rows=select_rows, measure_page_bytes=layout.measure_page_bytes
+    )
 
 
 def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:
@@ -281,7 +294,7 @@ def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[i
             first_row, row_count, row_groups = first_row + row_count, 0, []
 
 
-def _open_arrow(file: DataFile) -> TableFile:
+def _open_arrow(file: DataFile, max_span_bytes: int) -> TableFile:
     """The file is not memory-mapped, since rewriting a mapped file ends its reader with SIGBUS."""
     with file.open_input() as source:
         schema, _ = open_batches(source)
@@ -292,8 +305,10 @@ def _open_arrow(file: DataFile) -> TableFile:
 
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         with file.open_input() as source:
-            batches = (validate_batch(batch.select(names), is_text) for batch in open_batches(source)[1])
-            yield from merge_batches(batches, int(metadata.get(SOURCE_ROW_KEY, 0)))
+            batches, first_row = open_batches(source)[1], int(metadata.get(SOURCE_ROW_KEY, 0))
+            yield from merge_batches(
+                batches, first_row, max_span_bytes, lambda batch: validate_batch(batch.select(names), is_text)
+            )
 
     path = metadata.get(SOURCE_PATH_KEY, b"").decode() or file.path
     return restore_text_table(TableFile(path, schema, read_spans))
