@@ -87,7 +87,6 @@ def test_gate_publishes_a_dropped_noise_column_in_a_less_predictable_hour(cluste
     run_retrain(cluster.client, "hour-1", features=["a", "b", "prior"])
 
 
-@pytest.mark.xfail(strict=True, reason="A fall in predictability counts as the worth of the old offset.")
 def test_gate_publishes_a_renamed_offset_in_a_less_predictable_hour(cluster, write_hour):
     write_hour(0, strength=1.4)
     write_hour(1, has_prior_copy=True)

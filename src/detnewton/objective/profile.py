@@ -89,16 +89,26 @@ class ProfileSum:
     def __init__(self) -> None:
         self._vocabularies: dict[str, _Vocabulary] = defaultdict(_Vocabulary)
         self._missing_columns: set[str] = set()
+        self._row_count = 0
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
+        self._row_count += profile.size.row_count or 0
         for name, counts in profile.category_counts.items():
             self._vocabularies[name].add_counts(counts, profile.typed_spellings.get(name, []))
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
+        self._row_count += other._row_count
         for name, vocabulary in other._vocabularies.items():
             self._vocabularies[name].add_vocabulary(vocabulary)
+
+    def compute_category_shares(self) -> dict[str, dict[str, float]]:
+        """Return the share of the rows that has each counted spelling, by column."""
+        return {
+            name: {spelling: count / max(self._row_count, 1) for spelling, count in sorted(vocabulary.counts.items())}
+            for name, vocabulary in self._vocabularies.items()
+        }
 
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""

@@ -39,16 +39,24 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
 
     A row whose two margins differ by less than `_MIN_EXTRAPOLATION_SHIFT` adds the second divergence to both sums.
     """
+    offset_free_histograms: np.ndarray | None = None
+    """`histograms` of the margins less their offsets, unless all offsets are 0."""
+
+    def get_offset_free_histograms(self) -> np.ndarray:
+        return self.histograms if self.offset_free_histograms is None else self.offset_free_histograms
 
     def list_arrays(self) -> list[np.ndarray]:
-        return [self.histograms, self.divergences, self.held_out, *self.snapshots.values()]
+        optional = [] if self.offset_free_histograms is None else [self.offset_free_histograms]
+        return [self.histograms, self.divergences, self.held_out, *self.snapshots.values(), *optional]
 
     def is_well_formed(self, snapshot_count: int, candidate_count: int, model_count: int) -> bool:
-        histograms, divergences, *fields = self.list_arrays()
+        fields = self.held_out, *self.snapshots.values()
         return (
             all(0 <= age < snapshot_count for age in self.snapshots)
-            and len(histograms) == 2 * SNAPSHOT_BINS.count * candidate_count
-            and len(divergences) == 2 * candidate_count
+            and len(self.histograms)
+            == len(self.get_offset_free_histograms())
+            == 2 * SNAPSHOT_BINS.count * candidate_count
+            and len(self.divergences) == 2 * candidate_count
             and all(len(values) == LossField.LOSS + model_count for values in fields)
             and all(np.isfinite(values).all() and values.min() >= 0 for values in self.list_arrays())
         )
@@ -59,7 +67,9 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         others = [LossField.LOSS + other for other in range(len(histograms)) if other != index]
         snapshots = {age: np.delete(values, others) for age, values in self.snapshots.items()}
         divergences = self.divergences.reshape(-1, 2)[index]
-        return LossSums(snapshots, np.delete(self.held_out, others), histograms[index], divergences)
+        offset_free = self.offset_free_histograms
+        offset_free = None if offset_free is None else offset_free.reshape(histograms.shape)[index]
+        return LossSums(snapshots, np.delete(self.held_out, others), histograms[index], divergences, offset_free)
 
 
 def combine_losses(parts: list[LossSums]) -> LossSums:
@@ -67,11 +77,13 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
     for part in parts:
         for age, values in part.snapshots.items():
             snapshot_parts[age].append(values)
+    has_offsets = any(part.offset_free_histograms is not None for part in parts)
     return LossSums(
         {age: np.sum(items, axis=0) for age, items in sorted(snapshot_parts.items())},
         np.sum([part.held_out for part in parts], axis=0),
         np.sum([part.histograms for part in parts], axis=0),
         np.sum([part.divergences for part in parts], axis=0),
+        np.sum([part.get_offset_free_histograms() for part in parts], axis=0) if has_offsets else None,
     )
 
 
@@ -81,15 +93,20 @@ def sum_losses(
     """`margins` has one row for each model: those of the `sample`, then those of the block's held-out rows."""
     training_margins, held_out_margins = np.split(margins, [len(sample.rows)], axis=1)
     labels, weights = block.labels[sample.rows], decay * block.weights[sample.rows]
-    indices = SNAPSHOT_BINS.find_indices(training_margins[:candidate_count] - center)
-    indices += SNAPSHOT_BINS.count * (labels > 0)
-    histograms = [np.bincount(row, weights * sample.multiplicities, 2 * SNAPSHOT_BINS.count) for row in indices]
+    distances, offsets = training_margins[:candidate_count] - center, block.offsets[sample.rows]
+    totals = weights * sample.multiplicities
     return LossSums(
         {age: _sum_fields(training_margins, labels, weights, sample.multiplicities)},
         _sum_fields(held_out_margins, block.labels[block.held_out_rows], decay * block.held_out_weights, 1.0),
-        np.concatenate(histograms, dtype=np.float64),
-        _sum_divergences(training_margins, weights * sample.multiplicities, candidate_count),
+        _sum_histograms(distances, labels, totals),
+        _sum_divergences(training_margins, totals, candidate_count),
+        _sum_histograms(distances - offsets, labels, totals) if offsets.any() else None,
     )
+
+
+def _sum_histograms(distances: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> np.ndarray:
+    indices = SNAPSHOT_BINS.find_indices(distances) + SNAPSHOT_BINS.count * (labels > 0)
+    return np.concatenate([np.bincount(row, weights, 2 * SNAPSHOT_BINS.count) for row in indices], dtype=np.float64)
 
 
 def _sum_divergences(margins: np.ndarray, weights: np.ndarray, candidate_count: int) -> np.ndarray:

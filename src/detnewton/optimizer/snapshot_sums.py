@@ -32,7 +32,7 @@ class AddedOffset(msgspec.Struct, frozen=True, array_like=True):
     """An offset column that is not the offset of the model in service."""
 
     current_coefficient: float
-    """Of that column in the model in service, for the `LossSums`."""
+    """Of that column in the model in service, for these sums."""
     sampling_offset: float
     """The part of each row's offset that corrects for `negative_sampling_rate`. It applies to every model."""
 
@@ -185,7 +185,8 @@ class SnapshotAccumulator:
             margins[-1] += (offset.current_coefficient - 1) * (block.offsets[rows] - offset.sampling_offset)
         self._loss_parts.append((key, sum_losses(age, decay, block, sample, margins, len(candidates), center)))
         if is_scored and len(sample.rows):
-            values = np.array([array[sample.rows] for array in (block.weights, block.labels, base, *current)])
+            values = np.array([array[sample.rows] for array in (block.weights, block.labels, base)], np.float64)
+            values = np.vstack([values, margins[len(candidates) :, : len(sample.rows)]])
             values[0] *= sample.multiplicities
             self._score_parts.append((age, key, _sum_scores(values, center)))
 

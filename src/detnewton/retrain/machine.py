@@ -23,7 +23,7 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSettings
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
-from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
@@ -50,7 +50,8 @@ from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
-from detnewton.verdicts.omission import assess_omission
+from detnewton.verdicts.baseline import Omission, ServedFit, decode_baseline
+from detnewton.verdicts.omission import build_substitute
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
 _STEP_SECONDS = 0.01
@@ -251,7 +252,8 @@ class RetrainMachine:
         elif profiles.may_close(assessment, self._timing, now):
             encoding = profiles.build_encoding()
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
-                self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding), None
+                shares = profiles.sum_profiles().compute_category_shares()
+                self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding, shares), None
             self._late_files.set_splits(supervisor.table, profiles.find_late_splits())
             self._plan_splits(now)
 
@@ -346,18 +348,36 @@ class RetrainMachine:
         table.find_indices(())  # It computes the keys.
         return table, checkpoint.layout_id
 
-    def _create_parent(self, feature_names: list[str], encoding: Encoding | None = None) -> Parent:
+    def _create_parent(
+        self,
+        feature_names: list[str],
+        encoding: Encoding | None = None,
+        category_shares: dict[str, dict[str, float]] | None = None,
+    ) -> Parent:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
         previous = _load_parent(start.previous_checkpoint, start.reference_blob)
-        models = start.initial_model or (start.published_model if settings.warm_start else None), start.published_model
-        initial_model, published_model = (m.change_encoding(encoding) if m and encoding else m for m in models)
+        initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
+        substitute = omission = None
+        if start.published_model and not start.review_context.is_independent:
+            substitute, omission = build_substitute(
+                start.published_model,
+                previous.checkpoint.optimizer if previous else None,
+                previous.reference if previous else None,
+                ServedFit()
+                if start.review_context.withdrawn_snapshots
+                else decode_baseline(start.previous_checkpoint).served,
+                start.spec.get_requested_settings(),
+                feature_names,
+                encoding,
+                category_shares or {},
+            )
         state = create_state(
             settings,
             sorted(feature_names),
-            initial_model=initial_model,
-            published_model=None if start.review_context.is_independent else published_model,
+            initial_model=initial_model.change_encoding(encoding) if initial_model and encoding else initial_model,
+            published_model=substitute,
             previous=previous.checkpoint.optimizer if previous else None,
         )
         checkpoint = Checkpoint(
@@ -365,20 +385,16 @@ class RetrainMachine:
             snapshots=self.assignment.snapshots,
             feature_names=feature_names,
             optimizer=state,
-            review=self._start_review(feature_names, encoding, previous),
+            review=self._start_review(feature_names, encoding, omission),
             attempt=start.attempt,
             encoding=encoding,
         )
         return Parent.load(encode_value(checkpoint), start.reference_blob)
 
     def _start_review(
-        self, feature_names: list[str], encoding: Encoding | None, previous: Parent | None = None
+        self, feature_names: list[str], encoding: Encoding | None, omission: Omission | None = None
     ) -> Review:
-        start, settings, names, omission = self._start, self._start.spec.settings, sorted(feature_names), None
-        if (model := start.published_model) and not start.review_context.is_independent:
-            state, reference = (previous.checkpoint.optimizer, previous.reference) if previous else (None, None)
-            requested = start.spec.get_requested_settings()
-            omission = assess_omission(model, state, reference, requested, group_feature_names(names, encoding))
+        start, settings, names = self._start, self._start.spec.settings, sorted(feature_names)
         arguments = start.previous_checkpoint, start.review_context, omission, start.spec.snapshot_ages
         return start_review(start.window.catalogs, settings, names, encoding, *arguments)
 

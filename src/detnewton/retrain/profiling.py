@@ -104,10 +104,14 @@ class ProfileRound:
         return self._supervisor.may_close(assessment, is_awaited=bool(has_awaited), is_start=True, now=now)
 
     def build_encoding(self) -> Encoding:
+        allows_missing = self._table.settings.missing is not None
+        return self.sum_profiles().build_encoding(self.column_names, allows_missing=allows_missing)
+
+    def sum_profiles(self) -> ProfileSum:
         total = ProfileSum()
         for table in self._table.tables:
             total.add_sum(table.profile_sum)
-        return total.build_encoding(self.column_names, allows_missing=self._table.settings.missing is not None)
+        return total
 
     def find_late_splits(self) -> np.ndarray:
         """Return, by split, whether it is neither profiled nor invalid."""

@@ -18,16 +18,36 @@ _SAMPLED_SNAPSHOT_COUNT = 100
 
 
 class Omission(msgspec.Struct, frozen=True, array_like=True):
+    """How the model in service differs from the substitute that workers score for it."""
+
     columns: list[str]
     """The input columns of the model in service that the present retrain's settings do not select, if any."""
     loss_increase: float | None
-    """The relative increase of its log-loss if it were fitted without them, if that is known."""
+    """What the substitute adds to the training loss, relative to it, if that is known."""
     added_features: list[str] = []
-    """Those of the present retrain that the model in service lacks, and which may make up for `columns`."""
     has_offset: bool = False
-    """One of `columns` is its offset, which `loss_increase` does not cover."""
+    """This and `added_features` are unused. They keep the positions of the fields in stored checkpoints."""
     added_offset_coefficient: float | None = None
-    """If the retrain has a new offset column: its coefficient in the model in service, which may be 0."""
+    """If the retrain has a new offset column: its coefficient in the substitute, which may be 0."""
+    parameter_share: float = 0.0
+    """The share of the optimism of the model in service that the substitute lacks."""
+    is_bounded: bool = False
+    """The substitute is worse by at most `loss_increase`, so its measured loss can show that the candidate is better."""
+    click_logit: float | None = None
+    """If the retrain has a new offset column: the log-odds of the click rate that the model in service was trained on."""
+
+    @property
+    def changes_inputs(self) -> bool:
+        """False if the substitute only merges rare categories."""
+        return bool(self.columns) or self.added_offset_coefficient is not None or not self.is_bounded
+
+
+class ConstantOffset(msgspec.Struct, frozen=True, array_like=True):
+    """The constant that best replaces the offsets of a model's training rows, including their correction for sampling."""
+
+    value: float
+    loss_increase: float
+    """Relative to the training loss."""
 
 
 class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -40,6 +60,7 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     omission: Omission | None = None
     row_count: int | None = None
     """`Model.row_count`, which stands in for its volume after its checkpoint has expired."""
+    constant_offset: ConstantOffset | None = None
 
 
 class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):

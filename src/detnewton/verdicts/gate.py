@@ -34,6 +34,8 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
     if omission and omission.columns:
         column, *others = omission.columns
         message += f"; the settings omit its column {column!r}" + f" and {len(others)} more" * bool(others)
+    elif omission and (omission.loss_increase or 0.0) > max_increase:
+        message += "; categories that it uses have too few rows for coefficients of their own"
     return FailedCheck(measure=measure, value=expected_loss, baseline=current_loss, message=message)
 
 
@@ -43,7 +45,7 @@ def build_report(
     """Return None without validation rows. `checks` are those that have failed."""
     width = get_bins(settings.holdout_fraction > 0).statistic_count
     # Without its omitted columns or with a new offset, the scores of the model in service would mislead.
-    model_count = 1 if comparison and comparison.served.omission else 2
+    model_count = 1 if comparison and comparison.has_changed_inputs else 2
     scores = {site: values[: model_count * width] for site, values in result.scores.items() if values[3:width].any()}
     if not scores:
         return None

@@ -25,8 +25,7 @@ from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snaps
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
-from detnewton.verdicts.loss_check import MAX_NOISE_ALLOWANCE, LossComparison
-from detnewton.verdicts.omission import estimate_feature_gain
+from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.overfitting import compute_losses
 from detnewton.verdicts.review import ColumnDecision, Review
 from detnewton.verdicts.totals import SnapshotTotals, Totals, sum_window
@@ -113,7 +112,7 @@ class _Judge:
             checks += self._judge_deviation_changes()
         if baseline.is_lost:
             checks.append(FailedCheck(measure=GateMeasure.BASELINE, value=0.0, baseline=0.0, message=_LOST_BASELINE))
-        comparison = self._bound_omission(observations[0])
+        comparison = self._add_information(observations[0])
         has_current = self._update.state.current_point is not None
         if has_current and (loss_check := check_loss(comparison, settings.gate_max_loss_increase)):
             if comparison and not checks:
@@ -133,7 +132,7 @@ class _Judge:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
-            served=ServedFit(optimism=comparison.optimism / comparison.window.label_variance if comparison else None),
+            served=comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
@@ -181,28 +180,15 @@ class _Judge:
         if self._verdicts:
             raise UnfitSnapshotsError(self._verdicts, is_permanent=False)
 
-    def _bound_omission(self, newest: Observation) -> LossComparison | None:
-        """The estimate from the curvature misses an offset and a separating column. The lost information shows them."""
-        comparison, traffic, update = self._comparison, self._baseline.traffic, self._update
-        if not (comparison and (omission := comparison.served.omission)) or omission.loss_increase is None:
-            return comparison
-        if not omission.columns:  # Only the offset is new, so the measured losses are those of the two models.
-            return comparison
-        added_gain = estimate_feature_gain(update.state, update.reference, set(omission.added_features)) or 0.0
-        estimate = comparison.credit_added_features(omission.loss_increase, added_gain, len(omission.added_features))
-        increase = None if omission.has_offset else estimate
-        if traffic and (served_bounds := traffic[-1].information) and newest.information:
-            bounds, drift = newest.information.bounds, newest.information.drift
-            has_added_offset = omission.added_offset_coefficient is not None
-            if has_added_offset:  # It is worth at most the candidate's measured gain, which includes refitting.
-                measured_gain = (comparison.window.current or 0.0) / comparison.window.candidate - 1
-                estimate = min(estimate, comparison.credit_added_features(omission.loss_increase, measured_gain, 0))
-            increase = max(estimate, (1 - bounds[1] + min(drift, 0.0)) / (1 - served_bounds[0]) - 1)
-            if omission.has_offset or has_added_offset:  # A negative drift may be the effect of a wrong offset.
-                entropy_ratio = (2 - sum(bounds) + 2 * max(drift, 0.0)) / (2 - sum(served_bounds))
-                increase = max(increase, entropy_ratio - 1 - MAX_NOISE_ALLOWANCE)
-        served = replace(comparison.served, omission=replace(omission, loss_increase=increase))
-        return dataclasses.replace(comparison, served=served)
+    def _add_information(self, newest: Observation) -> LossComparison | None:
+        if self._comparison is None:
+            return None
+        traffic = self._baseline.traffic
+        bounds = traffic[-1].information if traffic else None
+        served_information = bounds[0] if bounds else None
+        return dataclasses.replace(
+            self._comparison, information=newest.information, served_information=served_information
+        )
 
     def _compare_losses(self) -> LossComparison | None:
         """Return None unless the model has converged, and its scored rows have both labels."""

@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from detnewton.optimizer.loss_sums import LossSums
-from detnewton.verdicts.baseline import ServedFit
+from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums
+from detnewton.verdicts.baseline import ConstantOffset, ServedFit
+from detnewton.verdicts.information import Information
 from detnewton.verdicts.overfitting import Losses, compute_losses, estimate_optimism
+from detnewton.verdicts.substitute import compute_divergence, compute_logit, solve_margin_shift
 
 _DEVIATION_COUNT = 3.0
 _MAX_OPTIMISM_RATIO = 1.0
@@ -18,6 +20,10 @@ _MAX_OPTIMISM_RATIO = 1.0
 MAX_NOISE_ALLOWANCE = 0.02
 """Of the log-loss: the most that the sampling noise of two snapshots excuses."""
 _MIN_HELD_OUT_CLICK_COUNT = 30
+_MIN_SIGNAL_RATIO = 0.5
+_NEGLIGIBLE_INFORMATION = 0.005
+_MAX_CLIPPED_SHARE = 0.01
+"""Of the clicks in the outermost bins of a histogram, whose margins are unknown."""
 
 
 class LossChange(NamedTuple):
@@ -28,6 +34,15 @@ class LossChange(NamedTuple):
     """What the rows prove, whatever the two models' volumes are."""
     is_verified: bool = True
     """False if the rows are too few to show that the candidate is not worse."""
+
+
+class _Worth(NamedTuple):
+    """The relative excess of the substitute's log-loss over that of the model in service, on new rows."""
+
+    expected: float = 0.0
+    upper_bound: float = 0.0
+    optimism: float = 0.0
+    """What the coefficients that the substitute lacks gained on their own training rows by chance."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -41,6 +56,14 @@ class LossComparison:
     """The snapshots that the model in service was trained on too."""
     volume_ratio: float
     """The candidate's clicks over those of the model in service. It stands in for an unknown `served.optimism`."""
+    information: Information | None = None
+    """Of the newest snapshot."""
+    served_information: float | None = None
+    """A lower bound on that of the last accepted snapshot."""
+
+    @property
+    def has_changed_inputs(self) -> bool:
+        return self.served.omission is not None and self.served.omission.changes_inputs
 
     @cached_property
     def optimism(self) -> float:
@@ -57,26 +80,49 @@ class LossComparison:
 
         A model's excess over the best possible loss is half of its optimism. The measured difference alone would be
         worse than that prediction in a small window: the more a model overfits, the better it looks on its own rows.
+        What the substitute omits is added to the prediction, as far as the measured losses do not make up for it.
         """
         window, optimism, served_optimism = self.window, self.optimism, self.served_optimism
         current_loss = self._estimate_current_loss(self.sums.snapshots, window)
-        count_noise = _DEVIATION_COUNT * math.sqrt(2 / window.effective_click_count) * served_optimism / 2
         predicted = (optimism - served_optimism) / 2 / current_loss
-        predicted -= min(count_noise / current_loss, MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
         measured = (window.candidate + optimism) / current_loss - 1
         margin, extrapolation = self._compute_margin(window, current_loss), self._estimate_extrapolation_loss()
+        worth = self._estimate_worth(current_loss)
+        credited = measured / self._estimate_signal_ratio() if measured < 0 else measured
+        restored = (1 + credited) * (1 + worth.expected) - 1
+        omitted = max(0.0, min(worth.expected + worth.optimism / 2, restored - predicted))
+        count_noise = _DEVIATION_COUNT * math.sqrt(2 / window.effective_click_count) * served_optimism / 2
+        predicted += omitted
+        predicted -= min(count_noise / current_loss + min(omitted, margin), MAX_NOISE_ALLOWANCE, max(predicted, 0.0))
         predicted += extrapolation / current_loss
-        lower_bound, upper_bound = measured - margin, measured + margin + extrapolation / current_loss
+        lower_bound, upper_bound = _restore_bounds(measured - margin, measured + margin, worth)
+        upper_bound += extrapolation / current_loss
         is_verified = optimism <= _MAX_OPTIMISM_RATIO * window.candidate
         if not is_verified:
             lower_bound, upper_bound, predicted = -1.0, math.inf, max(predicted, measured)
-        # The measured loss of the model in service is too high without its omitted columns, and without a new offset
-        # that corrects for sampling.
-        if omission := self.served.omission:
-            expected = max(predicted + (omission.loss_increase or 0.0), lower_bound)
-            return LossChange(expected, lower_bound, is_verified and omission.loss_increase is not None)
-        expected = min(max(predicted, lower_bound), upper_bound)
-        return self._apply_held_out_rows(LossChange(expected, lower_bound, is_verified))
+        expected = max(min(predicted, upper_bound), lower_bound)
+        change = self._apply_held_out_rows(LossChange(expected, lower_bound, is_verified), worth)
+        omission = self.served.omission
+        if omission and omission.loss_increase is None:
+            return change._replace(is_verified=False)
+        if omission and omission.columns:
+            return change._replace(expected=max(change.expected, self._bound_information_loss()))
+        return change
+
+    def summarize_fit(self, has_offset: bool) -> ServedFit:
+        """Return what later retrains need to know of the candidate once it is in service."""
+        constant_offset = self._fit_constant_offset() if has_offset else None
+        return ServedFit(optimism=self.optimism / self.window.label_variance, constant_offset=constant_offset)
+
+    def _fit_constant_offset(self) -> ConstantOffset | None:
+        """Return what stands in for the candidate's offsets if a later retrain drops them."""
+        non_clicks, clicks = self.sums.get_offset_free_histograms().reshape(2, -1) / self.sums.histograms.sum()
+        if clicks[0] + clicks[-1] > _MAX_CLIPPED_SHARE * clicks.sum():
+            return None
+        margins = self.score_center + SNAPSHOT_BINS.compute_midpoints()
+        margin_shift = solve_margin_shift(margins, non_clicks + clicks, float(clicks.sum()))
+        loss = non_clicks @ np.logaddexp(0, margins + margin_shift) + clicks @ np.logaddexp(0, -margins - margin_shift)
+        return ConstantOffset(margin_shift, max(0.0, float(loss) / self.window.candidate - 1))
 
     def bound_change(self, ages: Collection[int]) -> float:
         """Return a lower bound on the relative change of the log-loss on the traffic of the snapshots `ages`."""
@@ -86,12 +132,39 @@ class LossComparison:
         current_loss = self._estimate_current_loss(parts, losses)
         return (losses.candidate + self.optimism) / current_loss - 1 - self._compute_margin(losses, current_loss)
 
-    def credit_added_features(self, omitted_gain: float, added_gain: float, added_count: int) -> float:
-        """Return the relative loss increase if features replace others. The gains are relative to the training loss."""
-        row_noise = 1 / self.window.effective_size / self.window.candidate
-        added_gain = max(0.0, added_gain - added_count * row_noise / 2)
-        margin = _DEVIATION_COUNT * math.sqrt(4 * row_noise * added_gain)
-        return max(0.0, omitted_gain - added_gain - min(margin, MAX_NOISE_ALLOWANCE))
+    def _estimate_worth(self, current_loss: float) -> _Worth:
+        if (omission := self.served.omission) is None:
+            return _Worth()
+        increase, optimism = (
+            omission.loss_increase or 0.0,
+            omission.parameter_share * self.served_optimism / current_loss,
+        )
+        upper_bound = increase if omission.is_bounded and omission.loss_increase is not None else math.inf
+        if omission.click_logit is not None:
+            # A new offset may correct for sampling. The change of the click rate is then no error of the substitute.
+            divergence = compute_divergence(compute_logit(self.window.click_rate), omission.click_logit)
+            miscalibration = float(divergence) / self.window.candidate
+            upper_bound += miscalibration
+            increase += miscalibration if omission.columns else 0.0
+        return _Worth(increase - optimism, upper_bound, optimism)
+
+    def _estimate_signal_ratio(self) -> float:
+        """Return the information that the substitute reaches over what it predicts, if the clicks are less predictable.
+
+        Omitted inputs are valued on earlier rows, so the gain that replaces them is scaled to those rows by this ratio.
+        """
+        if not (self.has_changed_inputs and self.information and self.information.expected is not None):
+            return 1.0
+        ratio = 1 + self.information.drift / (self.information.expected + _NEGLIGIBLE_INFORMATION)
+        return min(1.0, max(_MIN_SIGNAL_RATIO, ratio))
+
+    def _bound_information_loss(self) -> float:
+        """The curvature understates the worth of a column that separates the labels. The lost information shows it."""
+        if self.information is None or self.served_information is None:
+            return -1.0
+        served = self.served_information
+        served = min(served * self._estimate_signal_ratio(), served + self.information.drift)
+        return (1 - self.information.bounds[1]) / (1 - served) - 1
 
     def _estimate_extrapolation_loss(self) -> float:
         """Return the loss that the optimism misses where a few rows determine a coefficient of a heavy-tailed column.
@@ -126,15 +199,20 @@ class LossComparison:
         variance = 2 * row_optimism * self.optimism + 2 * row_noise * abs(current_loss - losses.candidate)
         return _DEVIATION_COUNT * math.sqrt(variance) / current_loss
 
-    def _apply_held_out_rows(self, change: LossChange) -> LossChange:
+    def _apply_held_out_rows(self, change: LossChange, worth: _Worth) -> LossChange:
         """They may always show that the candidate is worse, but need enough clicks to show that it is not."""
         if (held_out := compute_losses(self.sums.held_out)) is None or not held_out.current:
             return change
         ratio = held_out.candidate / held_out.current
         margin = max(ratio, 1.0) / math.sqrt(held_out.effective_click_count)
-        lower_bound, upper_bound = ratio - 1 - margin, ratio - 1 + margin
+        lower_bound, upper_bound = _restore_bounds(ratio - 1 - margin, ratio - 1 + margin, worth)
         expected = change.expected
-        if held_out.effective_click_count >= _MIN_HELD_OUT_CLICK_COUNT:
+        if held_out.effective_click_count >= _MIN_HELD_OUT_CLICK_COUNT and upper_bound < math.inf:
             expected = min(expected, upper_bound) if change.is_verified else upper_bound
             change = change._replace(is_verified=True)
         return LossChange(max(expected, lower_bound), max(change.lower_bound, lower_bound), change.is_verified)
+
+
+def _restore_bounds(lower_bound: float, upper_bound: float, worth: _Worth) -> tuple[float, float]:
+    """Convert bounds on the change from the substitute into bounds on the change from the model in service."""
+    return lower_bound + min(0.0, worth.expected), upper_bound + (1 + upper_bound) * worth.upper_bound

@@ -1,74 +1,100 @@
-"""What the model in service gains from the columns that a retrain's settings omit. No worker loads those."""
+"""Which inputs of the model in service a retrain lacks, what stands in for them, and what they are worth."""
 
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Mapping
 
-import numpy as np
+from msgspec.structs import replace
 
 from detnewton.formats.settings import TrainingSettings
 from detnewton.model import Model
-from detnewton.objective.encoding import group_feature_names
-from detnewton.optimizer.missing_splits import sum_terms
-from detnewton.optimizer.reference import CurvatureModel, Reference
+from detnewton.objective.encoding import Encoding, group_feature_names
+from detnewton.optimizer.reference import Reference
+from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.task import Term
-from detnewton.verdicts.baseline import Omission
+from detnewton.verdicts.baseline import Omission, ServedFit
+from detnewton.verdicts.substitute import Reduction, StoredFit
 
 
-def assess_omission(
+def build_substitute(
     model: Model,
     state: OptimizerState | None,
     reference: Reference | None,
+    served: ServedFit,
     settings: TrainingSettings,
-    input_features: Mapping[str, list[str]],
-) -> Omission | None:
-    """`state` and `reference` are those that `model` was published with. `input_features` are the retrain's, by column.
+    feature_names: list[str],
+    encoding: Encoding | None,
+    category_shares: Mapping[str, Mapping[str, float]],
+) -> tuple[Model, Omission | None]:
+    """Return the nearest model to `model` on the retrain's features, and what it omits.
 
-    `settings` are as requested: a column that is reserved only as another model's label is no omission.
-    If the settings select as before, an absent column has left the files, and `model` cannot use it on new rows either.
+    `state`, `reference` and `served` are those that `model` was published with. `settings` are as requested: a column
+    that is reserved only as another model's label is no omission.
     """
-    served_settings = state.settings if state else TrainingSettings()
-    is_selection_changed = _get_selection(settings) != _get_selection(served_settings)
-    feature_names = {name for names in input_features.values() for name in names}
-    coefficients = dict(zip(model.feature_names, model.coefficients, strict=True))
-    used_names = {name for name, value in coefficients.items() if value}
+    fit = StoredFit(state, reference) if state and state.frame and state.accepted else None
     added_offset = None if settings.offset == model.offset_column else settings.offset
-    omitted = {}
-    for column, names in group_feature_names(model.feature_names, model.encoding).items():
-        if column == added_offset and column in coefficients:  # Workers load it, and score `model` with it.
-            is_omitted = False
-        elif column in input_features:
-            is_omitted = _is_categorical(column, names) != _is_categorical(column, input_features[column])
-        else:
-            is_omitted = is_selection_changed or column in (settings.reserved_columns or ())
-        if is_omitted and used_names.intersection(names) - feature_names:
-            omitted[column] = set(names) - feature_names
-    offsets = {model.offset_column} - {settings.offset} if model.offset_column else set()
-    if not (omitted or offsets or added_offset):
-        return None
-    omitted_names = {name for names in omitted.values() for name in names}
-    return Omission(
-        sorted({*omitted, *offsets}),
-        estimate_feature_gain(state, reference, omitted_names),
-        sorted(feature_names.difference(model.feature_names)),
-        bool(offsets),
-        coefficients.get(added_offset, 0.0) if added_offset else None,
+    served_settings = state.settings if state else TrainingSettings()
+    absent, omitted = _find_lost_features(
+        model, served_settings, settings, group_feature_names(feature_names, encoding)
+    )
+    substitute, reductions, is_known = model, [], True
+    # The model in service cannot use a column that has left the files either, so only an omitted one is charged.
+    if lost_names := {name for names in (*absent.values(), *omitted.values()) for name in names}:
+        reduction = fit.remove_features(model, lost_names) if fit else None
+        substitute, is_known = reduction.model if reduction else model, reduction is not None
+        if fit and reduction and omitted:
+            omitted_names = {name for names in omitted.values() for name in names}
+            reductions.append((absent and fit.remove_features(model, omitted_names)) or reduction)
+    offset_coefficient = dict(zip(model.feature_names, substitute.coefficients, strict=True)).get(
+        added_offset or "", 0.0
+    )
+    has_offset = model.offset_column not in (None, settings.offset)
+    if has_offset and served.constant_offset:
+        shift = served.constant_offset.value + math.log(served_settings.negative_sampling_rate)
+        substitute = replace(substitute, intercept=substitute.intercept + shift)
+        reductions.append(Reduction(substitute, served.constant_offset.loss_increase))
+    if fit and encoding:
+        reductions.append(fit.merge_categories(substitute, encoding, category_shares))
+        substitute = reductions[-1].model
+    elif encoding:
+        substitute = substitute.change_encoding(encoding)
+    increase = math.fsum(item.loss_increase for item in reductions)
+    columns = sorted({*omitted, *[model.offset_column or ""] * has_offset})
+    if is_known and not (columns or added_offset or increase):
+        return substitute, None
+    click_logit = None
+    if added_offset and state and state.moments:
+        odds_ratio = served_settings.negative_sampling_rate / settings.negative_sampling_rate
+        click_logit = compute_score_center(state.moments) + math.log(odds_ratio)
+    is_unknown = (omitted and not is_known) or (has_offset and not served.constant_offset)
+    return substitute, Omission(
+        columns,
+        None if is_unknown else increase,
+        added_offset_coefficient=offset_coefficient if added_offset else None,
+        parameter_share=min(1.0, math.fsum(item.parameter_share for item in reductions)),
+        is_bounded=is_known and not (added_offset and click_logit is None),
+        click_logit=click_logit,
     )
 
 
-def estimate_feature_gain(
-    state: OptimizerState | None, reference: Reference | None, names: Collection[str]
-) -> float | None:
-    """Return the relative increase of the training loss if the model of `state` were fitted without `names`."""
-    if not names:
-        return 0.0
-    if not (state and state.frame and state.accepted and set(names) <= set(state.feature_names)):
-        return None
-    # Half the Wald statistic: the rise of the objective if these coefficients are 0 and the others are fitted again.
-    indices = [index for index, name in enumerate(state.feature_names) if name in names]
-    factor = CurvatureModel(state.frame, reference).compute_whitening()[:, indices]
-    displacement = np.linalg.solve(np.transpose(np.linalg.qr(factor, mode="r")), state.accepted.coefficients[indices])
-    terms = sum_terms(state.accepted)
-    return float(displacement @ displacement / 2 * terms[Term.WEIGHT] / terms[Term.LOSS])
+def _find_lost_features(
+    model: Model, served_settings: TrainingSettings, settings: TrainingSettings, input_features: Mapping[str, list[str]]
+) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
+    """Return the features of the columns that `model` uses and that the files lack, and of those that `settings` omit."""
+    is_selection_changed = _get_selection(settings) != _get_selection(served_settings)
+    used_names = {name for name, value in zip(model.feature_names, model.coefficients, strict=True) if value}
+    absent, omitted = {}, {}
+    for column, names in group_feature_names(model.feature_names, model.encoding).items():
+        is_offset = column == settings.offset and column in names  # Workers load it, and score `model` with it.
+        if is_offset or used_names.isdisjoint(names):
+            continue
+        if column in input_features:
+            if _is_categorical(column, names) != _is_categorical(column, input_features[column]):
+                omitted[column] = names
+        elif is_selection_changed or column in (settings.reserved_columns or ()):
+            omitted[column] = names
+        else:
+            absent[column] = names
+    return absent, omitted
 
 
 def _is_categorical(column: str, feature_names: list[str]) -> bool:
