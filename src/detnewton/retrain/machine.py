@@ -50,7 +50,7 @@ from detnewton.scheduler.planning import Planner
 from detnewton.scheduler.scheduler import Scheduler
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.suspicion import RequestClock
-from detnewton.verdicts.baseline import Omission, ServedFit, decode_baseline
+from detnewton.verdicts.baseline import Omission, decode_baseline
 from detnewton.verdicts.omission import build_substitute
 from detnewton.verdicts.review import Review, ReviewContext, start_review
 
@@ -361,6 +361,7 @@ class RetrainMachine:
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
         substitute = omission = None
         if start.published_model and not start.review_context.is_independent:
+            is_withdrawn = bool(start.review_context.withdrawn_snapshots)
             substitute, omission = build_substitute(
                 start.published_model,
                 previous.checkpoint.optimizer if previous else None,

@@ -20,6 +20,7 @@ _MAX_OPTIMISM_RATIO = 1.0
 MAX_NOISE_ALLOWANCE = 0.02
 """Of the log-loss: the most that the sampling noise of two snapshots excuses."""
 _MIN_HELD_OUT_CLICK_COUNT = 30
+_CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
 _MIN_SIGNAL_RATIO = 0.5
 _NEGLIGIBLE_INFORMATION = 0.005
 _MAX_CLIPPED_SHARE = 0.01
@@ -88,7 +89,9 @@ class LossComparison:
         measured = (window.candidate + optimism) / current_loss - 1
         margin, extrapolation = self._compute_margin(window, current_loss), self._estimate_extrapolation_loss()
         worth = self._estimate_worth(current_loss)
-        credited = measured / self._estimate_signal_ratio() if measured < 0 else measured
+        # Gains that the rows do not prove may offset an omission only up to the allowance, whatever their noise is.
+        credited = measured + max(0.0, _CREDIT_MARGIN_SHARE * margin - MAX_NOISE_ALLOWANCE)
+        credited /= self._estimate_signal_ratio() if credited < 0 else 1.0
         restored = (1 + credited) * (1 + worth.expected) - 1
         omitted = max(0.0, min(worth.expected + worth.optimism / 2, restored - predicted))
         count_noise = _DEVIATION_COUNT * math.sqrt(2 / window.effective_click_count) * served_optimism / 2
@@ -135,10 +138,8 @@ class LossComparison:
     def _estimate_worth(self, current_loss: float) -> _Worth:
         if (omission := self.served.omission) is None:
             return _Worth()
-        increase, optimism = (
-            omission.loss_increase or 0.0,
-            omission.parameter_share * self.served_optimism / current_loss,
-        )
+        increase = omission.loss_increase or 0.0
+        optimism = omission.parameter_share * self.served_optimism / current_loss
         upper_bound = increase if omission.is_bounded and omission.loss_increase is not None else math.inf
         if omission.click_logit is not None:
             # A new offset may correct for sampling. The change of the click rate is then no error of the substitute.
@@ -155,7 +156,8 @@ class LossComparison:
         """
         if not (self.has_changed_inputs and self.information and self.information.expected is not None):
             return 1.0
-        ratio = 1 + self.information.drift / (self.information.expected + _NEGLIGIBLE_INFORMATION)
+        drift = self.information.drift + self.served_optimism / self.window.candidate  # Overfitting is no drift.
+        ratio = 1 + drift / (self.information.expected + _NEGLIGIBLE_INFORMATION)
         return min(1.0, max(_MIN_SIGNAL_RATIO, ratio))
 
     def _bound_information_loss(self) -> float:

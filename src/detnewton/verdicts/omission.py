@@ -69,7 +69,7 @@ def build_substitute(
     return substitute, Omission(
         columns,
         None if is_unknown else increase,
-        added_offset_coefficient=offset_coefficient if added_offset else None,
+        added_offset_coefficient=coefficients.get(added_offset, 0.0) if added_offset else None,
         parameter_share=min(1.0, math.fsum(item.parameter_share for item in reductions)),
         is_bounded=is_known and not (added_offset and click_logit is None),
         click_logit=click_logit,
@@ -79,7 +79,7 @@ def build_substitute(
 def _find_lost_features(
     model: Model, served_settings: TrainingSettings, settings: TrainingSettings, input_features: Mapping[str, list[str]]
 ) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
-    """Return the features of the columns that `model` uses and that the files lack, and of those that `settings` omit."""
+    """Return the features of `model`, by column, that the files lack, and those that `settings` omit."""
     is_selection_changed = _get_selection(settings) != _get_selection(served_settings)
     used_names = {name for name, value in zip(model.feature_names, model.coefficients, strict=True) if value}
     absent, omitted = {}, {}

@@ -70,7 +70,7 @@ class StoredFit:
     def merge_categories(
         self, model: Model, encoding: Encoding, category_shares: Mapping[str, Mapping[str, float]]
     ) -> Reduction:
-        """Convert `model` to `encoding`, whose `other` features predict the mean click rate of the rows that they merge.
+        """Convert `model` to `encoding`, whose `other` features predict the mean click rate of their rows.
 
         `category_shares` are those of the new rows, by column and spelling. They omit missing cells and the rarest.
         """
@@ -104,7 +104,7 @@ class StoredFit:
 def _merge_coefficients(
     coefficients: np.ndarray, shares: np.ndarray, merged_shares: np.ndarray, click_rate: float
 ) -> tuple[float, float]:
-    """Return one coefficient for the rows of `merged_shares`, and the KL divergence that it costs, per row of `shares`."""
+    """Return one coefficient for the rows of `merged_shares`, and its KL divergence per row of `shares`."""
     margin_shift = solve_margin_shift(coefficients, shares, click_rate)
     margins = np.clip(coefficients + margin_shift, -_MAX_MARGIN, _MAX_MARGIN)
     margin = compute_logit(float(np.average(_compute_probabilities(margins), weights=merged_shares)))
