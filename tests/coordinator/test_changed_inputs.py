@@ -94,6 +94,19 @@ def test_gate_publishes_a_renamed_offset_in_a_less_predictable_hour(cluster, wri
     run_retrain(cluster.client, "hour-1", features=["a", "b"], offset="prior_copy")
 
 
+def test_gate_publishes_a_replaced_column_in_a_less_predictable_hour(cluster, write_hour):
+    write_hour(0, strength=1.4)
+    run_retrain(cluster.client, "hour-0", features=["a", "b"])
+    run_retrain(cluster.client, "hour-1", features=["a_copy", "b"])
+
+
+@pytest.mark.xfail(strict=True, reason="Without the old column, this looks like its replacement by a worse one.")
+def test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others(cluster, write_hour):
+    write_hour(0, strength=1.4)
+    run_retrain(cluster.client, "hour-0", features=["a", "b", "prior"])
+    run_retrain(cluster.client, "hour-1", features=["a_copy", "b", "prior"])
+
+
 def test_repeated_request_with_a_shorter_window_keeps_a_revert_until_a_file_changes(cluster, write_hour, tmp_path):
     client = cluster.client
     older, newer = (run_retrain(client, f"hour-{hour}", window=3) for hour in (1, 2))

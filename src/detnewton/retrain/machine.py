@@ -366,9 +366,7 @@ class RetrainMachine:
                 start.published_model,
                 previous.checkpoint.optimizer if previous else None,
                 previous.reference if previous else None,
-                ServedFit()
-                if start.review_context.withdrawn_snapshots
-                else decode_baseline(start.previous_checkpoint).served,
+                decode_baseline(None if is_withdrawn else start.previous_checkpoint).served,
                 start.spec.get_requested_settings(),
                 feature_names,
                 encoding,

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from detnewton.numerics.metrics import compute_entropy
 from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums
 from detnewton.verdicts.baseline import ConstantOffset, ServedFit
 from detnewton.verdicts.information import Information
@@ -21,6 +22,7 @@ MAX_NOISE_ALLOWANCE = 0.02
 """Of the log-loss: the most that the sampling noise of two snapshots excuses."""
 _MIN_HELD_OUT_CLICK_COUNT = 30
 _CREDIT_MARGIN_SHARE = 2 / _DEVIATION_COUNT
+_MAX_OMITTED_SHARE = 0.99
 _MIN_SIGNAL_RATIO = 0.5
 _NEGLIGIBLE_INFORMATION = 0.005
 _MAX_CLIPPED_SHARE = 0.01
@@ -66,6 +68,10 @@ class LossComparison:
     def has_changed_inputs(self) -> bool:
         return self.served.omission is not None and self.served.omission.changes_inputs
 
+    @property
+    def _entropy(self) -> float:
+        return compute_entropy(self.window.click_rate)
+
     @cached_property
     def optimism(self) -> float:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
@@ -108,8 +114,6 @@ class LossComparison:
         omission = self.served.omission
         if omission and omission.loss_increase is None:
             return change._replace(is_verified=False)
-        if omission and omission.columns:
-            return change._replace(expected=max(change.expected, self._bound_information_loss()))
         return change
 
     def summarize_fit(self, has_offset: bool) -> ServedFit:
@@ -125,7 +129,7 @@ class LossComparison:
         margins = self.score_center + SNAPSHOT_BINS.compute_midpoints()
         margin_shift = solve_margin_shift(margins, non_clicks + clicks, float(clicks.sum()))
         loss = non_clicks @ np.logaddexp(0, margins + margin_shift) + clicks @ np.logaddexp(0, -margins - margin_shift)
-        return ConstantOffset(margin_shift, max(0.0, float(loss) / self.window.candidate - 1))
+        return ConstantOffset(margin_shift, max(0.0, float(loss) - self.window.candidate) / self._entropy)
 
     def bound_change(self, ages: Collection[int]) -> float:
         """Return a lower bound on the relative change of the log-loss on the traffic of the snapshots `ages`."""
@@ -138,7 +142,8 @@ class LossComparison:
     def _estimate_worth(self, current_loss: float) -> _Worth:
         if (omission := self.served.omission) is None:
             return _Worth()
-        increase = omission.loss_increase or 0.0
+        share = min((omission.loss_increase or 0.0) * self._entropy / current_loss, _MAX_OMITTED_SHARE)
+        increase = max(share / (1 - share), self._bound_information_loss() if omission.columns else 0.0)
         optimism = omission.parameter_share * self.served_optimism / current_loss
         upper_bound = increase if omission.is_bounded and omission.loss_increase is not None else math.inf
         if omission.click_logit is not None:
@@ -161,12 +166,12 @@ class LossComparison:
         return min(1.0, max(_MIN_SIGNAL_RATIO, ratio))
 
     def _bound_information_loss(self) -> float:
-        """The curvature understates the worth of a column that separates the labels. The lost information shows it."""
-        if self.information is None or self.served_information is None:
-            return -1.0
-        served = self.served_information
-        served = min(served * self._estimate_signal_ratio(), served + self.information.drift)
-        return (1 - self.information.bounds[1]) / (1 - served) - 1
+        """The curvature understates the worth of a column that separates the labels. The substitute's information shows it."""
+        information = self.information
+        if information is None or information.expected is None or self.served_information is None:
+            return 0.0
+        retained = information.expected + max(0.0, information.drift)
+        return (1 - retained) / (1 - self.served_information) - 1
 
     def _estimate_extrapolation_loss(self) -> float:
         """Return the loss that the optimism misses where a few rows determine a coefficient of a heavy-tailed column.

@@ -30,7 +30,7 @@ def build_substitute(
     `state`, `reference` and `served` are those that `model` was published with. `settings` are as requested: a column
     that is reserved only as another model's label is no omission.
     """
-    fit = StoredFit(state, reference) if state and state.frame and state.accepted else None
+    fit = StoredFit(state, reference) if state and state.frame else None
     added_offset = None if settings.offset == model.offset_column else settings.offset
     served_settings = state.settings if state else TrainingSettings()
     absent, omitted = _find_lost_features(
@@ -44,9 +44,7 @@ def build_substitute(
         if fit and reduction and omitted:
             omitted_names = {name for names in omitted.values() for name in names}
             reductions.append((absent and fit.remove_features(model, omitted_names)) or reduction)
-    offset_coefficient = dict(zip(model.feature_names, substitute.coefficients, strict=True)).get(
-        added_offset or "", 0.0
-    )
+    coefficients = dict(zip(model.feature_names, substitute.coefficients, strict=True))
     has_offset = model.offset_column not in (None, settings.offset)
     if has_offset and served.constant_offset:
         shift = served.constant_offset.value + math.log(served_settings.negative_sampling_rate)

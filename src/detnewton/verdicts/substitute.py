@@ -9,13 +9,12 @@ from msgspec.structs import replace
 
 from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.model import Model
+from detnewton.numerics.metrics import compute_entropy
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding
-from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
-from detnewton.optimizer.task import Term
 from detnewton.terms import CategoryTerm
 
 _MAX_MARGIN = 30.0
@@ -27,7 +26,7 @@ class Reduction(NamedTuple):
 
     model: Model
     loss_increase: float = 0.0
-    """Relative to the training loss."""
+    """Relative to the entropy of the click rate."""
     parameter_share: float = 0.0
     """The removed share of the effective parameters, and so of the optimism."""
 
@@ -36,11 +35,10 @@ class StoredFit:
     """What the checkpoint of a published model knows of its training rows."""
 
     def __init__(self, state: OptimizerState, reference: Reference | None) -> None:
-        assert state.frame and state.moments and state.accepted
+        assert state.frame and state.moments
         self._names, self._frame, self._reference = state.feature_names, state.frame, reference
         self._click_rate = compute_click_rate(state.moments)
-        terms = sum_terms(state.accepted)
-        self._loss = float(terms[Term.LOSS] / terms[Term.WEIGHT])
+        self._entropy = compute_entropy(self._click_rate)
         curvatures = state.frame.mean_curvature * state.moments.variances
         counts = np.divide(curvatures, curvatures + state.frame.penalty.l2[:-1], 0 * curvatures, where=curvatures > 0)
         self._parameter_shares = dict(zip(self._names, (counts / (counts.sum() + 1)).tolist(), strict=True))
@@ -54,18 +52,23 @@ class StoredFit:
         point = np.array([*(coefficients.get(name, 0.0) for name in self._names), model.intercept])
         indices = [index for index, name in enumerate(self._names) if name in names]
         # The Newton step to the optimum with these coefficients at 0. Its squared length is their Wald statistic.
-        whitening = CurvatureModel(frame, self._reference).compute_whitening()
+        curvature = CurvatureModel(frame, self._reference)
+        whitening = curvature.compute_whitening()
         directions, factor = np.linalg.qr(whitening[:, indices])
         displacement = np.linalg.solve(factor.T, point[indices])
         step = -whitening.T @ (directions @ displacement)
         slopes = frame.penalty.l2 * (point + step / 2) + frame.penalty.l1 * np.sign(point)
         increase = max(0.0, float(displacement @ displacement / 2 - slopes @ step))
-        # The second-order term of the intercept, which keeps the predicted click rate.
+        # The second-order terms, without which the step overshoots: it raises the intercept and flattens the margins.
+        unit_step = np.append(np.zeros(len(self._names)), 1.0)
+        intercept_row = curvature.restore_gradient(curvature.loss_hessian @ curvature.convert_step(unit_step))
+        remaining = (point + step)[:-1]
+        step += 2 * increase * np.append(remaining, -remaining @ intercept_row[:-1] / intercept_row[-1])
         step[-1] -= (1 - 2 * self._click_rate) * increase / frame.mean_curvature
         *values, intercept = frame.basis.add_step(point, step).tolist()
         coefficients |= dict(zip(self._names, values, strict=True)) | dict.fromkeys(names, 0.0)
         reduced = replace(model, coefficients=[coefficients[name] for name in model.feature_names], intercept=intercept)
-        return Reduction(reduced, increase / self._loss, math.fsum(self._parameter_shares[name] for name in names))
+        return Reduction(reduced, increase / self._entropy, math.fsum(self._parameter_shares[name] for name in names))
 
     def merge_categories(
         self, model: Model, encoding: Encoding, category_shares: Mapping[str, Mapping[str, float]]
@@ -94,7 +97,7 @@ class StoredFit:
                 merged[term.encoder.other_offset] += unlisted_share
             coefficient, divergence = _merge_coefficients(term.coefficients, kept + merged, merged, self._click_rate)
             coefficients[column.list_features()[encoder.other_offset].name] = coefficient
-            increase += divergence / self._loss
+            increase += divergence / self._entropy
             for feature, share in zip(term.column.list_features(), merged.tolist(), strict=True):
                 if training_share := self._means.get(feature.name):
                     parameter_share += self._parameter_shares[feature.name] * share / training_share

@@ -1,0 +1,108 @@
+"""The gate compares the candidate with the model in service as it is, whichever of its inputs the retrain lacks."""
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from tests.support.shards import write_columns
+
+NUMERIC_NAMES = [f"x{index}" for index in range(30)]
+
+
+class Hours:
+    """Retrains on a cluster, each of which is compared with the model in service by its true log-loss."""
+
+    def __init__(self, cluster):
+        self._cluster, self._generator, self._hour_count = cluster, np.random.default_rng(0), 0
+
+    def generate_columns(self, row_count, campaigns=(0,), intercept=-2.0, eligible_share=1.0):
+        generator = self._generator
+        columns = {name: generator.normal(size=row_count) for name in (*NUMERIC_NAMES, "latitude", "prior")}
+        columns["campaign"] = generator.choice(campaigns, row_count)
+        effects = np.random.default_rng(1).normal(size=1000)[columns["campaign"]]
+        margins = intercept + columns["x0"] + 0.05 * columns["latitude"] + columns["prior"] + effects
+        columns["latitude"] += 40
+        columns["is_eligible"] = (generator.random(row_count) < eligible_share).astype(float)
+        probabilities = expit(margins) * columns["is_eligible"]
+        return columns | {"label": generator.random(row_count) < probabilities}, probabilities
+
+    def run_retrain(self, row_count, traffic, absent_column=None, **settings):
+        """Return the status, and the relative increase of the log-loss on new rows of `traffic`."""
+        client, snapshot = self._cluster.client, f"hour-{self._hour_count}"
+        served = client.get_model() if self._hour_count else None
+        columns, directory = self.generate_columns(row_count, **traffic)[0], self._cluster.data_directory / snapshot
+        columns.pop(absent_column, None)
+        write_columns(directory / "shard-0.parquet", columns)
+        (directory / "_SUCCESS").touch()
+        self._hour_count += 1
+        status = client.wait_for_retrain(client.submit_retrain(snapshot, **settings), timeout_seconds=120)
+        model = client.get_model(status.version)
+        columns, probabilities = self.generate_columns(50_000, **traffic)
+        margins = np.array([item.compute_margins(columns) for item in (served or model, model)])
+        before, after = np.mean(np.logaddexp(0, margins) - probabilities * margins, axis=1)
+        return status, after / before - 1
+
+
+@pytest.fixture
+def hours(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    return Hours(start_cluster(tmp_path / "data", "--workers=1", replica_count=1))
+
+
+CATEGORY_SETTINGS = {"features": ["x0", "prior", "campaign"], "categorical": ["campaign"]}
+
+
+@pytest.mark.parametrize("holdout_fraction", [0.0, 0.2])
+def test_a_small_hour_whose_categories_have_become_rare_is_rejected(hours, holdout_fraction):
+    traffic, settings = {"campaigns": range(500)}, CATEGORY_SETTINGS | {"holdout_fraction": holdout_fraction}
+    hours.run_retrain(40_000, traffic, **settings)
+    status, increase = hours.run_retrain(600, traffic, **settings)
+    assert increase > 0.05 and status.state == "rejected" and "categories that it uses" in status.reason
+
+
+def test_categories_that_have_left_the_traffic_cost_nothing(hours):
+    hours.run_retrain(20_000, {"campaigns": range(40)}, **CATEGORY_SETTINGS)
+    ending_campaigns = [*range(20)] * 500 + [*range(20, 30)]
+    status, increase = hours.run_retrain(20_000, {"campaigns": ending_campaigns}, **CATEGORY_SETTINGS)
+    assert increase < 0.005 and status.state == "published" and status.gate.overall.current is not None
+
+
+def test_a_column_that_becomes_categorical_is_credited_with_its_measured_gain(hours):
+    traffic = {"campaigns": range(200), "intercept": -3.5}
+    hours.run_retrain(30_000, traffic, features=CATEGORY_SETTINGS["features"])
+    status, increase = hours.run_retrain(30_000, traffic, **CATEGORY_SETTINGS)
+    assert increase < -0.05 and status.state == "published"
+
+
+def test_a_new_offset_is_credited_with_its_measured_gain_in_a_small_hour(hours):
+    hours.run_retrain(40_000, {}, features=NUMERIC_NAMES)
+    status, increase = hours.run_retrain(1500, {}, features=NUMERIC_NAMES, offset="prior")
+    assert increase < -0.05 and status.state == "published"
+
+
+def test_the_mean_of_an_excluded_column_does_not_hide_a_large_penalty(hours):
+    hours.run_retrain(40_000, {})
+    status, increase = hours.run_retrain(40_000, {}, exclude=["latitude"], l2=1.0)
+    assert increase > 0.05 and status.state == "rejected"
+
+
+def test_the_mean_of_a_column_that_the_files_lack_does_not_hide_overfitting(hours):
+    hours.run_retrain(40_000, {})
+    status, increase = hours.run_retrain(500, {}, absent_column="latitude")
+    assert increase > 0.05 and status.state == "rejected"
+
+
+@pytest.mark.parametrize(
+    ("served_settings", "settings"),
+    [({}, {"exclude": ["is_eligible"]}), ({"categorical": ["is_eligible"]}, {"exclude": ["is_eligible"]})],
+)
+def test_a_column_that_separates_the_labels_cannot_be_excluded(hours, served_settings, settings):
+    hours.run_retrain(40_000, {"eligible_share": 0.7}, **served_settings)
+    status, increase = hours.run_retrain(40_000, {"eligible_share": 0.7}, **settings)
+    assert increase > 0.05 and status.state == "rejected"
+
+
+def test_a_weak_column_may_be_excluded_from_a_model_with_a_large_penalty(hours):
+    hours.run_retrain(40_000, {}, l2=0.1)
+    status, increase = hours.run_retrain(40_000, {}, exclude=["latitude"], l2=0.1)
+    assert increase < 0.005 and status.state == "published"
