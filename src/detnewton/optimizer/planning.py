@@ -22,8 +22,9 @@ from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT
 from detnewton.optimizer.responses import Responses
+from detnewton.optimizer.scoring_error import build_query
 from detnewton.optimizer.start import compute_click_rate
-from detnewton.optimizer.state import OptimizerState, Plan
+from detnewton.optimizer.state import OptimizerState, Plan, Point
 from detnewton.optimizer.step import apply_step
 from detnewton.optimizer.task import Frame, Term
 
@@ -62,6 +63,18 @@ def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) ->
     """Plan a pooled round at `point` that waits for every split."""
     plan = Plan(kind=RoundKind.POOLED, reason=reason, candidates=[point], is_hessian_new=True, is_awaited=True)
     return replace(state, plan=plan, pooling_reason=state.pooling_reason or reason, awaits_all=True, gap_estimates=[])
+
+
+def plan_scoring_round(state: OptimizerState, point: Point, term_sizes: np.ndarray) -> OptimizerState:
+    """Plan a round in which every split is scored at the complete `point` as a reader would score it."""
+    plan = Plan(
+        kind=RoundKind.GRADIENT,
+        reason="the margins have large terms, so the error of scoring them in float64 is measured",
+        candidates=[point.coefficients],
+        is_awaited=True,
+        scoring_query=build_query(point.coefficients, term_sizes),
+    )
+    return replace(state, plan=plan, points=[point])
 
 
 def plan_step(
