@@ -26,11 +26,12 @@ class Hours:
         probabilities = expit(margins) * columns["is_eligible"]
         return columns | {"label": generator.random(row_count) < probabilities}, probabilities
 
-    def run_retrain(self, row_count, traffic, absent_column=None, **settings):
+    def run_retrain(self, row_count, traffic, absent_column=None, missing_share=0.0, **settings):
         """Return the status, and the relative increase of the log-loss on new rows of `traffic`."""
         client, snapshot = self._cluster.client, f"hour-{self._hour_count}"
         served = client.get_model() if self._hour_count else None
         columns, directory = self.generate_columns(row_count, **traffic)[0], self._cluster.data_directory / snapshot
+        columns["latitude"][: int(missing_share * row_count)] = np.nan
         columns.pop(absent_column, None)
         write_columns(directory / "shard-0.parquet", columns)
         (directory / "_SUCCESS").touch()
@@ -89,6 +90,12 @@ def test_the_mean_of_an_excluded_column_does_not_hide_a_large_penalty(hours):
 def test_the_mean_of_a_column_that_the_files_lack_does_not_hide_overfitting(hours):
     hours.run_retrain(40_000, {})
     status, increase = hours.run_retrain(500, {}, absent_column="latitude")
+    assert increase > 0.05 and status.state == "rejected"
+
+
+def test_newly_allowed_missing_cells_do_not_hide_overfitting(hours):
+    hours.run_retrain(40_000, {})
+    status, increase = hours.run_retrain(500, {}, missing_share=0.8, missing="indicator")
     assert increase > 0.05 and status.state == "rejected"
 
 

@@ -104,11 +104,12 @@ class ProfileSum:
             self._vocabularies[name].add_vocabulary(vocabulary)
 
     def compute_category_shares(self) -> dict[str, dict[str, float]]:
-        """Return the share of the rows that has each counted spelling, by column."""
-        return {
-            name: {spelling: count / max(self._row_count, 1) for spelling, count in sorted(vocabulary.counts.items())}
-            for name, vocabulary in self._vocabularies.items()
-        }
+        """Return the share of the rows that has each of the most frequent spellings, by column."""
+        shares = {}
+        for name, vocabulary in self._vocabularies.items():
+            counts = truncate_counts(vocabulary.counts, MAX_PROFILED_CATEGORY_COUNT)
+            shares[name] = {spelling: counts[spelling] / max(self._row_count, 1) for spelling in sorted(counts)}
+        return shares
 
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""

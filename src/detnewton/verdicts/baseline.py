@@ -23,7 +23,7 @@ class Omission(msgspec.Struct, frozen=True, array_like=True):
     columns: list[str]
     """The input columns of the model in service that the present retrain's settings do not select, if any."""
     loss_increase: float | None
-    """What the substitute adds to the training loss, relative to it, if that is known."""
+    """What the substitute adds to the training loss, over the entropy of the click rate, if that is known."""
     added_features: list[str] = []
     has_offset: bool = False
     """This and `added_features` are unused. They keep the positions of the fields in stored checkpoints."""
@@ -32,9 +32,9 @@ class Omission(msgspec.Struct, frozen=True, array_like=True):
     parameter_share: float = 0.0
     """The share of the optimism of the model in service that the substitute lacks."""
     is_bounded: bool = False
-    """The substitute is worse by at most `loss_increase`, so its measured loss can show that the candidate is better."""
+    """The substitute is worse by at most `loss_increase`, so its loss can show that the candidate is better."""
     click_logit: float | None = None
-    """If the retrain has a new offset column: the log-odds of the click rate that the model in service was trained on."""
+    """If the retrain has a new offset column: the log-odds of a click in the rows of the model in service."""
 
     @property
     def changes_inputs(self) -> bool:
@@ -43,11 +43,11 @@ class Omission(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ConstantOffset(msgspec.Struct, frozen=True, array_like=True):
-    """The constant that best replaces the offsets of a model's training rows, including their correction for sampling."""
+    """The constant that best replaces the offsets of a model's training rows, with their correction for sampling."""
 
     value: float
     loss_increase: float
-    """Relative to the training loss."""
+    """Relative to the entropy of the click rate."""
 
 
 class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

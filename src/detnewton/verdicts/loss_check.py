@@ -166,7 +166,7 @@ class LossComparison:
         return min(1.0, max(_MIN_SIGNAL_RATIO, ratio))
 
     def _bound_information_loss(self) -> float:
-        """The curvature understates the worth of a column that separates the labels. The substitute's information shows it."""
+        """The curvature understates the worth of a column that separates the labels. The lost information shows it."""
         information = self.information
         if information is None or information.expected is None or self.served_information is None:
             return 0.0

@@ -15,7 +15,7 @@ from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState
-from detnewton.terms import CategoryTerm
+from detnewton.terms import CategoryTerm, NumericTerm
 
 _MAX_MARGIN = 30.0
 _BISECTION_COUNT = 50
@@ -76,12 +76,22 @@ class StoredFit:
         """Convert `model` to `encoding`, whose `other` features predict the mean click rate of their rows.
 
         `category_shares` are those of the new rows, by column and spelling. They omit missing cells and the rarest.
+        A missing number that `model` cannot score counts as its column's mean.
         """
         converted, terms = model.change_encoding(encoding), {term.name: term for term in model.scorer.feature_terms}
         coefficients = dict(zip(converted.feature_names, converted.coefficients, strict=True))
         increase = parameter_share = 0.0
         for column in encoding.columns:
-            if column.categories is None or not isinstance(term := terms.get(column.name), CategoryTerm):
+            term = terms.get(column.name)
+            if (
+                isinstance(term, NumericTerm)
+                and column.categories is None
+                and column.has_indicator
+                and not term.allows_missing
+            ):
+                value, indicator = column.list_features()
+                coefficients[indicator.name] = term.coefficient * self._means.get(value.name, 0.0)
+            if column.categories is None or not isinstance(term, CategoryTerm):
                 continue
             encoder = CategoryEncoder(column, encoding.matches_values)
             kept, merged = np.zeros((2, len(term.coefficients)))
