@@ -7,7 +7,7 @@ A model that wrote none of the code found it while testing the fixes to the rele
 
 **Fix.** The loss sums give a new offset column the coefficient that it has in the model in service, which is 0 if that
 model does not use it. The correction for `negative_sampling_rate` stays. A new offset may correct for sampling too, so
-the measured loss can reject the candidate, but does not excuse its overfitting.
+the loss that a change of the click rate explains is no gain of the candidate.
 
 **Test.** `test_gate_rejects_an_added_offset_that_is_noise`.
 

@@ -5,10 +5,9 @@ rows.
 
 **Cause.** The offset's worth was the change of the information between two hours, and the drift cancelled it.
 
-**Fix.** The drift is the information that the model in service reaches on the new rows, less what its own predictions
-imply. A positive drift is subtracted before the two hours are compared.
+**Fix.** The offset's worth is measured on the rows of the model in service, and both models are scored on the same new rows.
+See [the substitute](gate-substitute.md).
 
 **Test.** `test_gate_rejects_a_dropped_offset_in_a_more_predictable_hour`.
 
-**Cost.** No worker loads the old offset. One that was correlated with the features looks like drift, so dropping it may
-need an override even if they make up for it (not measured).
+**Cost.** That of the substitute.

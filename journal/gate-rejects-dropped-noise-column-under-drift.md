@@ -5,9 +5,8 @@ higher, and the model was 0.9% better on new rows.
 
 **Cause.** All the information that was lost between two hours counted as the worth of the dropped column.
 
-**Fix.** A negative [drift](gate-publishes-dropped-offset-under-drift.md) no longer counts against dropped features.
+**Fix.** A column's worth follows from what [the substitute](gate-substitute.md) predicts, which a fall in predictability does not change.
 
 **Test.** `test_gate_publishes_a_dropped_noise_column_in_a_less_predictable_hour`.
 
-**Cost.** None measured. A renamed offset is still rejected in such an hour, because a wrong offset gives a negative
-drift too: `test_gate_publishes_a_renamed_offset_in_a_less_predictable_hour` is expected to fail.
+**Cost.** None measured.

@@ -6,7 +6,7 @@ higher, and the model was 0.1% worse on new rows.
 **Cause.** The column counted as omitted, and a new offset had no worth.
 
 **Fix.** The column is no omission: the model in service is scored with its own coefficient for it. If the offset is
-another column, it makes up for omitted features as far as both the measured losses and the normalized entropy agree.
+another column, it makes up for omitted features by its measured gain.
 
 **Test.** `test_gate_publishes_an_offset_that_adds_or_replaces_a_feature` and
 `test_gate_rejects_an_offset_that_does_not_replace_the_dropped_feature`.

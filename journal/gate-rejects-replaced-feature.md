@@ -5,9 +5,8 @@ replaced a column by a copy. The gate reported an increase of 8%, and the true o
 
 **Cause.** The omitted column's worth was charged, and the added column's was not credited.
 
-**Fix.** The same Wald estimate is made for the candidate's added features. It is subtracted, less what they gain by
-chance, and with at most 2% for the noise of the two estimates.
+**Fix.** The candidate's measured gain over [the substitute](gate-substitute.md) is subtracted.
 
 **Test.** `test_gate_weighs_the_inputs_that_settings_drop_against_those_that_they_add`.
 
-**Cost.** One QR decomposition in a retrain that both omits and adds features (not measured).
+**Cost.** That of the substitute.

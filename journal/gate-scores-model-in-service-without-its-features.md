@@ -4,9 +4,8 @@ A model that wrote none of the code found it, testing models and the release gat
 
 **Cause.** Workers load only the retrain's columns, so they scored the model in service without its other coefficients.
 
-**Fix.** If the settings omit a column that the model in service uses, its measured loss is only an upper bound, and the report omits
-it. The columns' worth is half their Wald statistic, from the model's stored Hessian. That understates a column that separates the
-labels, so the fall of the information since the last accepted snapshot counts if it is larger. Without a readable checkpoint, the model
+**Fix.** If the settings omit a column that the model in service uses, workers score [the substitute](gate-substitute.md), and the report omits
+its metrics. The column's worth is added to the candidate's expected loss. Without a readable checkpoint, the model
 is rejected. A column that has left the files is no omission: the model in service cannot use it on new rows either.
 
 Loading the omitted columns would be exact. I did not try it: a column is often excluded because its cells can no longer be read.
