@@ -5,8 +5,9 @@ One retrain of a named model without the rate removed four of five older snapsho
 
 **Cause.** Another model was distrusted only if it stated another rate for one of the same snapshots.
 
-**Fix.** It is also ignored if it states another rate between two snapshots of one known rate. So is a named model whose rates are all 1,
-because it does not inherit the deployment's rate and may never have been given one.
+**Fix.** A named model whose rates are all 1 is ignored, because it does not inherit the deployment's rate and may never have been
+given one. So is `default`, if its rates are all 1 and it states one between two snapshots of another known rate. Applying that to any
+rate [discarded true ones](rate-between-own-snapshots-is-ignored.md).
 
 **Test.** `tests/coordinator/test_sampling_rates.py`.
 

@@ -33,7 +33,7 @@ stored last snapshot it then hid every later hour. The broken assumption was tha
 | Follow the previous snapshot's form while it occurs in the root, then the published one's, then the most frequent | Chosen |
 
 The cost showed in the acceptance run, whose schedule went from dated names to `next-1`. One such name is
-indistinguishable from a backfill, so the schedule [needs a series of them](schedule-ignores-renamed-snapshots.md).
+indistinguishable from a backfill, so the schedule [only reports it](schedule-ignores-renamed-snapshots.md).
 
 Searching every subdirectory for markers would find nested snapshots, but would also take one finished shard directory
 of an incomplete hour for a snapshot. So the depth comes from the previous snapshot, or from `key=value` names.

@@ -85,6 +85,14 @@ async def test_cancellation_of_a_failed_retrain_outranks_an_earlier_resubmission
     assert [await submit_snapshot(term, deployment, "hour-3", l2=0.1)] == term.queue.control.runnable_ids
 
 
+async def test_cancellation_of_a_failed_retrain_does_not_refuse_another_snapshot(term, deployment):
+    retrain_id = await submit_snapshot(term, deployment, "hour-3", l2=0.1)
+    await term.finish_retrain(term.queue.get_active(), Outcome(state=RetrainState.FAILED, reason="no convergence"))
+    await operations.cancel_retrain(term, retrain_id, revision := term.queue.control.revision)
+    deployment.write_snapshot("hour-4")
+    assert [await submit_snapshot(term, deployment, "hour-4", revision=revision)] == term.queue.control.runnable_ids
+
+
 async def test_repeated_preload_outranks_an_earlier_one(term):
     for _ in range(2):
         await operations.preload_snapshot(term, "hour-5", revision := term.queue.control.revision)

@@ -73,9 +73,14 @@ async def test_snapshot_that_lacked_a_manifest_is_skipped_only_while_it_does(
     assert list(record.skipped_snapshots) == ([] if is_repaired else ["hour-1"])
 
 
-def test_failed_snapshot_that_is_still_damaged_is_replaced_by_the_next_older_one(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_corrupt", [True, False])
+def test_failed_snapshot_that_is_still_damaged_is_replaced_by_the_next_older_one(start_cluster, tmp_path, is_corrupt):
     write_hours(tmp_path / "data", (1, 2, 3))
-    (tmp_path / "data/hour-2/part/0.parquet").write_bytes(b"PAR1" * 100)
+    if is_corrupt:
+        (tmp_path / "data/hour-2/part/0.parquet").write_bytes(b"PAR1" * 100)
+    else:
+        columns = {name: cells for name, cells in build_columns(seed=9).items() if name != "x1"}
+        write_file(tmp_path / "data/hour-2/part/1.parquet", columns)
     client = start_cluster(tmp_path / "data", "--workers=1", replica_count=1).client
     assert run_retrain(client, "hour-2").state == "failed"
     status = run_retrain(client, "hour-3")

@@ -1,10 +1,12 @@
 """Whether a request is a repetition after the older snapshots of its window have changed."""
 
 import shutil
+from contextlib import nullcontext, suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.errors import DetnewtonError
@@ -20,6 +22,7 @@ from tests.coordinator.test_delayed_writes import run_retrain
 from tests.coordinator.test_queue import PUBLISHED, build_input
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
 
 REVERTED = PublishedModel(retrain_id="earlier", snapshot="hour-1", is_republished=True)
@@ -79,6 +82,13 @@ def test_unreadable_snapshot_does_not_count_as_deleted():
 def test_unfit_snapshot_that_outlasts_retention_does_not_make_that_a_correction():
     with pytest.raises(ApiError, match="--allow-older"):
         resubmit_after_revert([4, 3], [4, 2], skipped_snapshots={"hour-2": "unfit"})
+
+
+@expect_known_issue("the files are the same as after an operator's removal of a bad hour")
+def test_retention_that_keeps_an_older_healthy_snapshot_does_not_undo_a_revert():
+    with suppress(ApiError):
+        queue, *_ = resubmit_after_revert([4, 3], [4, 0])
+        check_expectation(not queue.list_unfinished(), "the reverted request is queued again")
 
 
 def test_snapshot_that_replaces_an_unfit_one_does_not_undo_a_revert():
@@ -241,6 +251,30 @@ async def test_repetition_is_recognized_after_any_number_of_publications(
 
         monkeypatch.setattr(term, "publications", None)  # A new snapshot needs no search.
         assert [await submit_snapshot(term, deployment, "hour-41")] == term.queue.control.runnable_ids
+
+
+@pytest.mark.parametrize("is_revert", [True, False])
+async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert(
+    deployment, tmp_path, monkeypatch, is_revert
+):
+    monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 1)
+    for hour in range(3):
+        deployment.write_snapshot(f"hour-{hour}")
+    async with run_idle_leader(deployment.config) as term:
+        await submit_snapshot(term, deployment, "hour-0")
+        first_version = await publish_active_retrain(term)
+        await submit_snapshot(term, deployment, "hour-2", window=2)
+        settings = term.queue.get_active().settings
+        fields = {name: getattr(settings, name) for name in ("label", "l1", "l2", "standardize", "window", "half_life")}
+        with patch("detnewton.nodes.coordinator.term.RequestIdentity", return_value=UNSET):
+            await publish_active_retrain(term, older_snapshots=["hour-1"], **fields)
+        if is_revert:
+            await operations.revert_model(term, first_version, term.queue.control.revision)
+        await submit_snapshot(term, deployment, "hour-0", allows_older=True, l2=0.1)
+        await publish_active_retrain(term)
+        shutil.rmtree(tmp_path / "data/hour-1")
+        with pytest.raises(ApiError, match="cannot be compared") if is_revert else nullcontext():
+            assert [await submit_snapshot(term, deployment, "hour-2", window=2)] == term.queue.control.runnable_ids
 
 
 async def test_replaced_retrain_leads_to_the_published_one_that_it_repeats(deployment):

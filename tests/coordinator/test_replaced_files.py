@@ -39,6 +39,22 @@ def test_repeated_retrain_reads_a_file_that_was_replaced_with_its_size_and_time(
     assert client.get_model().version == reverted.version
 
 
+def test_follow_up_does_not_publish_less_coverage_than_the_model_in_service(tmp_path, start_cluster):
+    files = {f"part-{index}.parquet": build_columns(seed=index) for index in range(12)}
+    path, *_ = write_snapshot(tmp_path / "data", files)
+    client = start_cluster(
+        tmp_path / "data", "--workers=1", "--set=snapshots.max_shard_rows=2000", replica_count=1
+    ).client
+    run_retrain(client, "hour", gate=False)
+    content, original = path.read_bytes(), path.stat()
+    for data, expected_state in (bytes(len(content)), "failed"), (content, "published"):
+        path.write_bytes(data)
+        os.utime(path, ns=(original.st_atime_ns, original.st_mtime_ns))
+        status = client.wait_for_retrain(client.submit_retrain("hour", gate=False), timeout_seconds=120)
+        assert (status.state, client.get_model().coverage) == (expected_state, 1)
+        assert ("change times" in status.reason) == (expected_state == "failed"), status.reason
+
+
 def submit_request(queue, change_digest, published=None, snapshot="hour-2", **fields):
     """`fields` are those of the input, or `publish`."""
     retrain = build_input(snapshot, publish=fields.pop("publish", True))

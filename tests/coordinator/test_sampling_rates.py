@@ -36,10 +36,32 @@ def list_skipped_hours(model, records, models=None):
     return [hour for hour in range(5) if find_rate_conflicts(spec, [f"hour-{hour}"], rates)]
 
 
+@pytest.mark.parametrize(("rate", "expected"), [(1.0, []), (0.5, [1, 2, 3, 4])])
+@pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
+def test_another_rate_between_own_snapshots_counts_if_it_was_set(model, other_model, rate, expected):
+    assert list_skipped_hours(model, [build_record(model, 0, 0.1), build_record(other_model, 4, rate)]) == expected
+
+
 @pytest.mark.parametrize("rate", [1.0, 0.5])
 @pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
 def test_own_rates_outrank_those_of_another_model(model, other_model, rate):
-    assert list_skipped_hours(model, [build_record(model, 0, 0.1), build_record(other_model, 4, rate)]) == []
+    records = [build_record(model, 0, 0.1), *(build_record(other_model, hour, rate) for hour in (0, 4))]
+    assert list_skipped_hours(model, records) == []
+
+
+def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
+    """A restore keeps only the checkpoints."""
+    root, workers = tmp_path / "data", [["--name", "pool-default"]]
+    options = ["--data", root, "--no-gate"]
+    with run_deployment(tmp_path / "first", options, workers) as client:
+        for hour, rate in enumerate([0.2, 0.1, 0.2]):
+            write_hour(root, hour, seed=hour)
+            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
+        run_retrain(client, "hour-0", model="daily", negative_sampling_rate=0.2)
+    restore_history(tmp_path)
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
+        status = run_retrain(client, "hour-2", model="daily", window=3, negative_sampling_rate=0.2)
+    assert list(status.skipped_snapshots) == ["hour-1"]
 
 
 def test_named_model_that_never_set_a_rate_is_ignored():

@@ -1,4 +1,4 @@
-"""A schedule without a pattern continues after its snapshots are renamed or its storage hangs, and says why."""
+"""A schedule without a pattern says why it cannot proceed: its snapshots are renamed, or its storage hangs."""
 
 import asyncio
 import json
@@ -12,59 +12,88 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.data.errors import DataUnavailableError
 from detnewton.nodes.coordinator import discovery, schedule, storage_timeout
 from tests.coordinator.test_follow_up import run_leader
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until, wait_until_async
 
 DATED_NAMES = [f"2027-01-08T{hour:02}" for hour in range(3, 9)]
 
 
+@pytest.fixture
+def run_due_times(deployment, tmp_path, monkeypatch):
+    async def run_arrivals(arrivals):
+        """`arrivals` has the snapshots that are completed before each due time. A leading `=` sets a pattern for it.
+
+        Return the submitted names, and the problem after each step.
+        """
+        submitted_names, problems, causes = {}, {}, []
+        async with run_leader(deployment.config) as term:
+            schedule_runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
+            for index, names in enumerate(arrivals):
+                pattern = names[1:] if names.startswith("=") else None
+                settings = ScheduleSettings(
+                    enabled=True, interval_seconds=10, preload_seconds=0, snapshot_pattern=pattern
+                )
+                monkeypatch.setattr(schedule_runner, "_get_settings", lambda settings=settings: settings)
+                for position, name in enumerate(names.lstrip("=").split()):
+                    deployment.write_snapshot(name)
+                    os.utime(tmp_path / "data" / name / "_SUCCESS", (1000 * index + position + 1,) * 2)
+                for now in range(10 * index, 10 * index + 10, 3):
+                    await schedule_runner._process_due_times(settings, now)
+                    submitted_names[term.queue.control.schedule.last_snapshot] = None
+                    causes.append(problems.get("default", ""))
+        return list(submitted_names), causes
+
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    return run_arrivals
+
+
+@expect_known_issue("a backfill or another model's new series looks the same")
+async def test_schedule_follows_renamed_snapshots(run_due_times):
+    names, _ = await run_due_times(["hour-1", "hour-2", *DATED_NAMES])
+    check_expectation(names[-1] == DATED_NAMES[-1], names)
+
+
 @pytest.mark.parametrize(
-    ("arrivals", "expected_names", "expected_problem"),
+    ("own_names", "other_names"),
+    [(["hour-1", "hour-2"], DATED_NAMES), (["dt=1/hour=1"], [f"dt=2/h={hour}" for hour in range(5)])],
+)
+async def test_schedule_names_the_snapshot_that_it_ignores_after_a_rename(run_due_times, own_names, other_names):
+    names, causes = await run_due_times([*own_names, *other_names])
+    assert names == own_names
+    assert f"{other_names[-1]!r} is ignored" in causes[-1] and "set snapshot_pattern" in causes[-1]
+
+
+async def test_pattern_for_one_due_time_changes_the_form(run_due_times):
+    names, causes = await run_due_times(["hour-1", "run-1", "run-2", "run-3", "=run-4", "run-5"])
+    assert names == ["hour-1", "run-4", "run-5"]
+    assert any(causes) and not causes[-1]
+
+
+async def test_schedule_keeps_its_form_during_a_long_backfill(run_due_times):
+    names, causes = await run_due_times(["hour-1", "hour-2", *(f"fill-{number}" for number in range(5)), "hour-3"])
+    assert (names, causes[-1]) == (["hour-1", "hour-2", "hour-3"], "")
+
+
+def list_hours(start, stop):
+    return [f"hour-{hour}" for hour in range(start, stop)]
+
+
+@pytest.mark.parametrize(
+    "arrivals",
     [
-        pytest.param(["hour-1", "hour-2", *DATED_NAMES], ["hour-1", "hour-2", *DATED_NAMES[3:]], "", id="renamed"),
-        pytest.param(
-            ["hour-1", "hour-2", *DATED_NAMES[:3]], ["hour-1", "hour-2"], "once it has another", id="undecided"
-        ),
-        pytest.param(
-            ["dt=1/hour=1", *(f"dt=2/h={hour}" for hour in range(5))],
-            ["dt=1/hour=1", "dt=2/h=3", "dt=2/h=4"],
-            "",
-            id="renamed partition",
-        ),
-        pytest.param(["hour-1", "fill-1 fill-2 fill-3", "", "", "", "hour-2"], ["hour-1", "hour-2"], "", id="backfill"),
-        pytest.param(
-            ["hour-1", "hour-2", *(f"fill-{number}" for number in range(5)), *(f"hour-{n}" for n in range(3, 7))],
-            ["hour-1", "hour-2", "fill-3", "fill-4", "hour-6"],
-            "",
-            id="return to the old form",
-        ),
-        pytest.param(
-            ["hour-1", "other-1 hour-2", *(f"other-{number}" for number in range(2, 8))],
-            ["hour-1", "hour-2"],
-            "'other-7' has another form of name; to follow that form, set snapshot_pattern",
-            id="another model's snapshots",
-        ),
-        pytest.param(["dt=1", *(f"dt={day}/part=0" for day in range(2, 8))], ["dt=1"], "", id="marked shards"),
+        pytest.param(["hour-0 day-1", *list_hours(1, 8), "day-2"], id="one snapshot"),
+        pytest.param(["day-0", "hour-0 day-1", *list_hours(1, 8), "day-2"], id="two snapshots"),
+        pytest.param(["day-0", "hour-0 day-1", " ".join(list_hours(1, 50)), *list_hours(50, 56)], id="long series"),
+        pytest.param(["day-0", "", "", "", "day-1", *list_hours(0, 6), "day-2"], id="new series"),
+        pytest.param(["dt=1", *(f"dt={day}/part=0" for day in range(2, 8))], id="marked shards"),
     ],
 )
-async def test_schedule_follows_only_a_form_that_has_replaced_its_own(
-    deployment, tmp_path, monkeypatch, arrivals, expected_names, expected_problem
-):
-    """`arrivals` has the snapshots that are completed before each due time."""
-    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
-    monkeypatch.setattr(type(deployment.config), "get_schedule", lambda config, name: settings)
-    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
-    submitted_names, problems = {}, {}
-    async with run_leader(deployment.config) as term:
-        schedule_runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
-        for index, names in enumerate(arrivals):
-            for position, name in enumerate(names.split()):
-                deployment.write_snapshot(name)
-                os.utime(tmp_path / "data" / name / "_SUCCESS", (10 * index + position + 1,) * 2)
-            for now in range(10 * index, 10 * index + 10, 3):
-                await schedule_runner._process_due_times(settings, now)
-                submitted_names[term.queue.control.schedule.last_snapshot] = None
-    assert list(submitted_names) == expected_names
-    assert expected_problem in problems["default"] if expected_problem else problems == {}
+async def test_healthy_schedule_beside_another_series_has_no_problem(run_due_times, tmp_path, arrivals):
+    for name in ("day-0", "day-1") if arrivals[0] == "hour-0 day-1" else ():  # They decide the first choice of form.
+        (tmp_path / "data" / name).mkdir(parents=True)
+    names, causes = await run_due_times(arrivals)
+    assert names == [name for name in " ".join(arrivals).split() if "hour" not in name and "part" not in name]
+    assert not any(causes)
 
 
 async def test_schedule_reports_a_hung_listing_and_continues_without_its_result(deployment, monkeypatch):

@@ -1,9 +1,12 @@
 """The order of requests and of scheduled retrains whose names wrap around."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
 from detnewton.config.coordinator import ScheduleSettings
+from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
@@ -11,6 +14,7 @@ from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_follow_up import run_leader
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 MIDNIGHT = 20_000 * 86400.0
@@ -86,3 +90,48 @@ async def test_schedule_records_the_cycle_of_its_names(deployment, pattern, is_c
         named_at = term.queue.control.schedule.fired_due_times[0] - 7200
     expected = NameCycle(pattern, named_at, ScheduleSettings().interval_seconds)
     assert record.name_cycle == (expected if is_cyclic else None)
+
+
+@pytest.mark.parametrize("snapshot", ["current", "100%"])
+def test_schedule_with_a_constant_name_continues_after_a_cancellation(snapshot):
+    queue, pattern = RetrainQueue(ControlState(), {}), snapshot.replace("%", "%%")
+    queue.cancel(queue.submit(build_scheduled_input(5, snapshot, pattern), MIDNIGHT, 0, "no marker"), None, 0.0)
+    queue.submit(build_scheduled_input(6, snapshot, pattern), MIDNIGHT, 0, "no marker")
+    assert len(queue.list_unfinished()) == 1
+
+
+@pytest.mark.parametrize(
+    ("scheduled_hour", "hour", "delay_hours", "expected"),
+    [(5, 6, 1.1, True), (23, 0, 1.1, True), (5, 4, 0.1, False), (0, 23, 0.1, False), (5, 6, -22.9, False)],
+)
+def test_promotion_supersedes_only_the_scheduled_retrain_of_an_earlier_hour(
+    scheduled_hour, hour, delay_hours, expected
+):
+    """The promoted retrain was submitted `delay_hours` after the scheduled one."""
+    queue, due_at = RetrainQueue(ControlState(), {}), MIDNIGHT + 3600 * scheduled_hour
+    source_id = queue.submit(build_input(f"hour-{hour:02}", publish=False), due_at + 3600 * delay_hours, 0)
+    queue.finish(source_id, replace(PUBLISHED, state=RetrainState.CANDIDATE), due_at)
+    scheduled_id = queue.submit(build_scheduled_input(scheduled_hour), due_at, 0, "no marker")
+    queue.republish(queue.records[source_id], 9, due_at + 7200)
+    assert queue.records[scheduled_id].is_finished == expected
+
+
+@pytest.mark.parametrize("is_cyclic_first", [True, False])
+def test_scheduled_retrain_supersedes_that_of_the_previous_pattern(is_cyclic_first):
+    cyclic = build_scheduled_input(0, "04-10-2024", "%d-%m-%Y")
+    ordered = replace(build_input("2024-10-03" if not is_cyclic_first else "2024-10-05"), is_scheduled=True)
+    first, second = (cyclic, ordered) if is_cyclic_first else (ordered, cyclic)
+    queue = RetrainQueue(ControlState(), {})
+    waiting_id = queue.submit(first, MIDNIGHT, 0, "no marker")
+    queue.submit(second, MIDNIGHT + 86400, 0)
+    assert queue.records[waiting_id].is_finished
+
+
+@expect_known_issue("the name of a model in service has no cycle")
+def test_request_from_before_a_wraparound_is_older_than_the_model_in_service():
+    queue = RetrainQueue(ControlState(), {})
+    queue.finish(retrain_id := queue.submit(build_scheduled_input(0), MIDNIGHT, 0), PUBLISHED, MIDNIGHT)
+    published = PublishedModel(retrain_id=retrain_id, snapshot="hour-00")
+    with suppress(ApiError):
+        queue.submit(build_input("hour-23"), MIDNIGHT + 60, 0, published=published)
+    check_expectation(not queue.list_unfinished(), "hour-23 is queued")

@@ -324,8 +324,8 @@ class Admission:
         yield model.expired_cancellation_revision, f"a retrain of model {record.model!r} was cancelled"
         for other in self.history:
             is_copy = other.request_id == record.request_id or other.id == record.id
-            if other.cancelled_revision and (is_copy or (record.publish and other.snapshot == record.snapshot)):
-                yield other.cancelled_revision, f"retrain {other.id} was cancelled"
+            if other.last_cancellation_revision and (is_copy or (record.publish and other.snapshot == record.snapshot)):
+                yield other.last_cancellation_revision, f"retrain {other.id} was cancelled"
             if record.publish and not other.is_finished and not is_copy and self._would_undo(other):
                 yield other.last_request_revision, f"retrain {other.id} has been submitted"
         if not record.publish or published is None:

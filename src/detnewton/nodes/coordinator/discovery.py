@@ -1,13 +1,12 @@
 """Finding the next snapshot of a schedule that has no pattern. Every function blocks.
 
-Only names of one form have an order, so the schedule follows one form until another has replaced it.
+Only names of one form have an order, so the schedule follows one form for as long as the root has it.
 """
 
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice
-from typing import NamedTuple
+from itertools import islice, pairwise
 
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import DataLocation, has_marker
@@ -18,13 +17,7 @@ from detnewton.nodes.coordinator.snapshots import list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
 _EXAMINED_NAME_COUNT = 48
-"""`find_other_forms` reads the markers of at most this many names for each form of the root's directories."""
-
-
-class OtherForm(NamedTuple):
-    newest_snapshot: str
-    is_successor: bool
-    """None of its snapshots was completed while those of the followed form still were, unlike another model's."""
+"""`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
 
 
 def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: Sequence[str]) -> str | None:
@@ -45,32 +38,35 @@ def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: S
     return None
 
 
-def find_other_forms(location: DataLocation, marker: str, last_snapshot: str) -> list[OtherForm]:
-    """Return the other forms whose newest snapshot was completed after those of the form of `last_snapshot`.
+def find_ignored_snapshot(location: DataLocation, marker: str, last_snapshot: str) -> str | None:
+    """Return the newest snapshot of a series that may be the renamed one of `last_snapshot`.
 
+    That series began after the followed one's last marker, and has outlasted it by twice its longest interval.
     A directory inside one of the followed form is a shard. A sole directory of its form is no series.
     """
-    top_names, followed_form = list_child_names(location, ""), get_form(last_snapshot)
+    top_names, forms = list_child_names(location, ""), list(map(get_form, last_snapshot.split("/")))
+    followed_names = _iterate_newest_first(location, "", top_names, forms, has_fixed_depth=True)
+    if not (followed_times := sorted(_read_marker_times(location, marker, followed_names).values())):
+        return None
+    end_time = followed_times[-1]
+    overdue_time = end_time + 2 * max((later - earlier for earlier, later in pairwise(followed_times)), default=0)
     top_groups: dict[tuple[str, ...], list[str]] = defaultdict(list)
     for name in top_names:
         top_groups[get_form(name)].append(name)
-    forms = list(map(get_form, last_snapshot.split("/")))
-    followed_names = _iterate_newest_first(location, "", top_names, forms, has_fixed_depth=True)
-    followed_times = _read_marker_times(location, marker, followed_names).values()
-    start_time, end_time = min(followed_times, default=0), max(followed_times, default=0)
-    series: dict[tuple[str, ...], dict[str, int]] = defaultdict(dict)
-    for form, group in top_groups.items():
+
+    def read_times(form: tuple[str, ...], is_reversed: bool) -> dict[str, int]:
+        names = _iterate_newest_first(location, "", top_groups[form], [form], False, is_reversed)
+        unrelated = (name for name in names if list(map(get_form, name.split("/")[: len(forms)])) != forms)
+        return _read_marker_times(location, marker, unrelated)
+
+    for form, group in sorted(top_groups.items()):
         if len(form) > 1 and (len(group) > 1 or _PARTITION_NAME.fullmatch(group[0])):
-            names = _iterate_newest_first(location, "", group, [form], has_fixed_depth=False)
-            unrelated = (name for name in names if get_form("/".join(name.split("/")[: len(forms)])) != followed_form)
-            for name, time_ns in _read_marker_times(location, marker, unrelated).items():
-                series[get_form(name)][name] = time_ns
-    return [
-        OtherForm(name, bool(followed_times) and not any(start_time <= item < end_time for item in times.values()))
-        for times in series.values()
-        if times[name := next(iter(times))] >= end_time
-        if not any(get_form(name[:index]) in series for index, character in enumerate(name) if character == "/")
-    ]
+            times = read_times(form, is_reversed=False)
+            newest = next(iter(times), None)
+            is_overdue = newest is not None and times[newest] > overdue_time
+            if is_overdue and min((times | read_times(form, is_reversed=True)).values()) > end_time:
+                return newest
+    return None
 
 
 def _read_marker_times(location: DataLocation, marker: str, names: Iterable[str]) -> dict[str, int]:
@@ -98,15 +94,20 @@ def _choose_form(form_counts: Counter[tuple[str, ...]]) -> tuple[str, ...]:
 
 
 def _iterate_newest_first(
-    location: DataLocation, prefix: str, names: Iterable[str], forms: Sequence[tuple[str, ...]], has_fixed_depth: bool
+    location: DataLocation,
+    prefix: str,
+    names: Iterable[str],
+    forms: Sequence[tuple[str, ...]],
+    has_fixed_depth: bool,
+    is_reversed: bool = False,
 ) -> Iterator[str]:
     """Without a fixed depth, descend only through `key=value` directories: any other may hold a snapshot's shards."""
     names = [name for name in names if (get_form(name) == forms[0] if forms else _PARTITION_NAME.fullmatch(name))]
-    for name in sorted(names, key=get_sort_key, reverse=True):
+    for name in sorted(names, key=get_sort_key, reverse=not is_reversed):
         path = prefix + name
         if len(forms) <= 1:
             yield path
         if len(forms) > 1 or (not has_fixed_depth and _PARTITION_NAME.fullmatch(name)):
             yield from _iterate_newest_first(
-                location, f"{path}/", list_child_names(location, path), forms[1:], has_fixed_depth
+                location, f"{path}/", list_child_names(location, path), forms[1:], has_fixed_depth, is_reversed
             )

@@ -30,7 +30,12 @@ class NameCycle(msgspec.Struct, frozen=True):
         return 0 < (_find_offset(self, snapshot) or 0) <= now + self.interval_seconds - self.named_at
 
     def is_same_cycle(self, unix_time: float) -> bool:
-        """Return whether the name of `named_at` stands for the same period at `unix_time`."""
+        """Return whether the name of `named_at` stands for the same period at `unix_time`.
+
+        A constant name stands for no period: each due time may find other files under it.
+        """
+        if "%" not in self.pattern.replace("%%", ""):
+            return False
         snapshot = _format_name(self.pattern, self.named_at)
         if (offset := _find_offset(NameCycle(self.pattern, unix_time, self.interval_seconds), snapshot)) is None:
             return False

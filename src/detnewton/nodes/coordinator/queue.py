@@ -165,7 +165,7 @@ class RetrainQueue:
         if not admission.is_new_attempt_needed():
             # A schedule does not repeat a failed or cancelled retrain.
             if previous and admission.has_other_change_times() and not (retrain.is_scheduled and follow_up):
-                retrain = replace(retrain, is_reread=admission.is_reread_safe())
+                retrain = replace(retrain, is_reread=admission.is_reread_safe(), keeps_coverage=True)
                 if retrain.is_reread or (retrain.allows_older and not retrain.is_scheduled):
                     admission.check()
                     return self.submit_follow_up(previous, retrain, now, head_version, origin)
@@ -342,7 +342,8 @@ class RetrainQueue:
             return False
         is_later = record.request_revision >= other.request_revision
         if record.snapshot != other.snapshot:
-            if record.is_scheduled and record.allows_older and other.allows_older:
+            is_cyclic = record.allows_older and other.allows_older
+            if record.is_scheduled and (is_cyclic or (other.is_scheduled and (record.name_cycle or other.name_cycle))):
                 return record.publish and is_later  # The names of a schedule with `allows_older` wrap around.
             if (cycle := other.name_cycle) and (
                 cycle.has_name(record.snapshot) or get_form(record.snapshot) == get_form(other.snapshot)
@@ -392,9 +393,11 @@ class RetrainQueue:
 
     def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
         """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
-        model = self.control.get_model(failed.model)
-        revisions = failed.last_request_revision, failed.cancelled_revision, model.expired_cancellation_revision
-        if is_new_write(revision, max(revisions)):
+        if not is_new_write(revision, max(failed.last_request_revision, failed.last_cancellation_revision)):
+            return
+        if stored := self.records.get(failed.id):
+            self._put_record(replace(stored, late_cancellation_revision=self.control.advance_revision()))
+        elif is_new_write(revision, self.control.get_model(failed.model).expired_cancellation_revision):
             self.control.ensure_model(failed.model).expired_cancellation_revision = self.control.advance_revision()
 
     def refuse(self, retrain_id: str, error: ApiError, now: float) -> None:
@@ -565,8 +568,7 @@ class RetrainQueue:
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
         replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         for record in self.list_unfinished_publishing(source.model):
-            # The names of a schedule with `allows_older` wrap around.
-            if is_older(record.snapshot, source.snapshot) and not (record.allows_older and record.is_scheduled):
+            if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
             elif replaced is not None and is_uncorrected_repetition(record, replaced):
@@ -594,9 +596,9 @@ class RetrainQueue:
 
     def _expire_cancellation(self, record: RetrainRecord) -> None:
         """Call it when `record` is deleted or overwritten."""
-        if record.cancelled_revision:
+        if revision := record.last_cancellation_revision:
             model = self.control.ensure_model(record.model)
-            model.expired_cancellation_revision = max(model.expired_cancellation_revision, record.cancelled_revision)
+            model.expired_cancellation_revision = max(model.expired_cancellation_revision, revision)
 
     def _choose_expired_id(self) -> str:
         """Return the oldest record of the target that has the most, so that no target evicts another's share."""
@@ -609,6 +611,13 @@ class RetrainQueue:
 def _get_target(record: RetrainRecord) -> tuple[str, bool]:
     """A model's publishing retrains are one target, and its candidates are another."""
     return record.model, record.publish
+
+
+def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
+    """The names of a schedule with `allows_older` wrap around, so only its `name_cycle` orders them."""
+    if unfinished.name_cycle:
+        return unfinished.name_cycle.is_later(source.snapshot, source.submitted_at)
+    return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:

@@ -66,6 +66,8 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     """A follow-up because of another `change_digest`. The content may be the same, so it must not undo any change."""
     name_cycle: NameCycle | None = None
     """Set by a schedule whose names wrap around."""
+    keeps_coverage: bool = False
+    """Only another `change_digest` has caused it, so it must not publish less coverage than the model in service."""
 
 
 class Sampling(msgspec.Struct, frozen=True):
@@ -138,6 +140,12 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
     confirmation_revision: int = 0
     """At which an operator last repeated its request while it was unfinished."""
+    late_cancellation_revision: int = 0
+    """At which an operator last cancelled it after it had failed."""
+
+    @property
+    def last_cancellation_revision(self) -> int:
+        return max(self.cancelled_revision, self.late_cancellation_revision)
 
     @property
     def last_request_revision(self) -> int:
@@ -199,7 +207,7 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     decision_revision: int = 0
     """Of the last republication, or the last published request with `allow_older` or `allow_label_change`."""
     expired_cancellation_revision: int = 0
-    """The highest `cancelled_revision` of the records that have expired, or of a failed retrain's cancellation."""
+    """The highest `last_cancellation_revision` of the records that have expired."""
     unpublished_label: str | None = None
     """Of the last candidate or rejected retrain."""
     newest_snapshot: str = ""

@@ -14,7 +14,6 @@ from detnewton.nodes.coordinator.sampling_rates import (
     find_rate_conflicts,
     read_other_published_rates,
 )
-from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import add_verdicts
@@ -46,9 +45,7 @@ async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume:
     arguments = spec, resume.published_model, resume.previous_checkpoint
     own_model = term.queue.control.get_model(spec.model)
     own_rates = collect_sampling_rates(*arguments, [], {spec.model: own_model})
-    # Between two of its own snapshots, the model either knows the rate or skips the snapshot.
-    is_covered = not names or not is_older(names[-1], next(iter(own_rates)))
-    other_rates = {} if is_covered else await read_other_published_rates(term.log, spec)
+    other_rates = {} if own_rates.keys() >= set(names) else await read_other_published_rates(term.log, spec)
     rates = collect_sampling_rates(*arguments, term.queue.list_unfinished(), term.queue.control.models, other_rates)
     if causes := find_rate_conflicts(spec, names, rates):
         raise build_damage_error(listing, causes, is_permanent=True)
@@ -59,18 +56,28 @@ async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume:
 
 
 async def skip_unfit_snapshots(
-    term: LeaderTerm, record: RetrainRecord, retrain: RetrainInput, listing: WindowListing, error: UnfitSnapshotsError
+    term: LeaderTerm,
+    record: RetrainRecord,
+    retrain: RetrainInput,
+    listing: WindowListing,
+    error: UnfitSnapshotsError,
+    failures: dict[str, Verdict],
 ) -> None:
     """Save the verdicts, and replace the active retrain `record` by one of the remaining snapshots of `listing`.
 
-    No other snapshot takes their positions, so nothing is listed or loaded, and each repetition shortens the window.
+    Only one of `failures`, whose own retrain has failed too, is replaced by the next older snapshot. Any other shortens
+    the window, so nothing is listed or loaded.
     """
+    new_verdicts = {name: item for name, item in error.verdicts.items() if name not in failures}
+    repeated = {
+        name: replace(failures[name], cause=item.cause) for name, item in error.verdicts.items() if name in failures
+    }
     for snapshot, verdict in error.verdicts.items():
         logger.warning("snapshot skipped", extra={"retrain": record.id, "snapshot": snapshot, "reason": verdict.cause})
     if error.is_permanent and record.publish:
         async with term.lock_queue() as queue:
             if term.is_active(record):
-                add_verdicts(queue.control, record.model, error.verdicts)
+                add_verdicts(queue.control, record.model, new_verdicts)
                 await term.save_changes()
     indices = [index for index, item in enumerate(listing.snapshots) if item.catalog.snapshot not in error.verdicts]
     older = [listing.snapshots[index].identity for index in indices[1:]]
@@ -80,7 +87,7 @@ async def skip_unfit_snapshots(
         snapshot_key=compute_snapshot_key(listing.snapshots[0].catalog, listing.spec.settings),
         spec=replace(listing.spec, window_digest=compute_snapshots_digest(older) if older else "", snapshot_ages=ages),
         change_digest=compute_window_change_digest(listing.snapshots[index] for index in indices),
-        verdicts=retrain.verdicts | error.verdicts,
+        verdicts=retrain.verdicts | new_verdicts | repeated,
         skipped_snapshots=retrain.skipped_snapshots | {name: item.cause for name, item in error.verdicts.items()},
         failed_check=retrain.failed_check or error.failed_check,
     )

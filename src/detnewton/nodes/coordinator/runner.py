@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from detnewton.api import ErrorCode
 from detnewton.concurrency.tasks import (
     run_in_background,
     run_in_daemon_thread,
@@ -21,12 +22,13 @@ from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
+from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_repeated_failures
+from detnewton.nodes.coordinator.verdicts import add_verdicts, discard_outdated_verdicts, find_failed_snapshots
 from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.nodes.coordinator.withdrawn_snapshots import list_withdrawn_snapshots
 from detnewton.nodes.coordinator.yielding import YieldTimer
@@ -101,7 +103,7 @@ class RetrainRunner:
         async with run_in_background(self._run_machine(retrain, files)):
             while self._is_current():
                 if isinstance(self._error, UnfitSnapshotsError) and files.listing:
-                    await skip_unfit_snapshots(term, record, retrain, files.listing, self._error)
+                    await self._skip_snapshots(retrain, files.listing, self._error)
                     return
                 if self._error is not None:
                     raise self._error
@@ -118,11 +120,11 @@ class RetrainRunner:
                 try:
                     if isinstance(decision, Finish):
                         await self._save_outcome(decision.outcome, files)
-                    elif decision is not None and await self._commit_round(decision, files):
+                    elif decision is not None and await self._commit_round(decision, files, retrain.keeps_coverage):
                         decision = None
                 except UnfitSnapshotsError as error:
                     assert files.listing is not None
-                    await skip_unfit_snapshots(term, record, retrain, files.listing, error)
+                    await self._skip_snapshots(retrain, files.listing, error)
                 except MissingClassError as error:
                     await self._save_refusal(error)
                     raise
@@ -234,13 +236,32 @@ class RetrainRunner:
 
     def _find_unusable_snapshots(self, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
         """Return the older snapshots without which the failed retrain may succeed."""
-        damaged = outcome.damaged_snapshots
-        verdicts = build_damage_error(listing, damaged).verdicts if damaged else {}
-        if self._config.snapshots.independent_windows:
-            return verdicts
-        return verdicts | find_repeated_failures(self._term.queue.control, listing, outcome)
+        if outcome.damaged_snapshots:
+            return build_damage_error(listing, outcome.damaged_snapshots).verdicts
+        return self._find_failed_snapshots(listing) if outcome.is_input_error and not outcome.shard_errors else {}
 
-    async def _commit_round(self, decision: CloseRound, files: FileWatcher) -> bool:
+    def _find_failed_snapshots(self, listing: WindowListing) -> dict[str, Verdict]:
+        is_independent = self._config.snapshots.independent_windows
+        return {} if is_independent else find_failed_snapshots(self._term.queue.control, listing)
+
+    async def _skip_snapshots(self, retrain: RetrainInput, listing: WindowListing, error: UnfitSnapshotsError) -> None:
+        failures = self._find_failed_snapshots(listing)
+        await skip_unfit_snapshots(self._term, self.record, retrain, listing, error, failures)
+
+    def _check_coverage(self, draft: CommitDraft) -> None:
+        """Raise `ApiError` if `draft` would replace the model in service by one of less coverage."""
+        outcome, coverage = draft.record.outcome, draft.record.model.coverage
+        published = self._term.log.get_channel(Channel.PUBLISHED, self.record.model)
+        if not (published and self.record.publish and outcome and outcome.state is RetrainState.PUBLISHED):
+            return
+        if coverage < (published_coverage := published.decode_model().coverage):
+            raise ApiError(
+                ErrorCode.CONFLICT,
+                f"its coverage of {coverage:.4g} is below the {published_coverage:.4g} of version {published.version}, "
+                "and only its files' change times are new; repeat the request once the missing data is available",
+            )
+
+    async def _commit_round(self, decision: CloseRound, files: FileWatcher, keeps_coverage: bool) -> bool:
         """Save the closed round, unless that is interrupted. A round with an outcome waits for the files' check."""
         is_confirmed, draft, seconds = self.is_renewing, None, 0.0
         needs_check = decision.has_new_rows
@@ -254,6 +275,8 @@ class RetrainRunner:
                     draft = await self._driver.call_machine(partial(RetrainMachine.build_commit, version=version))
                     seconds = time.monotonic() - start_time
                 if is_saved := is_confirmed or draft.record.outcome is None:
+                    if keeps_coverage:
+                        self._check_coverage(draft)
                     await self._save_commit(draft, seconds)
             if needs_check:
                 needs_check = False

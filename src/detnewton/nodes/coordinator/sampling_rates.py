@@ -91,11 +91,15 @@ def _select_ordered_rates(rates: Mapping[str, float], snapshot: str) -> dict[str
 
 
 def _has_contradiction(rates: Mapping[str, float], other_rates: Mapping[str, float]) -> bool:
-    """Return whether `other_rates` has another rate for a snapshot of the ordered `rates`, or inside a run of them."""
+    """Return whether `other_rates` has another rate for a snapshot of the ordered `rates`.
+
+    The rate may change between two of those, unless `other_rates` are all 1, and so may never have been set.
+    """
+    is_unset = all(rate == 1 for rate in other_rates.values())
     values, keys = list(rates.values()), list(map(get_sort_key, rates))
     for name, rate in other_rates.items():
         index = bisect_left(keys, get_sort_key(name))
-        is_inside_run = 0 < index < len(keys) and values[index - 1] == values[index]
+        is_inside_run = is_unset and 0 < index < len(keys) and values[index - 1] == values[index]
         if (name in rates or is_inside_run) and values[index] != rate:
             return True
     return False

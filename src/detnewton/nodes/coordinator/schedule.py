@@ -11,6 +11,7 @@ import math
 import re
 import time
 from collections import deque
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -23,8 +24,7 @@ from detnewton.data.listing import has_marker
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import find_newest_snapshot, find_other_forms
-from detnewton.nodes.coordinator.form_change import FormChange
+from detnewton.nodes.coordinator.discovery import find_ignored_snapshot, find_newest_snapshot
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
@@ -105,7 +105,8 @@ class ScheduleRunner:
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
         self._form_timeout = StorageTimeout("the search for snapshots with other names in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
-        self._form_change: FormChange | None = None
+        self._ignored_snapshot: tuple[tuple[float, str], str | None] | None = None
+        """The due time and the last snapshot for which `find_ignored_snapshot` was last called, and its result."""
         self._empty_due_times: deque[float] = deque(maxlen=2)
         """The last due times for which discovery found no new snapshot at first."""
         self._midpoint: tuple[float, str | None] | None = None
@@ -173,29 +174,35 @@ class ScheduleRunner:
         search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
         return await self._search_timeout.run_call(search, settings.interval_seconds)
 
-    async def _find_renamed_snapshot(self, settings: ScheduleSettings, due_at: float) -> str | None:
-        """Look for a new form of name, once for each due time whose predecessor has found no snapshot either."""
+    async def _check_ignored_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
+        """Raise if the snapshots may have been renamed. It searches once for each due time that follows an idle one.
+
+        The schedule does not follow them: a backfill or another model's new series looks the same.
+        """
         previous_due_at = compute_due_time(settings, due_at - settings.interval_seconds / 2)
         is_idle = previous_due_at in self._empty_due_times and previous_due_at not in self._state.fired_due_times
         if not (is_idle and self._config.snapshots.has_root):
-            return None
+            return
         if not (last_snapshot := self._state.last_snapshot or await self._read_published_snapshot()):
-            return None
-        if self._form_change is None or self._form_change.last_snapshot != last_snapshot:
-            self._form_change = FormChange(last_snapshot)
-        if self._form_change.examined_due_at != due_at:
-            search = partial(find_other_forms, self._location, settings.marker, last_snapshot)
-            other_forms = await self._form_timeout.run_call(search, settings.interval_seconds)
-            self._form_change.add_observation(due_at, other_forms)
-        return self._form_change.choose_snapshot()
+            return
+        if self._ignored_snapshot is None or self._ignored_snapshot[0] != (due_at, last_snapshot):
+            search, name = partial(find_ignored_snapshot, self._location, settings.marker, last_snapshot), None
+            with suppress(DetnewtonError):  # The schedule does not depend on the other series being readable.
+                name = await self._form_timeout.run_call(search, settings.interval_seconds)
+            self._ignored_snapshot = (due_at, last_snapshot), name
+        if name := self._ignored_snapshot[1]:
+            raise DetnewtonError(
+                f"no complete snapshot follows {last_snapshot!r}, and {name!r} is ignored, because it has another "
+                "form of name; to follow that form, set snapshot_pattern for one due time"
+            )
 
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None:
             if due_at > max(self._empty_due_times, default=-math.inf):
                 self._empty_due_times.append(due_at)
-            if (snapshot := await self._find_renamed_snapshot(settings, due_at)) is None:
-                return
+            await self._check_ignored_snapshots(settings, due_at)
+            return
         # A snapshot that has waited for over half an interval belongs to the previous due time.
         is_overdue = self._midpoint is not None and self._midpoint[1] == snapshot != self._state.last_snapshot
         published_snapshot = await self._read_published_snapshot()

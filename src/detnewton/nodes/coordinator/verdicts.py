@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping
 from msgspec.structs import replace
 
 from detnewton.formats.catalog import Catalog
-from detnewton.formats.reports import GateMeasure, Outcome, RetrainState
+from detnewton.formats.reports import GateMeasure, RetrainState
 from detnewton.nodes.coordinator.records import ControlState, RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.window import WindowListing
 from detnewton.verdicts.ledger import Verdict, has_content_key, store_verdicts
@@ -32,18 +32,12 @@ def create_verdict_finder(
     return find_verdict
 
 
-def find_repeated_failures(control: ControlState, listing: WindowListing, outcome: Outcome) -> dict[str, Verdict]:
-    """Return the verdicts of the older snapshots whose own retrains failed, and that may have caused `outcome` too.
-
-    Those are the damaged ones, or all of them if the input error names neither a snapshot nor a shard.
-    """
+def find_failed_snapshots(control: ControlState, listing: WindowListing) -> dict[str, Verdict]:
+    """Return the verdicts of the older snapshots whose own retrains failed on the same files and settings."""
     ledger, catalogs = control.get_model(listing.spec.model).verdicts, [item.catalog for item in listing.snapshots[1:]]
-    damaged = outcome.damaged_snapshots
-    is_unattributed = outcome.is_input_error and not (damaged or outcome.shard_errors)
     return {
-        catalog.snapshot: replace(verdict, cause=damaged.get(catalog.snapshot, verdict.cause))
+        catalog.snapshot: verdict
         for catalog in catalogs
-        if is_unattributed or catalog.snapshot in damaged
         if (verdict := ledger.get(catalog.snapshot)) and verdict.is_failure
         if verdict.applies_to(catalog, listing.spec.settings)
     }

@@ -96,7 +96,7 @@ async def _compare_legacy_record(
     snapshots = term.catalogs.get_snapshots(spec, retrain.marker)
     if not all(name in snapshots and name in retrain.window_keys for name in model.older_snapshots):
         is_possible_copy = stored is None or (stored.content_digest == content_digest and not retrain.is_scheduled)
-        if is_possible_copy and _has_same_settings(model, retrain):
+        if is_possible_copy and _has_same_settings(model, retrain) and await _has_later_choice(term, entry):
             raise build_repetition_error(entry.retrain_id, "whose window cannot be compared")
         return None
     identities = [snapshots[name].identity for name in model.older_snapshots]
@@ -109,6 +109,14 @@ async def _compare_legacy_record(
         raise build_repetition_error(entry.retrain_id, f"whose window has since gained snapshot {min(added_names)!r}")
     request_id = spec.compute_request_id()
     return replace(record, request_id=request_id, content_digest=content_digest, window_keys=retrain.window_keys)
+
+
+async def _has_later_choice(term: LeaderTerm, entry: Entry) -> bool:
+    """Return whether a revert, an override or a promotion has followed `entry`."""
+    async for publication in term.publications.iterate_publications(entry.model_name):
+        if publication.is_copy or publication.version <= entry.version:
+            return publication.version > entry.version
+    return False
 
 
 def _has_same_settings(model: Model, retrain: RetrainInput) -> bool:
