@@ -20,6 +20,7 @@ from detnewton.nodes.coordinator.admission import (
     describe_published_model,
     get_label_in_service,
     get_pending_label,
+    is_new_write,
     require_revision,
 )
 from detnewton.nodes.coordinator.errors import ApiError
@@ -32,7 +33,7 @@ from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError, IncompleteSnapshotError
 from detnewton.nodes.coordinator.stored_state import read_aliases, read_input, read_record, rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
-from detnewton.nodes.coordinator.withdrawn_retrains import read_withdrawn_retrains
+from detnewton.nodes.coordinator.withdrawn_retrains import read_earlier_publications, read_withdrawn_retrains
 from detnewton.storage.archive.entry import Channel, Entry
 
 SNAPSHOT_POLL_SECONDS = 0.5
@@ -52,17 +53,19 @@ async def _identify_retrain(term: LeaderTerm, config: SnapshotSettings, retrain:
             with suppress(IncompleteSnapshotError):
                 return await _identify_retrain(term, config, replace(retrain, marker=marker, schedule_markers=[]))
         raise
+    was_published = bool(await read_earlier_publications(term, listed))
     if listing.has_cached_snapshots:
         retrain_id = (await adopt_issued_id(term, listed)).spec.compute_id()
-        if retrain_id in term.queue.records or await read_expired_record(term, retrain_id) or _may_repeat(term, listed):
+        is_known = retrain_id in term.queue.records or await read_expired_record(term, retrain_id)
+        if is_known or was_published or _may_repeat(term, listed):
             listed, _ = await list_retrain_files(term, config, retrain, trusts_cache=False)
     return listed
 
 
 def _may_repeat(term: LeaderTerm, retrain: RetrainInput) -> bool:
     """Return whether `retrain` may turn out to repeat a retrain of another id."""
-    spec, published = retrain.spec, term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)
-    return (published is not None and published.is_operator_choice) or any(
+    spec = retrain.spec
+    return any(
         (record.model, record.snapshot) == (spec.model, spec.snapshot)
         for record in term.queue.records.values()
         if record.state == RetrainState.PUBLISHED or record.cancelled_revision
@@ -185,7 +188,11 @@ async def _resolve_retrain(
                 queue.resolve(waiting.id, resolved_id, aliases)
         if problem is not None and not queue.set_reason(waiting.id, problem):
             return
-        await term.save_changes()
+        try:
+            await term.save_changes()
+        except ApiError as error:
+            term.queue.refuse(waiting.id, error, time.time())
+            await term.save_changes()
 
 
 async def replace_retrain(term: LeaderTerm, record: RetrainRecord, retrain: RetrainInput) -> None:
@@ -211,6 +218,8 @@ async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None
     async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         if record.state == RetrainState.FAILED:
+            queue.confirm_cancellation(record, revision)
+            await term.save_changes()
             return record
         if record.is_finished:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is already {record.state}")
@@ -221,17 +230,23 @@ async def cancel_retrain(term: LeaderTerm, retrain_id: str, revision: int | None
 
 async def override_gate(term: LeaderTerm, retrain_id: str, revision: int | None) -> Entry:
     """Publish a rejected retrain's model. Repeating the call returns the same version."""
-    async with term.lock_queue():
+    async with term.lock_queue() as queue:
         record = await read_record(term.store, term.log, retrain_id)
         entry = await term.log.read_version(record.version) if record.version else None
         if entry is not None and entry.source_version is not None:
-            return entry
+            return await _confirm_republication(term, entry, revision)
         if record.state != RetrainState.REJECTED:
             state = record.state if record.is_finished else "unfinished"
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} is {state}; only a rejected one can be overridden")
         if entry is None or entry.outcome is None:
             raise ApiError(ErrorCode.CONFLICT, f"retrain {record.id} was rejected without a model: {record.reason}")
         _check_republication_revision(term, entry, revision)
+        if revision is not None or (record.id != retrain_id and record.is_resubmitted):  # An alias follows the files.
+            submitted_revision = max(
+                item.submitted_revision for item in (record, queue.records.get(retrain_id, record))
+            )
+            change = f"retrain {retrain_id} has been submitted again"
+            require_revision(revision, submitted_revision, queue.control.revision, change)
         published = describe_published_model(term.log, record.model)
         try:
             check_publication(record, published, term.queue.control.get_model(record.model))
@@ -251,7 +266,7 @@ async def promote_candidate(term: LeaderTerm, version: int, revision: int | None
         if not entry.is_candidate:
             raise ApiError(ErrorCode.CONFLICT, f"version {version} is not a candidate; revert to it instead")
         if promoted_version := await term.log.read_republished_version(version):
-            return await _read_converged_entry(term, promoted_version)
+            return await _confirm_republication(term, await _read_converged_entry(term, promoted_version), revision)
         _check_republication_revision(term, entry, revision)
         return await _republish_entry(term, entry)
 
@@ -262,9 +277,18 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
         entry = await _read_converged_entry(term, version)
         published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
         if published is not None and published.source_version in (version, entry.version):
-            return published
+            return await _confirm_republication(term, published, revision)
         _check_republication_revision(term, entry, revision)
         return await _republish_entry(term, entry)
+
+
+async def _confirm_republication(term: LeaderTerm, entry: Entry, revision: int | None) -> Entry:
+    """Return `entry`, which is the result of an earlier, equal write."""
+    published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
+    if published is not None and published.source_version == entry.source_version:
+        term.queue.confirm_publication(await _read_source_record(term, entry), revision, is_decision=True)
+        await term.save_changes()
+    return entry
 
 
 async def _read_converged_entry(term: LeaderTerm, version: int) -> Entry:
@@ -284,12 +308,12 @@ def _check_republication_revision(term: LeaderTerm, entry: Entry, revision: int 
     control, published = term.queue.control, term.log.get_channel(Channel.PUBLISHED, entry.model_name)
     if revision is not None:
         change = f"the published version of model {entry.model_name!r} has changed since revision {revision}"
-        require_revision(revision, control.get_model(entry.model_name).publication_revision, control.revision, change)
+        require_revision(revision, control.get_model(entry.model_name).service_revision, control.revision, change)
         snapshot = entry.decode_model().snapshot
         for record in term.queue.list_unfinished_publishing(entry.model_name):
             if is_older(record.snapshot, snapshot):  # The publication would supersede it.
                 change = f"retrain {record.id} has been submitted"
-                require_revision(revision, record.request_revision, control.revision, change)
+                require_revision(revision, record.last_request_revision, control.revision, change)
     elif published is not None and published.version > entry.version:
         change = f"version {published.version} was published after version {entry.version}"
         require_revision(None, 0, control.revision, change)
@@ -356,4 +380,6 @@ async def preload_snapshot(term: LeaderTerm, snapshot: str, revision: int | None
             if revision is not None:
                 require_revision(revision, state.preload_revision, control.revision, "a snapshot has been preloaded")
             state.preloaded_snapshot, state.preload_revision = snapshot, control.advance_revision()
+        elif is_new_write(revision, state.preload_revision):
+            state.preload_revision = control.advance_revision()
         await term.save_changes()
