@@ -18,6 +18,7 @@ _CATEGORIES_BY_SPELLING = {"True": "true", "TRUE": "true", "False": "false", "FA
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 _MAX_EXACT_INTEGER = 2**53
 _CACHED_CELL_COUNT = 2**13
+_MAX_CACHED_TEXT_LENGTH = 256
 
 
 def convert_to_category(value: Any) -> str:
@@ -74,6 +75,8 @@ class CategoryEncoder:
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
 
     def find_offset(self, cell: Any) -> int:
+        if type(cell) in (str, bytes) and len(cell) > _MAX_CACHED_TEXT_LENGTH:
+            return self._find_offset(cell)
         # The cache compares keys by value, but the decimals 1.1 and 1.10 may be two categories.
         return self._find_cached_offset(convert_to_category(cell) if type(cell) is Decimal else cell)
 
