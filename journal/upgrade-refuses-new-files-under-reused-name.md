@@ -11,4 +11,4 @@ lost a snapshot. Such a request was refused even if nobody had reverted anything
 **Test.** `test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert` in `tests/coordinator/test_repeated_requests.py`.
 
 **Cost.** If `--allow-older` has replaced such an entry's model by an older snapshot's, a repetition of its request is published again.
-The version log is the same as for a reused name.
+The version log is the same as for a reused name. The test's last case is an expected failure for this.

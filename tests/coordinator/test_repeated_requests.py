@@ -1,7 +1,7 @@
 """Whether a request is a repetition after the older snapshots of its window have changed."""
 
 import shutil
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
@@ -253,9 +253,12 @@ async def test_repetition_is_recognized_after_any_number_of_publications(
         assert [await submit_snapshot(term, deployment, "hour-41")] == term.queue.control.runnable_ids
 
 
-@pytest.mark.parametrize("is_revert", [True, False])
+@pytest.mark.parametrize(
+    ("is_revert", "has_new_files"),
+    [(True, False), (False, True), pytest.param(False, False, marks=expect_known_issue("the entry has no digest"))],
+)
 async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert(
-    deployment, tmp_path, monkeypatch, is_revert
+    deployment, tmp_path, monkeypatch, is_revert, has_new_files
 ):
     monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 1)
     for hour in range(3):
@@ -273,8 +276,15 @@ async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_aft
         await submit_snapshot(term, deployment, "hour-0", allows_older=True, l2=0.1)
         await publish_active_retrain(term)
         shutil.rmtree(tmp_path / "data/hour-1")
-        with pytest.raises(ApiError, match="cannot be compared") if is_revert else nullcontext():
-            assert [await submit_snapshot(term, deployment, "hour-2", window=2)] == term.queue.control.runnable_ids
+        if has_new_files:
+            shutil.rmtree(tmp_path / "data/hour-2")
+            write_hour(tmp_path / "data", 2, seed=9)
+        try:
+            await submit_snapshot(term, deployment, "hour-2", window=2)
+        except ApiError as error:
+            assert "cannot be compared" in str(error)
+        queued_ids = term.queue.control.runnable_ids
+    check_expectation(bool(queued_ids) == has_new_files, queued_ids)
 
 
 async def test_replaced_retrain_leads_to_the_published_one_that_it_repeats(deployment):

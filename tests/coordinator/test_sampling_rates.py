@@ -56,8 +56,8 @@ def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
     with run_deployment(tmp_path / "first", options, workers) as client:
         for hour, rate in enumerate([0.2, 0.1, 0.2]):
             write_hour(root, hour, seed=hour)
-            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate)
-        run_retrain(client, "hour-0", model="daily", negative_sampling_rate=0.2)
+            for model in ("default", "daily") if hour == 0 else ("default",):
+                run_retrain(client, f"hour-{hour}", model=model, negative_sampling_rate=rate)
     restore_history(tmp_path)
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
         status = run_retrain(client, "hour-2", model="daily", window=3, negative_sampling_rate=0.2)
