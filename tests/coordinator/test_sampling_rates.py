@@ -64,6 +64,16 @@ def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
     assert list(status.skipped_snapshots) == ["hour-1"]
 
 
+def test_model_that_never_set_a_rate_does_not_state_those_of_another(tmp_path):
+    root = tmp_path / "data"
+    for hour in range(3):
+        write_hour(root, hour, seed=hour)
+    with run_deployment(tmp_path, ["--data", root, "--no-gate"], [["--name", "pool-default"]]) as client:
+        run_retrain(client, "hour-0", negative_sampling_rate=0.1)
+        run_retrain(client, "hour-1", model="ranking")
+        assert not run_retrain(client, "hour-2", window=3, negative_sampling_rate=0.1).skipped_snapshots
+
+
 def test_named_model_that_never_set_a_rate_is_ignored():
     assert list_skipped_hours("default", [build_record("ranking", 4, 1.0)]) == []
 

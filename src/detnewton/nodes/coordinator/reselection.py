@@ -50,9 +50,8 @@ async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume:
     if causes := find_rate_conflicts(spec, names, rates):
         raise build_damage_error(listing, causes, is_permanent=True)
     published_rates = decode_published_rates(resume.published_model, resume.previous_checkpoint)
-    return compress_other_forms(published_rates | own_model.stated_rates, spec.snapshot) | compress_sampling_rates(
-        rates
-    )
+    other_forms = compress_other_forms(published_rates | own_model.stated_rates, spec.snapshot)
+    return other_forms | compress_sampling_rates(own_rates)  # Another model's would count as stated by this one.
 
 
 async def skip_unfit_snapshots(
