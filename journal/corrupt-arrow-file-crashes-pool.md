@@ -16,8 +16,8 @@ encoding has an error message of its own.
 
 ## Test
 
-`tests/data/test_corruption.py::test_flipped_bits_never_end_the_process` loads, profiles and scores 250 damaged copies of
-each of seven kinds of file.
+`tests/data/test_corruption.py::test_flipped_bits_never_end_the_process` measures, loads, profiles and scores 250 damaged copies of
+each of 18 kinds of file, in a process with a timeout and an `RLIMIT_DATA` of 4 GiB.
 
 ## Cost
 

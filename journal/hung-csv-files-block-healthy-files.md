@@ -10,7 +10,8 @@ quarter of the memory limit. No other CSV or Arrow load could start.
 buffers, and starts again when the read returns. A load that stalls later keeps its buffers, but outside that quarter.
 
 Ignoring all stalled loads was rejected: after a pause of the whole disk, 32 parsers would resume at once and exceed the limit.
-So all parsers together get three quarters of it. Files that hang after their first byte can still fill that share.
+So all parsers together get three quarters of it. Files that hang after their first byte have
+[a fix of their own](hung-sector-blocks-healthy-csv-files.md).
 
 **Test.** `test_buffers_of_hung_files_do_not_block_the_other_loads` in `tests/worker/test_bad_files.py`.
 

@@ -1,10 +1,18 @@
-# CSV files that hang midway block their worker's other files (open)
+# CSV files that hung midway blocked their worker's other files
 
 **Found by** a model that wrote none of the code, testing the fixes for hung files. Four of a sole worker's 48 files hung at 60% of their length.
-The retrain stayed at 54% coverage, although 92% was readable. With three workers it published. Release 0.3.0 has the same fault.
+The retrain stayed at 54% coverage, although 92% was readable. Release 0.3.0 has the same fault.
 
-**Cause.** A stalled read keeps its buffers, because it may resume, and about three of them fill the share for stalled reads.
+**Cause.** A stalled read keeps its buffers, because it cannot be cancelled and may resume. About three of them filled the share for
+stalled reads.
 
-**Open.** A blocked system call cannot be cancelled, so its buffers cannot be freed. A fix would read in bounded blocks outside the parser.
+**Fix.** If stalled reads would hold more than a quarter of the limit with a new one, its local files are first read whole in blocks
+of 1 MiB. A load or a profile that stalls there holds no parser. So only the reads that were running at the first stall keep their buffers.
 
-**Test.** `test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_loads` in `tests/worker/test_bad_files.py` is an expected failure.
+**Test.** `test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files` in `tests/worker/test_bad_files.py`. It replaces an
+expected failure that blocked only the decoding of a chunk, which storage cannot do: now any read of the last byte blocks too.
+
+**Cost.** While a read is stalled, CSV and Arrow files may be read twice, as is every file whose batches exceed that quarter. Each
+hung file delays the others by 5 s. Other loads are unchanged.
+
+**Limits.** Files that pass this read and hang in the next still keep their buffers. At most 32 stalled loads run beside the others.

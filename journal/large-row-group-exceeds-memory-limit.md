@@ -28,5 +28,5 @@ An Arrow file that used to exceed the limit may now be refused.
 
 **Failed attempt.** Counting the 96 bytes only beyond 2^20 rows left the peak at 811 MB.
 
-**Limits.** A compressed batch is estimated from its row count, at 16 bytes for a cell of variable size. Of a remote Arrow stream, only
-the first 8 messages are measured. The bytes of a Parquet batch of long texts are not counted.
+**Later fixes** cover [cells of variable size](compressed-list-batch-exceeds-memory-limit.md) and
+[several large batches](several-arrow-files-exceed-memory-limit.md).

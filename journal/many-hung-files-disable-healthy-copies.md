@@ -11,6 +11,7 @@ files are hashed in blocks of 1 MiB instead of 8 MiB, so that their buffers take
 A blocked read cannot be cancelled, so some limit remains: with 256 hung files, a worker's queued copies count as stalled
 until a read returns.
 
-**Test.** `test_many_hung_files_do_not_block_the_other_fingerprints` in `tests/worker/test_bad_files.py`.
+**Test.** `test_many_hung_files_do_not_block_the_other_fingerprints` in `tests/worker/test_bad_files.py`. Its case of 260 files is an
+expected failure.
 
 **Cost.** Up to 256 threads while storage hangs. The effect of the smaller blocks on speed was not measured.

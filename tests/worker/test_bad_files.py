@@ -80,12 +80,23 @@ def test_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
     wait_until(lambda: [index for index, state in pipeline.get_states().items() if state.summary] == [4, 5])
 
 
-def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypatch):
-    files = [source.files[0] for source in write_sources(tmp_path, [10] * 102).values()]
+@pytest.mark.parametrize(
+    ("hung_count", "options"),
+    [
+        (100, {}),
+        pytest.param(
+            260,
+            {"timeout_seconds": 3},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="at most 256 threads wait for storage"),
+        ),
+    ],
+)
+def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypatch, hung_count, options):
+    files = [source.files[0] for source in write_sources(tmp_path, [10] * (hung_count + 2)).values()]
     is_released, cache = threading.Event(), FingerprintCache()
 
     def compute_after_release(file, _report_progress):
-        if file in files[:100]:
+        if file in files[:hung_count]:
             is_released.wait()
         return file.path
 
@@ -96,7 +107,7 @@ def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypat
     monkeypatch.setattr(fingerprint_cache, "compute_file_fingerprint", compute_after_release)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.05)
     try:
-        wait_until(lambda: list_fingerprints() == [file.path for file in files[100:]])
+        wait_until(lambda: list_fingerprints() == [file.path for file in files[hung_count:]], **options)
     finally:
         is_released.set()
     wait_until(lambda: len(list_fingerprints()) == len(files))
