@@ -8,6 +8,7 @@ stalled reads.
 
 **Fix.** If stalled reads would hold more than a quarter of the limit with a new one, its local files are first read whole in blocks
 of 1 MiB. A load or a profile that stalls there holds no parser. So only the reads that were running at the first stall keep their buffers.
+Loads also evict rows for the buffers of a hung profile: before, each chunk waited for a second and then exceeded the limit.
 
 **Test.** `test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files` in `tests/worker/test_bad_files.py`. It replaces an
 expected failure that blocked only the decoding of a chunk, which storage cannot do: now any read of the last byte blocks too.

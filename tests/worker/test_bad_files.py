@@ -16,7 +16,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
-from tests.data.test_memory_limit import COLUMNS, build_source, write_batches
+from tests.data.test_memory_limit import COLUMNS, build_source, scan_sources, write_batches
 from tests.data.test_pipeline import start_pipeline, write_sources
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
@@ -223,3 +223,12 @@ def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
     assert [load.owner.index for load in pipeline._loads.values()] == [0]
     gate.set()
     assert sum(rows.row_count for _, _, rows in pipeline.read_scan(scan)) == 100_000
+
+
+def test_loads_evict_rows_for_the_buffers_of_a_hung_profile(tmp_path, caplog):
+    """The rows fit in the limit only without those buffers."""
+    paths = [write_batches(tmp_path / f"{seed}.arrow", build_columns(40_000, 2, seed), 10_000) for seed in range(10)]
+    pipeline = SplitPipeline(40 * 10**6, 2, lambda: None)
+    with pipeline.reserve_buffers(22 * 10**6):
+        assert scan_sources(pipeline, list(map(build_source, paths))) == 400_000
+    assert "exceeding memory_limit" not in caplog.text

@@ -128,6 +128,8 @@ class SplitPipeline:
         self._snapshots: Collection[str] = ()
         self._loads: dict[CachedSplit, _Load] = {}
         self._scans: set[Scan] = set()
+        self._other_buffer_byte_count = 0
+        """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._memory_ratio = _DEFAULT_MEMORY_RATIO
         self._rows_per_byte: float | None = None
 
@@ -193,11 +195,14 @@ class SplitPipeline:
         with self._condition:
             self._cache.evict_to_fit(byte_count)
             self._cache.reserve_bytes(0, byte_count)
+            self._other_buffer_byte_count += byte_count
         try:
             yield
         finally:
             _trim_heap()
-            self._cache.release_bytes(byte_count)
+            with self._condition:
+                self._other_buffer_byte_count -= byte_count
+                self._cache.release_bytes(byte_count)
 
     def start_scan(self, indices: Iterable[int]) -> Scan:
         """Scans must have disjoint splits. Read or stop each one, because its chunks hold memory until it does."""
@@ -394,6 +399,7 @@ class SplitPipeline:
             cached.batch_byte_count = check_batch_bytes(source, self.memory_limit, categorical_names)
         with self._condition:
             reads = _list_reads(other for other in self._loads.values() if other.has_passed_checks)
+            reads.append((self._other_buffer_byte_count, True))
         if needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):
             probe_files(source, True, report_progress)
         with self._condition:
@@ -495,7 +501,7 @@ class SplitPipeline:
         """Return whether a chunk can be loaded now. Raise `_LoadCancelledError` if waiting will not help."""
         split, splits = load.get_owner(), self._splits.values()
         is_backup = split.source.is_backup
-        parser_bytes = sum(other.parser_byte_count for other in self._loads.values())
+        parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
         capacity = min(self._row_capacity, self.memory_limit - buffer_bytes - parser_bytes)
         excess: float = self._count_allocated_bytes(includes_backups=is_backup) + row_bytes - capacity
         if excess > 0 and not split.scan:
