@@ -89,16 +89,27 @@ class ProfileSum:
     def __init__(self) -> None:
         self._vocabularies: dict[str, _Vocabulary] = defaultdict(_Vocabulary)
         self._missing_columns: set[str] = set()
+        self._row_count = 0
 
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
+        self._row_count += profile.size.row_count or 0
         for name, counts in profile.category_counts.items():
             self._vocabularies[name].add_counts(counts, profile.typed_spellings.get(name, []))
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
+        self._row_count += other._row_count
         for name, vocabulary in other._vocabularies.items():
             self._vocabularies[name].add_vocabulary(vocabulary)
+
+    def compute_category_shares(self) -> dict[str, dict[str, float]]:
+        """Return the share of the rows that has each of the most frequent spellings, by column."""
+        shares = {}
+        for name, vocabulary in self._vocabularies.items():
+            counts = truncate_counts(vocabulary.counts, MAX_PROFILED_CATEGORY_COUNT)
+            shares[name] = {spelling: counts[spelling] / max(self._row_count, 1) for spelling in sorted(counts)}
+        return shares
 
     def build_encoding(self, column_names: list[str], allows_missing: bool) -> Encoding:
         """Give the features that remain within `MAX_FEATURE_COUNT` to the most frequent categories of any column."""
