@@ -18,10 +18,13 @@ to 1,972 MB under a limit of 400 MB. Long texts did the same in Arrow and Parque
 
 **Tests.** `tests/data/test_long_texts.py`, and the last two tests of `tests/data/test_memory_limit.py`.
 
-**Result**, one run each with a limit of 400 MB and 2 threads: the list file is refused at 161 MB. Ten kinds of file with texts
-of 10 to 250 KB or lists peaked at 360 to 771 MB, and both wide CSV files at 720 MB. CAP_RESULT
+**Result**, one run each with a limit of 400 MB and 2 threads: the list file is refused at 161 MB. Files with texts
+of 10 to 250 KB or lists peaked at 771 MB or less, and both wide CSV files at 720 MB. Seven of these inputs also ran under
+`prlimit --data=1100000000 --stack=2097152` with `MIMALLOC_ARENA_RESERVE=32MiB`, because that cap counts untouched mappings too.
 
-**Cost.** SPEED_RESULT
+**Cost.** Medians of four runs of `train` on 4 cores of a busy machine, before and after: 1.90 and 1.89 s for Parquet with 400
+columns, 2.35 and 2.24 s for Arrow, 2.6 and 2.0 s for ten text columns, and 3.9 and 4.4 s for those in 400 small files. CSV was not
+measured again after its spans grew to 14 bytes for each cell, under a large limit.
 Under a limit of 400 MB, a CSV file of 2,000 columns has spans of about 1,000 rows, and loads more slowly.
 A compressed Arrow file that used to exceed the limit may now be refused, even if its long column is excluded.
 

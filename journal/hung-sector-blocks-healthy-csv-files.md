@@ -14,6 +14,8 @@ Loads also evict rows for the buffers of a hung profile: before, each chunk wait
 expected failure that blocked only the decoding of a chunk, which storage cannot do: now any read of the last byte blocks too.
 
 **Cost.** While a read is stalled, CSV and Arrow files may be read twice, as is every file whose batches exceed that quarter. Each
-hung file delays the others by 5 s. Other loads are unchanged.
+hung file delays the others by 5 s. Other loads are unchanged. On 4 busy cores, the retrain above published without
+the hung files after 163 s, against 31 s without a fault. Two other runs were in rounds 9 and 10 after 171 s. With a categorical
+column it took 276 s.
 
 **Limits.** Files that pass this read and hang in the next still keep their buffers. At most 32 stalled loads run beside the others.
