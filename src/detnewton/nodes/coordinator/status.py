@@ -111,12 +111,22 @@ async def read_retrain_status(replica: Replica, retrain_id: str) -> RetrainStatu
     return describe_retrain(replica, record, live)
 
 
+async def _read_current_records(replica: Replica) -> list[RetrainRecord]:
+    """Return all records but the aliases. Read again if an unfinished retrain changes its id between the two reads."""
+    while True:
+        control = await read_control(replica.consensus.store)
+        unfinished_ids = control.runnable_ids + control.waiting_ids
+        records = await read_records(replica.consensus.store, unfinished_ids + control.finished_ids)
+        records = [record for record in records if not record.resolved_id]
+        is_complete = {record.id for record in records}.issuperset(unfinished_ids)
+        if is_complete or await read_control(replica.consensus.store) == control:
+            return records
+
+
 async def read_recent_retrains(replica: Replica, limit: int, model_name: str | None = None) -> list[RetrainStatus]:
     log = replica.require_log()
-    control, live = await asyncio.gather(read_control(replica.consensus.store), replica.fetch_live_state())
-    retrain_ids = control.runnable_ids + control.waiting_ids + control.finished_ids
-    records = await read_records(replica.consensus.store, retrain_ids)
-    records = [record for record in records if not record.resolved_id and model_name in (None, record.model)]
+    records, live = await asyncio.gather(_read_current_records(replica), replica.fetch_live_state())
+    records = [record for record in records if model_name in (None, record.model)]
     await log.confirm_head()
     records.sort(key=lambda record: record.submitted_at, reverse=True)
     # `limit` omits finished retrains only.
