@@ -7,7 +7,7 @@
 **Cause.** If all backslashes outside quotes came in pairs, they were taken for escapes. pandas with `escapechar` doubles them, and Spark does not.
 
 **Fix.** pandas quotes only a field with a delimiter or a line break, so any other quoted field shows that the pairs are text. Without one,
-both writers give these bytes, and the file is refused with that cause. A standard file never reaches this decision.
+both writers give these bytes, and [a column that is read](excluded-column-gets-csv-refused.md) is refused with that cause. A standard file never reaches this decision.
 
 **Tests.** In `tests/data/test_csv.py`: `test_cell_does_not_depend_on_the_quoting_near_it` and
 `test_escapes_outside_quotes_are_removed_in_every_row`, whose ambiguous cases now expect the error.

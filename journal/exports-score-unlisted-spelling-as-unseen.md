@@ -17,8 +17,8 @@ with leading zeros, so `0000000007` is scored. skops reads a column of large ide
 **Tests.** `tests/encoding/test_export_spellings.py`, and
 `tests/encoding/test_column_types.py::test_skops_matches_a_large_identifier_beside_a_missing_cell`.
 
-**Cost.** An ONNX graph with categories needs opset 20 instead of 13. A few unseen numbers score NaN too: those that share 15 digits
-with a category without being equal, such as 0.30000000000000004 beside 0.3, and notations in which no float is printed, such as `12.5e3`.
+**Cost.** An ONNX graph with categories needs opset 20 instead of 13. A few unseen numbers score NaN too: those of over 17 digits
+that share 15 with a category, and notations in which no float is printed, such as `12.5e3`.
 With one column of 1,900 categories, in one run each on one core of a loaded machine:
 
 | Categories | Format | Size, MB | 100,000 rows, s |
