@@ -314,6 +314,7 @@ def test_escapes_outside_quotes_are_removed_in_every_row(
         # Spark writes the same bytes for cells whose backslashes come in pairs.
         with pytest.raises(InputError, match="either one, as pandas writes it, or two, as Spark does"):
             read_texts(file, "site")
+        assert read_texts(file, "y") == ["2"] * len(texts)
     else:
         assert read_texts(file, "site") == texts
 

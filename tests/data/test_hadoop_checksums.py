@@ -1,9 +1,11 @@
 """Hadoop's `.crc` files show that a CSV part was cut or emptied."""
 
 import zlib
+from unittest.mock import Mock
 
 import pytest
 
+from detnewton.data.hadoop_checksums import check_file_end
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import count_rows
 from detnewton.errors import InputError
@@ -52,3 +54,29 @@ def test_other_file_of_that_name_is_ignored(count_stored_rows, checksums):
 def test_part_that_was_written_empty_is_skipped(count_stored_rows):
     contents = {"part-0.csv": b"", ".part-0.csv.crc": encode_checksums(b""), "part-1.csv": b"".join(LINES)}
     assert count_stored_rows(contents) == 150
+
+
+def test_name_that_leaves_no_room_for_checksums_is_read(tmp_path):
+    (tmp_path / f"{'n' * 251}.csv").write_bytes(b"".join(LINES))
+    assert count_rows(*find_files(str(tmp_path)), DETECTED_DIALECT) == 150
+
+
+def test_link_cycle_in_place_of_checksums_is_ignored(tmp_path):
+    (path := tmp_path / "rows.csv").write_bytes(b"".join(LINES))
+    (tmp_path / ".rows.csv.crc").symlink_to(".rows.csv.crc")
+    assert count_rows(*find_files(str(path)), DETECTED_DIALECT) == 150
+
+
+@pytest.mark.parametrize(("key_length", "is_requested"), [(1019, True), (1020, False)])
+def test_key_above_the_limit_of_an_object_store_is_not_requested(key_length, is_requested):
+    file = Mock(path="bucket/" + "part-0".ljust(key_length, "0"), is_local=False)
+    file.store.find_file.return_value = None
+    check_file_end(file)
+    assert file.store.find_file.called == is_requested
+
+
+def test_transient_lookup_error_does_not_skip_the_check():
+    file = Mock(path="bucket/part-0.csv", is_local=False)
+    file.store.find_file.side_effect = ConnectionError("status code: 503")
+    with pytest.raises(ConnectionError):
+        check_file_end(file)

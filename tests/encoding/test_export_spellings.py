@@ -3,13 +3,14 @@
 import re
 import sys
 import unicodedata
-from decimal import Decimal
+from decimal import Context, Decimal
 
 import numpy as np
 import pandas as pd
 import pytest
 
 from detnewton.cell_text import normalize_category
+from detnewton.objective.encoder import convert_to_category
 from detnewton.objective.encoding import Encoding, InputColumn
 from tests.support.exports import load_onnx, load_skops
 from tests.support.models import build_encoded_model
@@ -86,3 +87,26 @@ def test_many_categories_are_matched_without_log_output(tmp_path, capfd, load_ex
     frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
     assert np.isnan(load_export(build_model(categories), tmp_path)(frame)).tolist() == [False] * 600 + [True] * 600
     assert not capfd.readouterr().err
+
+
+def test_float_near_a_category_is_scored_as_the_model_scores_it(tmp_path, load_export):
+    generator = np.random.default_rng(0)
+    numbers = [0.3, 0.1 * 7, 1.0, 7.0, -2.5, 1e-7, 0.123456789012345, 1e14, 123456789012345.5, 2.0**51, 1e16, 1e22]
+    numbers += (generator.normal(size=30) * 10.0 ** generator.integers(-20, 15, 30)).tolist()
+    model = build_model(tuple(map(convert_to_category, numbers)))
+    centers = np.concatenate([numbers, np.float32(numbers)])
+    frame = pd.DataFrame({"x": (centers.view(np.int64)[:, None] + np.arange(-100, 101)).view(float).ravel()})
+    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
+
+
+def test_text_that_rounds_to_a_category_is_never_scored_as_unseen(tmp_path, load_export):
+    generator = np.random.default_rng(1)
+    numbers = [0.3, 1.0, 1e14, 123456789012345.5, 2.0**51 + 1, 1e16, 1e22]
+    numbers += (generator.normal(size=20) * 10.0 ** generator.integers(-20, 18, 20)).tolist()
+    values = (Decimal(number) + Decimal(np.spacing(number)) * step / 16 for number in numbers for step in range(-9, 10))
+    values = [Context(digit_count).plus(value) for value in values for digit_count in range(15, 21)]
+    model = build_model(tuple(map(convert_to_category, numbers)))
+    frame = pd.DataFrame({"x": [format(value, notation) for value in values for notation in "fe"]})
+    scores = load_export(model, tmp_path)(frame)
+    is_correct = np.isclose(scores, model.predict_proba(frame), rtol=1e-12, atol=0)
+    assert frame["x"][~is_correct & ~np.isnan(scores)].tolist() == []

@@ -3,12 +3,13 @@
 import contextlib
 import os
 import re
+import shutil
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
 from detnewton.concurrency.resources import count_cores
-from detnewton.data.errors import translate_path_errors
+from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
 from detnewton.data.names import FileFormat, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
@@ -49,8 +50,11 @@ def prepare_source(
     if files[0].path == path and files[0].format is FileFormat.CSV and (worker_count or 1) > 1:
         from detnewton.data.splitting import split_file
 
-        split_file(files[0], scratch_path, worker_count or 1, settings)
-        return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
+        try:
+            split_file(files[0], scratch_path, worker_count or 1, settings)
+            return Source(str(scratch_directory), scratch_name, find_files(str(scratch_path)))
+        except AmbiguousEscapeError:  # The parts have every column, whereas a worker reads only those in use.
+            shutil.rmtree(scratch_path)
     snapshot = name
     if settings.window > 1 and (date := _DATE_DIRECTORIES.search(os.path.dirname(path))) and _is_valid_name(date[1]):
         snapshot = f"{date[1]}/{name}"  # The window then continues in the previous date's directory.

@@ -12,9 +12,9 @@ from detnewton.arrow_arrays import convert_to_numpy, factorize_column
 from detnewton.cell_text import PLAIN_NUMBER_PATTERNS, AmbiguousNumberError, parse_number
 from detnewton.data.csv_header import ENCODING_ADVICE
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
+from detnewton.data.rounded_integers import report_rounded_integers
 from detnewton.data.table_file import RowSpan
 from detnewton.errors import InputError
-from detnewton.formats.conventions import VARYING_INTEGERS, Convention, ConventionKind, is_rounded_range
 from detnewton.numerics.limits import MAX_MAGNITUDE
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
@@ -34,6 +34,12 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
     A null, or text that stands for one, is NaN if `allows_missing` is set, and is refused otherwise.
     Integers whose differences float64 rounds are reported as a convention, because all rows together decide on them.
     """
+    values = _convert_to_floats(column, name, span, allows_missing)
+    report_rounded_integers(column, values, name, span)
+    return values
+
+
+def _convert_to_floats(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missing: bool) -> np.ndarray:
     if column.type.id not in _NUMPY_TYPES:
         value_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
         if value_type in TEXT_TYPES:
@@ -48,9 +54,6 @@ def convert_column(column: pa.ChunkedArray, name: str, span: RowSpan, *, allows_
     values = chunks[0] if len(chunks) == 1 else np.concatenate(chunks)
     if dtype.char in "fd":
         return values
-    if dtype.itemsize == 8 and is_rounded_range(smallest := int(values.min()), largest := int(values.max())):
-        value = str(smallest) if smallest == largest else VARYING_INTEGERS
-        span.get_context().conventions.add(Convention(ConventionKind.ROUNDED_INTEGERS, name, value))
     return values.astype(np.result_type(dtype, np.float32))
 
 

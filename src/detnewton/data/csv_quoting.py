@@ -10,7 +10,6 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from detnewton.data.csv_header import CsvHeader
-from detnewton.errors import InputError
 
 _STANDARD_CONTENT = r'(?:[^"]|"")*'
 _BACKSLASH_CONTENT = r'(?:[^"\\]|\\.|"")*'
@@ -125,11 +124,11 @@ def build_escape_line_pattern(header: CsvHeader) -> str:
     return rf'\\[{delimiter}\r\n]|^(?:(?:{spaces}"{_BACKSLASH_CONTENT}"|{unquoted}){delimiter})*{unquoted}\\"'
 
 
-def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting:
+def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting | None:
     """Return the file's use of the backslash: `STANDARD`, unless the file is well formed only with escapes.
 
     One row cannot decide this: the standard quoting takes an escaped quote for a closing one, and keeps both
-    characters of an escaped backslash. Raise `InputError` if two writers give these bytes for different cells.
+    characters of an escaped backslash. Return None for `BACKSLASH` where a pair outside quotes may be an escape.
     """
     grammars = _STANDARD_GRAMMAR, _BACKSLASH_GRAMMAR, _NULL_MARKER_GRAMMAR, _PAIRED_BACKSLASH_GRAMMAR
     states: dict[_Grammar, bool | None] = dict.fromkeys(grammars, False)
@@ -153,10 +152,7 @@ def detect_quoting(blocks: Iterable[TextBlock], header: CsvHeader) -> Quoting:
     if states[_STANDARD_GRAMMAR] is False or states[_BACKSLASH_GRAMMAR] is not False:
         return Quoting.STANDARD
     if states[_PAIRED_BACKSLASH_GRAMMAR] is False and states[_NULL_MARKER_GRAMMAR] is not False:
-        raise InputError(
-            "it escapes quotes with a backslash, and two backslashes outside quotes are either one, as pandas writes "
-            "it, or two, as Spark does: write the table with standard quoting, which doubles a quote, or as Parquet"
-        )
+        return None
     return Quoting.BACKSLASH
 
 

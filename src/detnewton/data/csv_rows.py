@@ -21,6 +21,7 @@ import pyarrow.csv
 from detnewton.cell_text import NUMBER, is_missing_number
 from detnewton.data.csv_header import BLANK_CHARACTERS, END_OF_FILE_CHARACTER, LINE_COLUMN, CsvHeader, EmptyRows
 from detnewton.data.csv_quoting import Quoting, TextBlock, build_escape_line_pattern, detect_quoting, parse_row
+from detnewton.data.errors import AmbiguousEscapeError
 from detnewton.errors import InputError
 
 _PARSER_THREAD_COUNT = 3
@@ -39,7 +40,7 @@ def read_batches(
     header: CsvHeader,
     names: list[str],
     empty_rows: EmptyRows,
-    get_quoting: Callable[[], Quoting],
+    get_quoting: Callable[[], Quoting | None],
 ) -> Iterator[pa.RecordBatch]:
     """Yield `names` as strings that are not validated as UTF-8, and `LINE_COLUMN`. `source` is from `open_text`.
 
@@ -62,8 +63,8 @@ def read_batches(
             yield from table.to_batches()
 
 
-def read_quoting(source: pa.NativeFile, header: CsvHeader) -> Quoting:
-    """Return the quoting with which each row is parsed first. `source` is from `open_text`."""
+def read_quoting(source: pa.NativeFile, header: CsvHeader) -> Quoting | None:
+    """Return `detect_quoting`, with which each row is parsed first. `source` is from `open_text`."""
     return detect_quoting((block.build_text_block() for block in _read_blocks(source, header, EmptyRows.OMIT)), header)
 
 
@@ -84,18 +85,22 @@ def _read_blocks(source: pa.NativeFile, header: CsvHeader, empty_rows: EmptyRows
 
 
 def _parse_block(
-    block: "_Block", header: CsvHeader, names: list[str], get_quoting: Callable[[], Quoting]
+    block: "_Block", header: CsvHeader, names: list[str], get_quoting: Callable[[], Quoting | None]
 ) -> tuple[pa.Table, int]:
     """Return the block's rows and the next block's line. A row's cells do not depend on the block's other rows."""
     quotings, irregular_lines = list(Quoting), block.find_irregular_lines()
-    if block.may_have_escapes() and (first := get_quoting()) is not Quoting.STANDARD:
+    detected = get_quoting() if block.may_have_escapes() else Quoting.STANDARD
+    if (first := detected or Quoting.BACKSLASH) is not Quoting.STANDARD:
         quotings = [first, *(item for item in Quoting if item not in (first, Quoting.STANDARD))]
         irregular_lines = sorted({*irregular_lines, *block.find_backslash_lines()})
 
     def parse_lines(indexes: list[int]) -> tuple[pa.Table, int]:
         text, line_numbers, stop_line = block.rewrite_lines(indexes, quotings)
         lines = pa.Array.from_buffers(pa.int64(), len(line_numbers), [None, pa.py_buffer(line_numbers)])
-        return _parse_rows(text, header, names).append_column(LINE_COLUMN, lines), block.first_line + stop_line
+        table = _parse_rows(text, header, names)
+        if detected is None:
+            _check_backslash_pairs(table, header, line_numbers)
+        return table.append_column(LINE_COLUMN, lines), block.first_line + stop_line
 
     with suppress(pa.ArrowInvalid, _FieldCountError):
         return parse_lines(irregular_lines)
@@ -103,6 +108,19 @@ def _parse_block(
         return parse_lines(sorted({*irregular_lines, *block.find_backslash_lines()}))
     # A regular line has the wrong number of fields, and Arrow's error does not locate it.
     return parse_lines(list(range(block.line_count)))
+
+
+def _check_backslash_pairs(table: pa.Table, header: CsvHeader, line_numbers: np.ndarray) -> None:
+    """For a file whose `detect_quoting` is None, in which exactly the fields with a separator are quoted."""
+    text = rf"[^{re.escape(header.delimiter)}\r\n]*"
+    for name, column in zip(table.column_names, table.columns, strict=True):
+        indexes = pc.indices_nonzero(pc.match_substring_regex(column.cast(pa.binary()), rf"^{text}\\\\{text}$"))
+        if len(indexes):
+            raise AmbiguousEscapeError(
+                f"it escapes quotes with a backslash, and the two backslashes in column {name!r} on line "
+                f"{line_numbers[indexes[0].as_py()]} are either one, as pandas writes it, or two, as Spark does: "
+                "exclude the column, or write the table with standard quoting, which doubles a quote, or as Parquet"
+            )
 
 
 def _parse_rows(text: bytes | memoryview, header: CsvHeader, names: list[str]) -> pa.Table:

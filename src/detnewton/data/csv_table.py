@@ -35,13 +35,13 @@ def open_csv(file: DataFile, dialect: CsvDialect, empty_rows: EmptyRows, max_spa
     lock = threading.Lock()
 
     @cache
-    def scan_quoting() -> "Quoting":
+    def scan_quoting() -> "Quoting | None":
         from detnewton.data.csv_rows import read_quoting
 
         with open_text(file, dialect) as source:
             return read_quoting(source, header)
 
-    def get_quoting() -> "Quoting":
+    def get_quoting() -> "Quoting | None":
         with lock:
             return scan_quoting()
 

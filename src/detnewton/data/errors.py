@@ -14,6 +14,10 @@ class DataUnavailableError(DetnewtonError):
     """A file is missing or an I/O operation failed. A later attempt may succeed."""
 
 
+class AmbiguousEscapeError(InputError):
+    """A cell of a CSV file has two readings. The file's other columns can be read."""
+
+
 class BucketAbsentError(OSError):
     """Not a `FileNotFoundError`, which would state that a listing is complete and empty."""
 

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field, replace
+from decimal import Decimal
 from functools import cached_property, partial
 
 import numpy as np
@@ -56,6 +57,8 @@ class RowSpan:
     """Returns a column in batches of at most `BATCH_ROW_COUNT` rows, or None if only `read_columns` can read it."""
     held_byte_count: int = 0
     """Of the record batches that the span keeps in memory."""
+    get_element_bounds: Callable[[str], list[Decimal]] = lambda _name: []
+    """Returns the exact bounds of each decoded batch of a vector's element, which `read_columns` rounds to float64."""
 
     def get_context(self) -> FileContext:
         assert self.context is not None

@@ -1,12 +1,16 @@
 """Presents a vector column `NAME` as the scalar columns `NAME[0]`, `NAME[1]` and so on."""
 
 import threading
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
+from decimal import Decimal
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
 
+from detnewton.data.rounded_integers import find_element_bounds
 from detnewton.data.table_file import RowSpan, TableFile
 from detnewton.errors import InputError
 from detnewton.vectors import InvalidVectorError, VectorColumn
@@ -27,14 +31,21 @@ def expand_vectors(table: TableFile, lengths: dict[str, int]) -> TableFile:
         else:
             fields.append(field)
 
+    def get_element_bounds(reader: _ElementReader, name: str) -> list[Decimal]:
+        return reader.element_bounds.get(expanded.resolve_name(name), [])
+
     def read_spans(names: list[str]) -> Iterator[RowSpan]:
         stored_names = dict.fromkeys(elements[name][0] if name in elements else name for name in names)
         for span in table.read_spans(list(stored_names)):
             reader = _ElementReader(span, elements, lengths)
-            yield replace(span, read_columns=reader.read_columns, retain_rows=reader.retain_rows)
+            get_bounds = partial(get_element_bounds, reader)
+            yield replace(
+                span, read_columns=reader.read_columns, retain_rows=reader.retain_rows, get_element_bounds=get_bounds
+            )
 
     schema = pa.schema(fields, table.schema.metadata)
-    return replace(table, schema=schema, read_spans=read_spans, vector_types=vector_types, vector_lengths=lengths)
+    expanded = replace(table, schema=schema, read_spans=read_spans, vector_types=vector_types, vector_lengths=lengths)
+    return expanded
 
 
 class _ElementReader:
@@ -51,6 +62,7 @@ class _ElementReader:
         self._rows = rows
         self._vectors: dict[str, tuple[int, list[VectorColumn]]] = {}
         """The number of skipped rows, and the batches that follow them."""
+        self.element_bounds: dict[str, list[Decimal]] = defaultdict(list)
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:
         stored_columns = self._span.read_columns([name for name in names if name not in self._elements])
@@ -85,6 +97,8 @@ class _ElementReader:
                     skipped_count += len(array)
                 elif len(array):
                     batches.append(VectorColumn(pa.chunked_array([array]), length))
+                    for index, bounds in find_element_bounds(array, length):
+                        self.element_bounds[f"{name}[{index}]"] += bounds
             except InvalidVectorError as error:
                 raise InputError(f"column {name!r}, row {first_row + error.row_index + 1}: {error}") from None
             if (first_row := first_row + len(array)) >= self._rows.stop:

@@ -17,14 +17,17 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.cell_text import AMBIGUOUS_MARKERS, BOOLEAN_WORDS, MISSING_CATEGORY, NULL_MARKERS, normalize_category
-from detnewton.objective.encoder import find_category_value
+from detnewton.objective.encoder import convert_to_category, find_category_value
 from detnewton.terms import CategoryTerm
 
 _WHITESPACE = "[\\x00\\t-\\r\\x1c- \x85\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]"
 """What `normalize_category` strips."""
 _SEPARATOR = "[.,]"
 _SIGNIFICANT_DIGIT_COUNT = 15
-_LONG_NUMBER = rf"[+-]?0*[1-9][0-9]{{{_SIGNIFICANT_DIGIT_COUNT - 1},}}(?:\.[0-9]*[1-9]|,[0-9])[0-9]*"
+_MAX_FLOAT_DIGIT_COUNT = 17
+"""The most significant digits in the shortest text of a float64."""
+_LONG_NUMBER = r"[+-]?0*[1-9][0-9]{14}(?:(?:\.[0-9]{2}|[0-9]\.[0-9]|[0-9]{2,}\.)[0-9]*[1-9]|[0-9]*,[0-9])[0-9]*"
+"""At least 15 digits before the separator, which is either a comma or a point among more than 17 digits."""
 _UNNORMALIZED_MANTISSA = r"[+-]?(?:0*(?:[1-9][0-9]+)?[.,][0-9]+[eE][+-]?|(?:0+|0*[1-9][0-9]+)[eE][+-])[0-9][0-9]?"
 """No float is printed in these two notations, so they are matched whatever their value."""
 _MAX_PERMUTED_LENGTH = 6
@@ -88,20 +91,47 @@ def _list_alternatives(category: str) -> Iterator[_Alternative]:
 
 @np.errstate(over="ignore")
 def _list_number_alternatives(value: float) -> Iterator[_Alternative]:
-    """A text with more digits than float64 holds has the leading digits of one of the adjacent floats."""
+    """Match a text of up to 17 digits only if it rounds to `value`, so that the text of another float is unseen.
+
+    A longer text has the leading digits of one of the adjacent floats.
+    """
     numbers = [value]
     if isinstance(value, float):
-        numbers += [float(np.float32(value)), *([int(value)] if value.is_integer() else [])]
+        single = float(np.float32(value))
+        numbers += [single] * (float(convert_to_category(single)) == value)
+        numbers += [int(value)] if value.is_integer() else []
     sign = "[+-]?" if value == 0 else "-" if value < 0 else r"\+?"
     context = Context(_SIGNIFICANT_DIGIT_COUNT, ROUND_DOWN)
     for number in map(abs, filter(math.isfinite, numbers)):
         yield from _list_notations(sign, Decimal(str(number)), is_truncated=False)
+        yield from _merge_last_digits(_list_rounded_notations(sign, float(number)))
         for bound in (math.nextafter(number, 0), math.nextafter(number, math.inf)) if number else ():
             yield from _list_notations(sign, context.create_decimal(bound), is_truncated=True)
 
 
+def _list_rounded_notations(sign: str, number: float) -> Iterator[_Alternative]:
+    """Yield each text of up to 17 digits that is parsed as the float `number`. An integer's text is parsed exactly."""
+    if number < sys.float_info.min:  # Far more texts round to a subnormal number.
+        return
+    context = Context(_MAX_FLOAT_DIGIT_COUNT)
+    candidate = context.create_decimal(math.nextafter(number, 0))
+    while (rounded := float(candidate)) <= number:
+        if rounded == number:
+            notations = _list_notations(sign, candidate.normalize(context), is_truncated=False)
+            yield from (item for item in notations if _SEPARATOR in item.atoms)
+        candidate = context.next_plus(candidate)
+
+
+def _merge_last_digits(alternatives: Iterable[_Alternative]) -> Iterator[_Alternative]:
+    last_digits: dict[_Alternative, list[str]] = defaultdict(list)
+    for item in alternatives:
+        last_digits[item._replace(atoms=item.atoms[:-1])].append(item.atoms[-1])
+    for item, digits in last_digits.items():
+        yield item._replace(atoms=(*item.atoms, f"[{digits[0]}-{digits[-1]}]" if digits[1:] else digits[0]))
+
+
 def _list_notations(sign: str, number: Decimal, *, is_truncated: bool) -> Iterator[_Alternative]:
-    """Yield `number` in fixed-point and in scientific notation. Any digits may follow those of a truncated one."""
+    """Yield `number` in fixed-point and in scientific notation. At least 3 digits follow those of a truncated one."""
     precision = f".{_SIGNIFICANT_DIGIT_COUNT - 1}" if is_truncated else ""
     scientific = f"{number:{precision}e}"
     mantissa, exponent = scientific.split("e")
@@ -109,7 +139,7 @@ def _list_notations(sign: str, number: Decimal, *, is_truncated: bool) -> Iterat
     for text, suffix in (f"{Decimal(scientific):f}", ""), (mantissa, f"[eE]{exponent_sign}0?{abs(int(exponent))}"):
         whole, _, fraction = text.partition(".")
         if fraction := fraction if is_truncated else fraction.rstrip("0"):
-            tail = "[0-9]*" if is_truncated else "0*"
+            tail = "[0-9]{3,}" if is_truncated else "0*"
             yield _Alternative(f"{sign}0*", tail + suffix, (*whole.lstrip("0"), _SEPARATOR, *fraction))
         elif not is_truncated:
             # As in `parse_category_value`, 1,000 and 1e5 are text.

@@ -83,7 +83,8 @@ class ClosedRound:
         update = apply_round(self.round.state, parent.reference, self.inputs)
         # An earlier round's moments may lack the splits that widen a column's range.
         if (update.gap_bound is not None or update.failure is not None) and (moments := update.state.moments):
-            check_integer_ranges(self.table, self.round.is_included, update.state.feature_names, moments)
+            names, encoding = update.state.feature_names, self.round.draft.encoding
+            check_integer_ranges(self.table, self.round.is_included, names, encoding, moments)
         table_blobs = [table.encode_blob() for table in self.table.tables]
         checkpoint = replace(
             self.round.draft,
