@@ -16,7 +16,7 @@ from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
-from tests.data.test_memory_limit import COLUMNS, build_source, write_batches
+from tests.data.test_memory_limit import COLUMNS, build_source, scan_sources, write_batches
 from tests.data.test_pipeline import start_pipeline, write_sources
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
@@ -80,12 +80,23 @@ def test_hung_files_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
     wait_until(lambda: [index for index, state in pipeline.get_states().items() if state.summary] == [4, 5])
 
 
-def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypatch):
-    files = [source.files[0] for source in write_sources(tmp_path, [10] * 102).values()]
+@pytest.mark.parametrize(
+    ("hung_count", "options"),
+    [
+        (100, {}),
+        pytest.param(
+            260,
+            {"timeout_seconds": 3},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="at most 256 threads wait for storage"),
+        ),
+    ],
+)
+def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypatch, hung_count, options):
+    files = [source.files[0] for source in write_sources(tmp_path, [10] * (hung_count + 2)).values()]
     is_released, cache = threading.Event(), FingerprintCache()
 
     def compute_after_release(file, _report_progress):
-        if file in files[:100]:
+        if file in files[:hung_count]:
             is_released.wait()
         return file.path
 
@@ -96,7 +107,7 @@ def test_many_hung_files_do_not_block_the_other_fingerprints(tmp_path, monkeypat
     monkeypatch.setattr(fingerprint_cache, "compute_file_fingerprint", compute_after_release)
     monkeypatch.setattr(fingerprint_cache, "HANG_TIMEOUT_SECONDS", 0.05)
     try:
-        wait_until(lambda: list_fingerprints() == [file.path for file in files[100:]])
+        wait_until(lambda: list_fingerprints() == [file.path for file in files[hung_count:]], **options)
     finally:
         is_released.set()
     wait_until(lambda: len(list_fingerprints()) == len(files))
@@ -212,3 +223,12 @@ def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
     assert [load.owner.index for load in pipeline._loads.values()] == [0]
     gate.set()
     assert sum(rows.row_count for _, _, rows in pipeline.read_scan(scan)) == 100_000
+
+
+def test_loads_evict_rows_for_the_buffers_of_a_hung_profile(tmp_path, caplog):
+    """The rows fit in the limit only without those buffers."""
+    paths = [write_batches(tmp_path / f"{seed}.arrow", build_columns(40_000, 2, seed), 10_000) for seed in range(10)]
+    pipeline = SplitPipeline(40 * 10**6, 2, lambda: None)
+    with pipeline.reserve_buffers(22 * 10**6):
+        assert scan_sources(pipeline, list(map(build_source, paths))) == 400_000
+    assert "exceeding memory_limit" not in caplog.text
