@@ -114,3 +114,27 @@ def test_cluster_is_rebuilt_without_the_entry_of_its_published_model(start_clust
     version = publish_snapshot(restored, "hour-2").version
     restored.stop()
     assert run_audit(restored.state_directory)["version_count"] >= version
+
+
+def test_intact_copy_stands_for_a_lost_publication(start_cluster, tmp_path):
+    """Both publications are lost. Their renewals, and the revert from the second to the first, are intact."""
+    data_directory = write_snapshots(tmp_path / "data", 3)
+    original = start_cluster(data_directory, replica_count=1)
+    index, models = VersionIndex(original.state_directory / "replicas/replica-0"), []
+    for snapshot in ("hour-0", "hour-1"):
+        models.append(publish_snapshot(original, snapshot))
+        wait_until(lambda: index.read_state().version > models[-1].version)
+    revert_version = original.client.revert_model(models[0].version).version
+    original.stop()
+    for model in models:
+        flip_byte(index.get_entry_path(model.version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", revert_version + 5)
+
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    assert publish_snapshot(restored, "hour-1").snapshot == "hour-0"
+    publish_snapshot(restored, "hour-2")
+    for version, model in [(revert_version, models[0]), (models[1].version + 1, models[1])]:
+        assert restored.client.revert_model(version).coefficients == model.coefficients
+    restored.stop()
+    run_audit(restored.state_directory)

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from detnewton.storage.archive.errors import HistoryUnavailableError, InvalidCommitError
+from detnewton.storage.archive.errors import CommitDelayedError, HistoryUnavailableError
 from tests.support.waiting import wait_until_async
 
 
@@ -32,7 +32,7 @@ async def test_idle_replica_reports_a_full_disk_until_space_is_freed(start_repli
 
 
 @pytest.mark.parametrize(("replica_count", "stopped_count"), [(1, 0), (3, 0), (3, 1), (5, 1)])
-async def test_record_that_fits_on_no_disk_fails_only_its_commit(
+async def test_record_that_fits_on_no_disk_delays_only_its_commit(
     start_replicas, free_bytes, replica_count, stopped_count
 ):
     leader, *peers = replicas = await start_replicas(replica_count, min_free_bytes=0)
@@ -40,10 +40,21 @@ async def test_record_that_fits_on_no_disk_fails_only_its_commit(
     for peer in peers[:stopped_count]:
         await peer.stop()
     free_bytes.update(dict.fromkeys((replica.name for replica in replicas), 50_000))
-    with pytest.raises(InvalidCommitError, match="50000 bytes are free"):
+    with pytest.raises(CommitDelayedError, match="50000 bytes are free"):
         await leader.append_commit(record_bytes=60_000)
     assert [replica.history.problem for replica in replicas] == [None] * replica_count
     assert (await leader.append_commit()).model.version == 2
+    free_bytes.clear()
+    assert (await leader.append_commit(record_bytes=60_000)).model.version == 3
+
+
+async def test_one_refusal_beside_a_stopped_replica_delays_the_commit(start_replicas, free_bytes):
+    """`HistoryUnavailableError` would end one term after another, although both running replicas are ready."""
+    leader, small, stopped = await start_replicas(min_free_bytes=0)
+    await stopped.stop()
+    free_bytes[small.name] = 50_000
+    with pytest.raises(CommitDelayedError, match="50000 bytes are free"):
+        await leader.append_commit(record_bytes=60_000)
 
 
 async def test_disk_without_room_for_a_usual_record_delays_the_commit(start_replicas, free_bytes):

@@ -13,6 +13,7 @@ from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.consensus.store import Put
 from detnewton.verdicts.ledger import Verdict
+from tests.history.replicas import flip_byte
 from tests.support.waiting import wait_until_async
 
 PAUSED, ENABLED = ScheduleSettings(enabled=False), ScheduleSettings(enabled=True, interval_seconds=60)
@@ -119,7 +120,7 @@ async def test_pause_without_a_revision_is_restored(start_replicas, tmp_path, re
     assert await read_restored_overrides(start_replicas, tmp_path, replica, replica_count) == [PAUSED, None]
 
 
-@pytest.mark.parametrize("state", ["cancelled", "cancelled alias", "queued", "queued alias", "published"])
+@pytest.mark.parametrize("state", ["cancelled", "cancelled alias", "queued", "queued alias", "retried", "published"])
 async def test_due_time_fires_again_after_a_restore_only_if_its_retrain_is_lost(start_replicas, tmp_path, state):
     """A published snapshot is in the history, so it needs no copy."""
     (replica,) = await start_replicas(1)
@@ -127,7 +128,7 @@ async def test_due_time_fires_again_after_a_restore_only_if_its_retrain_is_lost(
     schedule, model = control.schedule, control.ensure_model("default")
     schedule.fired_due_times, schedule.last_snapshot = [3600.0, 7200.0], "hour-1"
     schedule.last_retrain_id = "alias" if "alias" in state else "id"
-    control.runnable_ids = {"cancelled": ["other"], "queued": ["id"], "queued alias": ["id"]}.get(state, [])
+    control.runnable_ids = {"cancelled": ["other"], "cancelled alias": [], "published": []}.get(state, ["id"])
     model.last_retrain_id = "earlier" if "queued" in state else "id"
     model.published_retrain_id = "id" if state == "published" else "earlier"
     restored = (await restore_control(start_replicas, tmp_path, replica, control)).schedule
@@ -142,3 +143,38 @@ async def test_verdicts_are_restored_before_their_model_is_reconciled(start_repl
     restored = await restore_control(start_replicas, tmp_path, replica, control)
     assert restored.get_model("default").verdicts == verdicts
     assert is_model_reconciled(control, "default") and not is_model_reconciled(restored, "default")
+
+
+@pytest.mark.parametrize(("published_version", "expected_due_times"), [(1, [3600.0]), (2, [])])
+async def test_due_time_fires_again_if_its_publication_follows_the_backup(
+    start_replicas, tmp_path, published_version, expected_due_times
+):
+    """The backup ends at version 1. A replica copies the schedules before it indexes the next version."""
+    (replica,) = await start_replicas(1)
+    control = await read_control(replica.store)
+    control.schedule.fired_due_times, control.schedule.last_retrain_id = [3600.0], "alias"
+    control.ensure_model("default").published_version = published_version
+    restored = await restore_control(start_replicas, tmp_path, replica, control)
+    assert restored.schedule.fired_due_times == expected_due_times
+
+
+async def test_replica_restored_without_schedules_adopts_those_of_its_peers(start_replicas, tmp_path):
+    """Whichever replica advances the store first stores its own copy."""
+    (replica,) = await start_replicas(1)
+    await set_schedule(replica, "default", PAUSED)
+    await replica.append_commit(state=RetrainState.PUBLISHED)
+    await replica.stop()
+    damaged, *others = restored = await start_replicas(name="restored")
+    for target in restored:
+        await target.stop()
+        shutil.rmtree(target.data_directory)
+    for target in others:
+        restore_backup(replica.data_directory, target.data_directory, 10)
+    flip_byte(replica.index.schedules_path)
+    restore_backup(replica.data_directory, damaged.data_directory, 10, skips_damaged=True)
+    for target in restored:
+        await target.serve_routes()
+    await damaged.history.catch_up()
+    await damaged.open_log()
+    await damaged.log.confirm_head()
+    assert (await read_control(damaged.store)).schedule.override == PAUSED

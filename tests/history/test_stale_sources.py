@@ -4,11 +4,14 @@ import json
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from detnewton.security.certificates import create_ca
 from detnewton.storage.archive import offline
 from detnewton.storage.archive.backup import create_backup
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.index import VersionIndex
+from tests.history.test_backup_sources import publish_versions
 from tests.history.test_commands import publish_snapshot, write_snapshots
 from tests.support.commands import run_command
 from tests.support.http import send_request
@@ -43,6 +46,11 @@ def test_backup_of_a_stopped_replica_names_what_it_lacks(start_cluster, tmp_path
         create_backup(source, tmp_path / "refused")
     assert not any((tmp_path / "refused").iterdir())
     assert "lacks versions" in create_backup(source, tmp_path / "forced", skips_damaged=True).omissions[0]
+    if options:
+        index = VersionIndex(source)
+        index.write_replica_list(replace(index.read_replica_list(), ca_certificate=create_ca().certificate))
+        with pytest.raises(HistoryUnavailableError, match="replica-0 is running, but its certificate"):
+            create_backup(source, tmp_path / "refused")
 
 
 def test_replica_without_a_quorum_is_a_source_only_once_all_are_stopped(start_cluster, tmp_path):
@@ -59,3 +67,13 @@ def test_replica_without_a_quorum_is_a_source_only_once_all_are_stopped(start_cl
     result = run_command(*arguments)
     assert result.returncode == 0 and "no replica answers" in json.loads(result.stdout)["omissions"][0]
     assert create_backup(cluster.state_directory, tmp_path / "whole").omissions == []
+
+
+async def test_backup_of_a_replica_without_a_replica_list_has_a_notice(start_replicas, tmp_path):
+    """A backup has no list either, and needs none."""
+    (replica,) = await start_replicas(1)
+    await publish_versions(replica, 1)
+    (replica.data_directory / "consensus").mkdir()
+    (notice,) = create_backup(replica.data_directory, tmp_path / "backup").omissions
+    assert "history/replicas is missing" in notice
+    assert create_backup(tmp_path / "backup", tmp_path / "copy").omissions == []

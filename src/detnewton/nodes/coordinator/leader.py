@@ -45,6 +45,7 @@ from detnewton.retrain.messages import (
 from detnewton.scheduler.planning import Planner
 from detnewton.security.tokens import TokenVerifier
 from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import CommitDelayedError
 from detnewton.storage.archive.head import read_head
 from detnewton.storage.archive.log import VersionLog
 from detnewton.storage.archive.service import History
@@ -60,6 +61,7 @@ RETURN_WATCH_SECONDS = 30.0
 COMMIT_PROBLEM_SECONDS = 30.0
 MAX_ERROR_RESTART_COUNT = 2
 ERROR_BACKOFF_SECONDS = 1.0
+FULL_DISK_BACKOFF_SECONDS = 3.0
 
 
 class LiveState(msgspec.Struct, frozen=True, kw_only=True):
@@ -130,7 +132,7 @@ class Leader:
         return rejections
 
     def get_commit_problem(self) -> str:
-        """Return why this replica resigned, if that was recent and it has saved no round since."""
+        """Return why this replica resigned or could not save a round, if that was recent and it has saved no round since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def count_reachable_workers(self) -> int:
@@ -268,12 +270,24 @@ class Leader:
                 await self._runner.run()
         except UNAVAILABLE_ERRORS:
             raise
+        except CommitDelayedError as error:
+            await self._delay_retrain(term, record, error)
         except Exception as error:
             await _fail_retrain(term, record, error)
         finally:
             if self._runner and self.expected_workers:
                 self.expected_workers.record_retrain_end(self._runner.get_progress())
             self._runner = None
+
+    async def _delay_retrain(self, term: LeaderTerm, record: RetrainRecord, error: CommitDelayedError) -> None:
+        """`record` stays queued, and resumes from its last saved round after the backoff."""
+        logger.warning("round not saved", extra={"retrain": record.id, "reason": str(error)})
+        self._commit_problem, self._commit_problem_time = str(error), time.monotonic()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(FULL_DISK_BACKOFF_SECONDS):
+                while term.is_active(record):
+                    await term.changes.get_next_change().wait()
+                self._clear_commit_problem()
 
     def _handle_commit(self, commit: Commit) -> None:
         """The reference that a retrain leaves goes out at once, so that the next one need not wait for it."""

@@ -321,7 +321,7 @@ def _check_republication_revision(term: LeaderTerm, entry: Entry, revision: int 
 
 async def _read_source_record(term: LeaderTerm, entry: Entry) -> RetrainRecord:
     """Return the record of the attempt that trained `entry`. Its id may since have become an alias, or run again."""
-    while entry.source_version is not None:
+    while entry.source_version is not None and await term.log.read_version(entry.source_version):
         entry = await _read_converged_entry(term, entry.source_version)
     record = term.queue.records.get(entry.retrain_id)
     if record is None or not record.is_finished or record.version != entry.version:

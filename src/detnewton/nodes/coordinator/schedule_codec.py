@@ -50,10 +50,11 @@ def _extract_firing(control: ControlState, model_name: str) -> Firing | None:
     state, model = control.get_schedule(model_name), control.get_model(model_name)
     if not state.fired_due_times or state.last_retrain_id == model.published_retrain_id:
         return None
-    # `state.last_retrain_id` may be an alias of a queued retrain.
-    is_finished = state.last_retrain_id is None or state.last_retrain_id == model.last_retrain_id
-    if is_finished or not (control.runnable_ids or control.waiting_ids):
-        return Firing(state.fired_due_times[-1], state.last_snapshot)
+    # `state.last_retrain_id` may be an alias of a queued retrain, or be queued again after a failed attempt.
+    queued_ids = control.runnable_ids + control.waiting_ids
+    is_finished = state.last_retrain_id in (None, model.last_retrain_id) and state.last_retrain_id not in queued_ids
+    if is_finished or not queued_ids:
+        return Firing(state.fired_due_times[-1], state.last_snapshot, model.published_version or 0)
     return None
 
 

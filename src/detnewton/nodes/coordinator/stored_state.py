@@ -7,7 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from detnewton.api import ErrorCode
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_publication, summarize_round
 from detnewton.nodes.coordinator.records import (
@@ -85,8 +85,14 @@ async def rebuild_expired_record(
 
 
 async def rebuild_record(log: VersionLog, entry: Entry) -> RetrainRecord | None:
-    """Return the record of the attempt whose last round is `entry`, or None if `entry` has no outcome."""
-    if entry.outcome is None or (summary := entry.decode_summary()) is None:
+    """Return the record of the attempt whose last round is `entry`, or None if `entry` has no outcome.
+
+    A copy stands for that round if the round's own entry is lost. Its record has no request id, gate report or round.
+    """
+    outcome, summary = entry.outcome, entry.decode_summary()
+    if entry.source_version is not None:
+        outcome = Outcome(state=RetrainState.PUBLISHED, reason=f"the entry of version {entry.source_version} is lost")
+    if outcome is None:
         return None
     model = entry.decode_model()
     record = RetrainRecord(
@@ -95,15 +101,15 @@ async def rebuild_record(log: VersionLog, entry: Entry) -> RetrainRecord | None:
         label=model.label,
         settings=None,
         submitted_at=entry.committed_at,
-        round_count=summary.round_number,
-        rounds=[summarize_round(summary, entry.committed_at)],
+        round_count=summary.round_number if summary else model.round_count,
+        rounds=[summarize_round(summary, entry.committed_at)] if summary else [],
         version=entry.version,
         model=entry.model_name,
         publish=not entry.is_candidate,
     )
-    record = apply_outcome(record, entry.outcome, entry.committed_at)
-    if entry.outcome.request is not UNSET:
-        record = replace(record, **asdict(entry.outcome.request))
+    record = apply_outcome(record, outcome, entry.committed_at)
+    if outcome.request is not UNSET:
+        record = replace(record, **asdict(outcome.request))
     is_withheld = record.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
     if is_withheld and (version := await log.read_republished_version(entry.version)):
         return apply_publication(record, version)

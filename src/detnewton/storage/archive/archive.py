@@ -92,13 +92,13 @@ class Archive:
         return EncodedEntry.decode_bytes(data, f"the entry of version {version}")
 
     async def copy_entries(self, peer: PeerArchive) -> None:
-        """Extend the index with every entry that `peer` has indexed."""
+        """Extend the index with every entry that `peer` has indexed, and adopt its schedules if they are newer."""
         while True:
             page, schedules = await peer.fetch_page(self.index.state.version + 1)
-            if not page:
-                return
             if schedules is not None:
                 await self.local.run_write(partial(self.index.adopt_schedules, schedules))
+            if not page:
+                return
             await self.local.run_write(partial(self.index.append_entries, page))
 
     async def copy_blobs(self, peer: PeerArchive, digests: set[str]) -> None:

@@ -11,6 +11,10 @@ class UploadTooLargeError(HistoryUnavailableError):
     """A replica has no room for a new version's blobs, although it has room for any blob that it already holds."""
 
 
+class CommitDelayedError(DetnewtonError):
+    """The version was not saved, because too few replicas have room for it. It may be sent again in the same term."""
+
+
 class CommitRejectedError(DetnewtonError):
     """The version was not saved and cannot be saved later: the fence is superseded, or the version number is taken."""
 

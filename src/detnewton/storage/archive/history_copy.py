@@ -50,7 +50,7 @@ class HistoryCopy:
 
     def run(self) -> list[str]:
         """Return what the copy lacks, and what follows from that after a restore."""
-        # The schedules are read early, because they must not cover a retrain that ends after the copy's last version.
+        # The schedules are read early, so that `drop_firings_after` drops as few as possible.
         chosen = self._copy_newest_blobs()
         has_schedules = chosen is not None and self._copy_schedules(chosen)
         append_in_batches(self._target, map(self._copy_version, salvage_chain(self._iterate_entries())))
@@ -116,7 +116,7 @@ class HistoryCopy:
         if not copies:
             self._target.write_schedules(ScheduleCopy())
         for schedules in filter(None, copies):
-            self._target.adopt_schedules(schedules)
+            self._target.adopt_schedules(schedules.drop_firings_after(newest.version))
         return any(copies)
 
     def _check_same_history(self, encoded: EncodedEntry) -> None:

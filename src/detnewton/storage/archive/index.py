@@ -72,6 +72,10 @@ class VersionIndex:
         self._replica_list: ReplicaList | None = None
         self._lock = threading.RLock()
 
+    def has_store(self) -> bool:
+        """Only a replica has a store beside its history. The others are backups, or have never been started."""
+        return (self.path.parent / "consensus").is_dir()
+
     def get_entry_path(self, version: int) -> Path:
         return self.versions_path / f"{version:012d}"
 

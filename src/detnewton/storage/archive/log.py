@@ -22,7 +22,13 @@ from detnewton.storage.archive.entry import (
     build_republish_entry,
     build_round_entry,
 )
-from detnewton.storage.archive.errors import CommitRejectedError, InvalidCommitError, UnknownVersionError
+from detnewton.storage.archive.errors import (
+    CommitDelayedError,
+    CommitRejectedError,
+    InvalidCommitError,
+    UnknownVersionError,
+    UploadTooLargeError,
+)
 from detnewton.storage.archive.follower import Follower
 from detnewton.storage.consensus.store import Condition, Writes
 
@@ -171,7 +177,7 @@ class VersionLog:
         """Save `commit` and `writes` in one transaction, if `fence` holds and the version follows the head.
 
         Raises `CommitRejectedError` if nothing was saved, and `HistoryUnavailableError` if the outcome is unknown.
-        `InvalidCommitError` means that the retrain cannot continue.
+        `InvalidCommitError` means that the retrain cannot continue, and `CommitDelayedError` that it must wait.
         """
         next_version = await self.get_next_version()
         if commit.model.version != next_version:
@@ -185,7 +191,10 @@ class VersionLog:
             raise InvalidCommitError(f"version {next_version} depends on a blob that no replica has")
         stored_digests -= self._archive.index.state.lost_digests
         new_blobs = {digest: blob for digest, blob in commit.blobs.items() if digest not in stored_digests}
-        await self._appender.append_entry(encoded, new_blobs | older_blobs, fence, writes or {})
+        try:
+            await self._appender.append_entry(encoded, new_blobs | older_blobs, fence, writes or {})
+        except UploadTooLargeError as error:
+            raise CommitDelayedError(str(error)) from error
         return encoded.entry
 
     async def republish_version(

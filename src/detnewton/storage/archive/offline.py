@@ -25,8 +25,7 @@ def open_indexes(directory: Path, *, rebuilds_state: bool = False) -> list[Versi
     With `rebuilds_state`, a corrupt state is derived from the entries instead of raising `CorruptFileError`.
     """
     own, *nested = (_find_indexes(directory, prefix) for prefix in ("", "*/", "*/*/"))
-    # Only a replica has a store beside its history. The other histories are backups, or have never been started.
-    started = [index for level in nested for index in level if (index.path.parent / "consensus").is_dir()]
+    started = [index for level in nested for index in level if index.has_store()]
     local_cluster = [index for index in started if index.path.parent.parent == directory / "replicas"]
     indexes = local_cluster or own or started or [index for level in nested for index in level]
     for index in indexes:

@@ -35,7 +35,7 @@ async def replicate_blobs(blobs: Mapping[str, bytes], local: LocalArchive, peers
 async def _attempt_replication(blobs: Mapping[str, bytes], local: LocalArchive, peers: Sequence[PeerArchive]) -> bool:
     """Return False if an inventory token changed. Raise if too many replicas failed.
 
-    If the blobs are too large for a majority, no leader could save them, which is an `InvalidCommitError`.
+    The error is an `UploadTooLargeError` if one of the failures is, because another leader would get the same answers.
     """
     local_write = start_task(local.store_blobs(blobs))
     expected_tokens: dict[asyncio.Task[ReplicaState], str | None] = {local_write: local.inventory_token}
@@ -48,10 +48,7 @@ async def _attempt_replication(blobs: Mapping[str, bytes], local: LocalArchive, 
     while acknowledgement_count < majority or local_write in pending:
         if acknowledgement_count + len(pending) < majority:
             message = f"{majority} of {len(expected_tokens)} replicas must store the version: {'; '.join(failures)}"
-            if too_large_count >= majority:
-                raise InvalidCommitError(message)
-            if too_large_count + len(pending) < majority or not too_large_count:
-                raise HistoryUnavailableError(message)
+            raise (UploadTooLargeError if too_large_count else HistoryUnavailableError)(message)
         done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
         for task in done:
             if task.cancelled() or isinstance(task.exception(), HistoryUnavailableError):

@@ -16,6 +16,8 @@ class Firing(msgspec.Struct, frozen=True):
 
     due_time: float
     snapshot: str | None
+    published_version: int = 0
+    """The model's, when the submission had finished. A history that ends before it may lack the submission's model."""
 
 
 class ScheduleCopy(Document, frozen=True, kw_only=True):
@@ -26,6 +28,11 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     firings: dict[str, Firing] = {}  # noqa: RUF012
     verdicts: dict[str, dict[str, Verdict]] = {}  # noqa: RUF012
     """By model name and snapshot."""
+
+    def drop_firings_after(self, version: int) -> "ScheduleCopy":
+        """Return the copy for a history that ends at `version`."""
+        firings = {name: firing for name, firing in self.firings.items() if firing.published_version <= version}
+        return msgspec.structs.replace(self, firings=firings)
 
     def is_newer_than(self, other: "ScheduleCopy") -> bool:
         return self._get_order_key() > other._get_order_key()

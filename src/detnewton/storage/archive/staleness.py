@@ -27,15 +27,19 @@ _RETRY_INTERVAL_SECONDS = 0.5
 def check_sources_current(sources: Sequence[VersionIndex]) -> list[str]:
     """Raise `HistoryUnavailableError` if a running replica has, or may have, a change that `sources` lack.
 
-    Advances the states of running sources. Returns a notice if no replica answers, so that nothing can be compared.
+    Advances the states of running sources. Returns a notice if no replica is listed or answers.
     """
     listing_sources = [source for source in sources if source.replica_list_path.exists()]
-    if not listing_sources or len((replicas := _read_replica_list(listing_sources)).urls) <= len(listing_sources):
+    version = max(source.state.version for source in sources)
+    consequence = f"if one continued after the source had stopped, it has versions above {version}"
+    if not listing_sources:
+        cause = "no replica was asked, because history/replicas is missing, as it is before release 0.4.0"
+        return [f"{cause}: {consequence}"] if any(source.has_store() for source in sources) else []
+    if len((replicas := _read_replica_list(listing_sources)).urls) <= len(listing_sources):
         return []
     answers = _collect_answers(replicas)
     if not answers:
-        version = max(source.state.version for source in sources)
-        return [f"no replica answers: if one continued after the source had stopped, it has versions above {version}"]
+        return [f"no replica answers: {consequence}"]
     for health in answers:
         _wait_for_changes(sources, health)
     return []
@@ -52,7 +56,13 @@ def _collect_answers(replicas: ReplicaList) -> list[Health]:
     """Return the answers once one is ready, or all replicas or none answer. An election can delay that."""
     deadline = time.monotonic() + offline.ARRIVAL_TIMEOUT_SECONDS
     while True:
-        answers = asyncio.run(_fetch_healths(replicas))
+        unverified_names: list[str] = []
+        answers = asyncio.run(_fetch_healths(replicas, unverified_names))
+        if unverified_names and not answers:
+            raise HistoryUnavailableError(
+                f"the source may lack versions: {min(unverified_names)} is running, but its certificate has expired "
+                "or is not valid under the CA that the source last used"
+            )
         silent_names = sorted(replicas.urls.keys() - {health.replica for health in answers})
         if not answers or not silent_names or answers[-1].is_ready:
             return answers
@@ -64,12 +74,13 @@ def _collect_answers(replicas: ReplicaList) -> list[Health]:
         time.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-async def _fetch_healths(replicas: ReplicaList) -> list[Health]:
+async def _fetch_healths(replicas: ReplicaList, unverified_names: list[str]) -> list[Health]:
     """Return the answers of `/readyz` up to the first ready one, which covers everything that was saved before it."""
     connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cadata=replicas.ca_certificate))
     answers = []
     async with aiohttp.ClientSession(connector=connector, timeout=_TIMEOUT) as session, asyncio.TaskGroup() as group:
-        tasks = [group.create_task(_fetch_health(session, name, url)) for name, url in replicas.urls.items()]
+        requests = (_fetch_health(session, name, url, unverified_names) for name, url in replicas.urls.items())
+        tasks = [group.create_task(request) for request in requests]
         for answer in asyncio.as_completed(tasks):
             if (health := await answer) is not None:
                 answers.append(health)
@@ -80,12 +91,18 @@ async def _fetch_healths(replicas: ReplicaList) -> list[Health]:
     return answers
 
 
-async def _fetch_health(session: aiohttp.ClientSession, name: str, url: str) -> Health | None:
-    with suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
+async def _fetch_health(
+    session: aiohttp.ClientSession, name: str, url: str, unverified_names: list[str]
+) -> Health | None:
+    """Append `name` to `unverified_names` if its certificate is rejected."""
+    try:
         async with session.get(url.rstrip("/") + "/readyz", allow_redirects=False) as response:
             health = msgspec.json.decode(await response.read(), type=Health)
             return health if health.replica == name else None
-    return None
+    except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        if isinstance(error, aiohttp.ClientConnectorCertificateError):
+            unverified_names.append(name)
+        return None
 
 
 def _wait_for_changes(sources: Sequence[VersionIndex], health: Health) -> None:
