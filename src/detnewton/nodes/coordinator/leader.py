@@ -132,7 +132,7 @@ class Leader:
         return rejections
 
     def get_commit_problem(self) -> str:
-        """Return why this replica resigned or could not save a round, if that was recent and it has saved no round since."""
+        """Return why this replica resigned or delayed a round, if that was recent and it has saved none since."""
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def count_reachable_workers(self) -> int:
