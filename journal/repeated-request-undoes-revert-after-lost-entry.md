@@ -5,8 +5,11 @@ damaged. After `backup --skip-damaged` and a restore, repeating that retrain's r
 
 **Cause.** The publication's renewal had become a copy of a lost version. The search for withdrawn retrains followed the copy to its source, and skipped it.
 
-**Fix.** The oldest readable copy stands for a lost round. It has the retrain's id and model, so the request is compared as for an entry before format 4.
+**Fix.** The backup gives a copy of a lost version an outcome, so the copy stands for the retrain's last round and is found by its id. If the
+window has changed, the request is compared with it as with an entry before format 4.
+
+**Failed attempt.** Changing only the search made the request return an id for which no record could be read.
 
 **Test.** `test_intact_copy_stands_for_a_lost_publication` in `tests/history/test_damaged_entries.py`.
 
-**Cost.** None. If a publication is lost with its renewal and every copy, nothing shows that it was in service, and its request runs as a new one.
+**Cost.** A copy's entry can have an outcome. If a publication is lost with its renewal and every copy, nothing shows that it was in service, and its request runs as a new one.

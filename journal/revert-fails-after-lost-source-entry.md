@@ -5,8 +5,8 @@ three intact copies of a model were listed, and a revert to each answered that a
 
 **Cause.** A revert followed the copy to the round that trained the model, to rebuild the retrain's record.
 
-**Fix.** It stops at the oldest readable copy, from which `rebuild_record` builds a record without the gate's report or a round.
+**Fix.** It stops at the oldest readable copy, which [has an outcome](repeated-request-undoes-revert-after-lost-entry.md) if its source is lost.
 
 **Test.** `test_intact_copy_stands_for_a_lost_publication` in `tests/history/test_damaged_entries.py`.
 
-**Cost.** None. The stored chain is unchanged.
+**Cost.** That retrain's record has no gate report and no round.

@@ -7,7 +7,7 @@ from msgspec import UNSET
 from msgspec.structs import asdict, replace
 
 from detnewton.api import ErrorCode
-from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_publication, summarize_round
 from detnewton.nodes.coordinator.records import (
@@ -87,14 +87,11 @@ async def rebuild_expired_record(
 async def rebuild_record(log: VersionLog, entry: Entry) -> RetrainRecord | None:
     """Return the record of the attempt whose last round is `entry`, or None if `entry` has no outcome.
 
-    A copy stands for that round if the round's own entry is lost. Its record has no request id, gate report or round.
+    A copy of a lost round has an outcome too. Its record has no request id, gate report or round.
     """
-    outcome, summary = entry.outcome, entry.decode_summary()
-    if entry.source_version is not None:
-        outcome = Outcome(state=RetrainState.PUBLISHED, reason=f"the entry of version {entry.source_version} is lost")
-    if outcome is None:
+    if (outcome := entry.outcome) is None:
         return None
-    model = entry.decode_model()
+    model, summary = entry.decode_model(), entry.decode_summary()
     record = RetrainRecord(
         id=entry.retrain_id,
         snapshot=model.snapshot,

@@ -98,7 +98,7 @@ class Entry(Document, frozen=True, kw_only=True):
     models: dict[str, ModelState]
     """The channels and checkpoints of each model, including this version's change."""
     source_version: int | None
-    """The version whose model is republished. A republish has no record, summary or outcome."""
+    """The version whose model is republished. A republish has no record or summary. See `salvage` for its outcome."""
     is_restored: bool = False
     """A restore's copy of a model that its retrain had published."""
     copied_version: int | None = None

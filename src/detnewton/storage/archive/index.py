@@ -206,13 +206,9 @@ class VersionIndex:
         source_version = entry.source_version
         with self._lock:
             if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
-                path = self.get_outcome_path(entry.retrain_id)
-            elif source_version is not None and not 0 < self.read_republished_version(source_version) <= entry.version:
-                path = self.get_republication_path(source_version)
-            else:
-                return
-            write_checksummed_file(path, str(entry.version).encode(), self._temporary_directory)
-            sync_path(self._outcomes_path)
+                self._write_version_file(self.get_outcome_path(entry.retrain_id), entry.version)
+            if source_version is not None and not 0 < self.read_republished_version(source_version) <= entry.version:
+                self._write_version_file(self.get_republication_path(source_version), entry.version)
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -254,6 +250,10 @@ class VersionIndex:
             digest=encoded.digest,
             complete_version=entry.version if is_complete else state.complete_version,
         )
+
+    def _write_version_file(self, path: Path, version: int) -> None:
+        write_checksummed_file(path, str(version).encode(), self._temporary_directory)
+        sync_path(self._outcomes_path)
 
     def _write_entry(self, encoded: EncodedEntry) -> None:
         write_checksummed_file(self.get_entry_path(encoded.entry.version), encoded.data, self._temporary_directory)

@@ -2,14 +2,16 @@
 
 A damaged entry becomes a lost version that changes no model's state. Each later entry keeps its number and its model,
 and its own change is applied to the new parent. So the digests differ from the original ones after the first loss.
+A copy of a lost version gets an outcome, so that it stands for its retrain's last round. No other copy has one.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 from functools import partial
 
 import msgspec
 from msgspec.structs import replace
 
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.storage.archive.entry import CheckpointReference, EncodedEntry, Entry, ModelState, build_empty_entry
 from detnewton.storage.archive.errors import CorruptFileError
 
@@ -19,16 +21,17 @@ _FIRST_UNMIGRATED_FORMAT_VERSION = 2
 def salvage_chain(chain: Iterable[EncodedEntry | None]) -> Iterator[EncodedEntry]:
     """Yield a resolved entry for each of `chain`, which starts at version 1 and has None for a damaged entry."""
     parent: EncodedEntry | None = None
-    lost_count, is_rewritten = 0, False
-    for encoded in chain:
+    lost_count, lost_versions = 0, set[int]()
+    for version, encoded in enumerate(chain, start=1):
         if encoded is None:
-            lost_count, is_rewritten = lost_count + 1, True
+            lost_count += 1
+            lost_versions.add(version)
             continue
         for _ in range(lost_count):
             yield (parent := _build_lost_entry(parent or encoded, parent))
         lost_count = 0
-        if is_rewritten and parent is not None:
-            encoded = EncodedEntry.encode_entry(_rebase_entry(encoded.entry, parent))
+        if lost_versions and parent is not None:
+            encoded = EncodedEntry.encode_entry(_rebase_entry(encoded.entry, parent, lost_versions))
         yield (parent := encoded.merge_parent(parent.entry) if parent else encoded)
     if parent is None:
         raise CorruptFileError("every entry in history/versions is missing or altered")
@@ -40,7 +43,7 @@ def _build_lost_entry(template: EncodedEntry, parent: EncodedEntry | None) -> En
     return EncodedEntry.encode_entry(replace(build_empty_entry(template.entry, parent), is_lost=True))
 
 
-def _rebase_entry(entry: Entry, parent: EncodedEntry) -> Entry:
+def _rebase_entry(entry: Entry, parent: EncodedEntry, lost_versions: Set[int]) -> Entry:
     previous = parent.entry.get_state(entry.model_name)
     state = _apply_change(entry, previous)
     published_version = entry.get_state(entry.model_name).published_version
@@ -56,6 +59,9 @@ def _rebase_entry(entry: Entry, parent: EncodedEntry) -> Entry:
             dependency_digests=[],
             summary=msgspec.Raw(b"null"),
         )
+    if entry.source_version in lost_versions:
+        reason = f"the entry of version {entry.source_version} is lost, and version {entry.version} has its model"
+        entry = replace(entry, outcome=Outcome(state=RetrainState.PUBLISHED, reason=reason))
     return replace(
         entry,
         format_version=max(entry.format_version, _FIRST_UNMIGRATED_FORMAT_VERSION),
