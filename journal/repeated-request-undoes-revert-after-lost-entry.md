@@ -10,6 +10,6 @@ window has changed, the request is compared with it as with an entry before form
 
 **Failed attempt.** Changing only the search made the request return an id for which no record could be read.
 
-**Test.** `test_intact_copy_stands_for_a_lost_publication` in `tests/history/test_damaged_entries.py`.
+**Tests.** The last two of `tests/history/test_damaged_entries.py`.
 
 **Cost.** A copy's entry can have an outcome. If a publication is lost with its renewal and every copy, nothing shows that it was in service, and its request runs as a new one.

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive import offline
 from detnewton.storage.archive.audit import audit_directory
@@ -17,6 +18,7 @@ from tests.history.replicas import FENCE, build_commit, flip_byte
 from tests.history.test_backup_sources import publish_versions
 from tests.history.test_commands import publish_snapshot, run_audit, write_snapshots
 from tests.support.commands import run_command
+from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
 MODEL_NAMES = ("default", "second", "third")
@@ -138,3 +140,24 @@ def test_intact_copy_stands_for_a_lost_publication(start_cluster, tmp_path):
         assert restored.client.revert_model(version).coefficients == model.coefficients
     restored.stop()
     run_audit(restored.state_directory)
+
+
+def test_request_with_a_changed_window_does_not_undo_a_revert_after_a_lost_entry(start_cluster, tmp_path):
+    data_directory = tmp_path / "data"
+    for hour in (1, 2):
+        write_shards(data_directory / f"hour-{hour}", seed=hour)
+    original = start_cluster(data_directory, replica_count=1)
+    first_version = publish_snapshot(original, "hour-1").version
+    lost_version = original.client.wait_for_retrain(original.client.submit_retrain("hour-2", window=3)).version
+    index = VersionIndex(original.state_directory / "replicas/replica-0")
+    wait_until(lambda: index.read_state().version > lost_version)
+    revert_version = original.client.revert_model(first_version).version
+    original.stop()
+    flip_byte(index.get_entry_path(lost_version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", revert_version)
+
+    write_shards(data_directory / "hour-0", seed=0)
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    with pytest.raises(DetnewtonError, match="may repeat retrain"):
+        restored.client.submit_retrain("hour-2", window=3)

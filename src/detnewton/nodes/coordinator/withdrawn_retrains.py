@@ -13,6 +13,7 @@ from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, i
 from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 
@@ -70,9 +71,7 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
             is_name_reused = True
             continue
         entry = await term.log.read_version(publication.version)
-        while entry is not None and entry.source_version is not None:
-            entry = await term.log.read_version(entry.source_version)
-        if entry is None or entry.is_candidate:
+        if entry is None or (entry := await read_trained_entry(term.log, entry)).is_candidate:
             continue
         stored, record = term.queue.records.get(entry.retrain_id), await rebuild_record(term.log, entry)
         if record is None or (stored is not None and (stored.state != record.state or stored.resolved_id)):
