@@ -85,25 +85,28 @@ async def rebuild_expired_record(
 
 
 async def rebuild_record(log: VersionLog, entry: Entry) -> RetrainRecord | None:
-    """Return the record of the attempt whose last round is `entry`, or None if `entry` has no outcome."""
-    if entry.outcome is None or (summary := entry.decode_summary()) is None:
+    """Return the record of the attempt whose last round is `entry`, or None if `entry` has no outcome.
+
+    A copy of a lost round has an outcome too. Its record has no request id, gate report or round.
+    """
+    if (outcome := entry.outcome) is None:
         return None
-    model = entry.decode_model()
+    model, summary = entry.decode_model(), entry.decode_summary()
     record = RetrainRecord(
         id=entry.retrain_id,
         snapshot=model.snapshot,
         label=model.label,
         settings=None,
         submitted_at=entry.committed_at,
-        round_count=summary.round_number,
-        rounds=[summarize_round(summary, entry.committed_at)],
+        round_count=summary.round_number if summary else model.round_count,
+        rounds=[summarize_round(summary, entry.committed_at)] if summary else [],
         version=entry.version,
         model=entry.model_name,
         publish=not entry.is_candidate,
     )
-    record = apply_outcome(record, entry.outcome, entry.committed_at)
-    if entry.outcome.request is not UNSET:
-        record = replace(record, **asdict(entry.outcome.request))
+    record = apply_outcome(record, outcome, entry.committed_at)
+    if outcome.request is not UNSET:
+        record = replace(record, **asdict(outcome.request))
     is_withheld = record.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
     if is_withheld and (version := await log.read_republished_version(entry.version)):
         return apply_publication(record, version)
