@@ -13,6 +13,7 @@ accepted range, and the clicks do not follow it:
   The upward limit is ln 2 if the deviation has changed too, as with decimal logarithms.
 - The deviation has changed 1.5-fold, and the model in service loses 3% more than usual after its intercept is fitted again. The
   comparison is with the better of the two models after an isotonic recalibration, so a sale does not count.
+  [The candidate must be miscalibrated too](gate-rejects-correct-offset-under-drift.md), unless the deviation has fallen over 5-fold.
 
 In a first window, and with a new offset column, the candidate stands in for the model in service. A window of one is not exempt:
 an offset's coefficient is fixed, so a model cannot adapt to its units.

@@ -17,11 +17,11 @@ offset or a replaced column pass in such an hour.
 **Tests.** `tests/verdicts/test_substitute.py` and `tests/coordinator/test_changed_inputs.py`.
 
 **Cost.** If rows have offsets, each part of a round has 1 KB more for each candidate. The time is not measured. An earlier release
-stored no cost of its model's offset, so a change of the offset in the first retrain after an upgrade needs an override.
+stored no cost of its model's offset, so [the lost information](gate-rejects-offset-change-after-upgrade.md) stands in for it.
 
 **Not fixed.** A replaced column that has weakened more than the others looks like one that was replaced by a worse column, and is
 rejected: `test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others` is expected to fail. Only loading the old column
-could tell them apart. If the stored Hessian of the model in service cannot be loaded, rare categories are not charged (no test).
+could tell them apart. If the stored Hessian of the model in service cannot be loaded, rare categories are not charged, which has an expected failure too.
 
 **Failed attempts.** The fall of the candidate's information since the last snapshot counted drift as the worth of a column. The plain
 Newton step flattened the remaining coefficients of a strong model, which hid a fall in predictability.

@@ -8,7 +8,7 @@ an outage, and for units that an override adopted during one.
 
 **Fix.** A column's units are provisional until a complete snapshot has been accepted with it. The snapshots of the model in service
 are measured again with the rows that have returned, and their majority replaces provisional units. A complete newest snapshot votes
-too, unless its typical magnitude has changed, which a minority of rows cannot cause. A tie keeps the units. While any are
+too [if a site has returned](provisional-units-accept-bad-hour.md), unless its typical magnitude has changed, which a minority of rows cannot cause. A tie keeps the units. While any are
 provisional, a verdict on an older snapshot holds only for its submission.
 
 **Rejected.** Learning nothing from partial snapshots would disable the check wherever one file of every hour is unreadable.

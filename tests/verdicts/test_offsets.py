@@ -86,3 +86,72 @@ def test_an_offset_is_not_compared_with_that_of_another_column():
     trainer, hours = start_trainer(1)
     trainer.settings = replace(trainer.settings, offset="other_offset")
     assert trainer.run_retrain([*hours, build_hour(3, lambda offsets: offsets + 2)]).violations == []
+
+
+def build_drifted_hour(number, deviation, coefficient):
+    """The clicks follow the offset exactly. The feature `campaign` has the true `coefficient`."""
+    generator = np.random.default_rng(number)
+    position, campaign, noise = generator.normal(size=(3, 20_000))
+    offsets = deviation * noise - 2.5
+    labels = generator.random(20_000) < expit(offsets - position + coefficient * campaign)
+    return Hour(number, {"site": {"position": position, "campaign": campaign, "offset": offsets, "label": labels}})
+
+
+@pytest.mark.parametrize("window", [1, 3])
+@pytest.mark.parametrize(
+    ("old_deviation", "new_deviation"),
+    [
+        (0.3, 0.9),
+        (0.9, 0.3),
+        pytest.param(0.9, 0.0, marks=pytest.mark.xfail(strict=True, reason="A lost offset has the same rows.")),
+    ],
+)
+def test_a_correct_offset_is_not_blamed_for_the_drift_of_a_feature(old_deviation, new_deviation, window):
+    trainer, hours = Trainer(window=window, offset="offset"), [build_drifted_hour(n, old_deviation, 0) for n in (0, 1)]
+    trainer.run_retrain(hours)
+    result = trainer.run_retrain([*hours, build_drifted_hour(2, new_deviation, 0.9)])
+    assert (result.violations, result.skipped) == ([], {})
+
+
+@pytest.mark.parametrize("deviations", [(1e-4, 1e-3), (1e-3, 0.0), (0.0, 0.2)])
+def test_a_constant_offset_has_the_limit_of_an_offset_that_is_not_rescaled(deviations):
+    trainer = Trainer(window=1, offset="offset")
+    for number, (deviation, shift) in enumerate(zip(deviations, (0.0, math.log(2.7)), strict=True)):
+        hour = build_hour(number, shift=shift, spread=deviation, lift=1.5 - shift)
+        assert trainer.run_retrain([hour]).violations == []
+
+
+@pytest.mark.parametrize("transform", [lambda offsets: offsets + 4, lambda offsets: offsets - 4])
+def test_a_wrong_offset_does_not_start_the_accepted_range_after_an_upgrade(transform):
+    trainer = Trainer(window=1, offset="offset")
+    result = trainer.run_retrain([build_hour(0)])
+    traffic = [replace(item, offset=None) for item in result.review.baseline.traffic]
+    result.review = replace(result.review, baseline=replace(result.review.baseline, traffic=traffic))
+    trainer.publish_result(result)
+    trainer.run_retrain([build_hour(1, transform)])
+    assert [trainer.run_retrain([build_hour(number)]).violations for number in (2, 3)] == [[], []]
+    assert "has other units" in "; ".join(trainer.run_retrain([build_hour(4, transform)]).violations)
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        pytest.param(lambda offsets: 4 * offsets, id="times 4"),
+        pytest.param(
+            lambda offsets: offsets + 4,
+            id="plus 4",
+            marks=pytest.mark.xfail(strict=True, reason="A correct first hour and a wrong second one have these rows."),
+        ),
+    ],
+)
+def test_a_wrong_offset_in_the_first_hour_does_not_start_the_accepted_range(transform):
+    trainer = Trainer(window=1, offset="offset")
+    trainer.run_retrain([build_hour(0, transform)])
+    assert [trainer.run_retrain([build_hour(number)]).violations for number in (1, 2)] == [[], []]
+
+
+@pytest.mark.xfail(strict=True, reason="A first window compares the click rates in the files, without their offsets.")
+def test_a_first_window_accepts_an_hour_whose_offset_corrects_for_another_sampling_rate():
+    hours = [build_hour(number, sampling_rates=(rate, rate)) for number, rate in enumerate([0.1, 1.0, 0.1])]
+    result = Trainer(window=3, offset="offset").run_retrain(hours)
+    assert (result.violations, result.skipped) == ([], {})

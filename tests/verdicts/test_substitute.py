@@ -4,6 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
+from detnewton.formats.settings import TrainingSettings
+from detnewton.verdicts.baseline import ServedFit
+from detnewton.verdicts.omission import build_substitute
 from tests.support.shards import write_columns
 
 NUMERIC_NAMES = [f"x{index}" for index in range(30)]
@@ -15,9 +18,10 @@ class Hours:
     def __init__(self, cluster):
         self._cluster, self._generator, self._hour_count = cluster, np.random.default_rng(0), 0
 
-    def generate_columns(self, row_count, campaigns=(0,), intercept=-2.0, eligible_share=1.0):
+    def generate_columns(self, row_count, campaigns=(0,), intercept=-2.0, eligible_share=1.0, prior_mean=0.0):
         generator = self._generator
         columns = {name: generator.normal(size=row_count) for name in (*NUMERIC_NAMES, "latitude", "prior")}
+        columns["prior"] += prior_mean
         columns["campaign"] = generator.choice(campaigns, row_count)
         effects = np.random.default_rng(1).normal(size=1000)[columns["campaign"]]
         margins = intercept + columns["x0"] + 0.05 * columns["latitude"] + columns["prior"] + effects
@@ -113,3 +117,44 @@ def test_a_weak_column_may_be_excluded_from_a_model_with_a_large_penalty(hours):
     hours.run_retrain(40_000, {}, l2=0.1)
     status, increase = hours.run_retrain(40_000, {}, exclude=["latitude"], l2=0.1)
     assert increase < 0.005 and status.state == "published"
+
+
+PRIOR_FEATURE, PRIOR_OFFSET = {"features": ["x0", "prior"]}, {"features": ["x0"], "offset": "prior"}
+
+
+@pytest.mark.parametrize("served_settings", [PRIOR_FEATURE, PRIOR_OFFSET], ids=["feature", "offset"])
+@pytest.mark.parametrize("prior_mean", [1.2, -1.2])
+def test_a_valuable_column_whose_mean_has_moved_cannot_be_excluded(hours, served_settings, prior_mean):
+    hours.run_retrain(40_000, {}, **served_settings)
+    status, increase = hours.run_retrain(40_000, {"prior_mean": prior_mean}, features=["x0"])
+    assert increase > 0.05 and status.state == "rejected"
+
+
+def test_a_column_without_signal_may_be_excluded_as_a_sale_starts(hours):
+    hours.run_retrain(40_000, {})
+    status, increase = hours.run_retrain(40_000, {"intercept": -1.0}, exclude=["x1"])
+    assert increase < -0.05 and status.state == "published"
+
+
+def test_an_offset_without_a_stored_constant_may_become_a_feature_but_not_be_dropped(hours):
+    """The mean is beyond the histogram of the margins without offsets. Format 4 stores no constant either."""
+    traffic = {"prior_mean": -14.0, "intercept": 12.0}
+    hours.run_retrain(40_000, traffic, **PRIOR_OFFSET)
+    status, increase = hours.run_retrain(40_000, traffic, features=["x0"])
+    assert increase > 0.05 and status.state == "rejected" and "expected log-loss" in status.reason
+    status, increase = hours.run_retrain(40_000, traffic, **PRIOR_FEATURE)
+    assert increase < 0.005 and status.state == "published"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the stored fit can value the merged categories.")
+def test_rare_categories_are_charged_without_the_stored_fit(start_cluster, tmp_path):
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
+    hours, traffic = Hours(cluster), {"campaigns": range(500)}
+    statuses = [hours.run_retrain(row_count, traffic, **CATEGORY_SETTINGS)[0] for row_count in (40_000, 600)]
+    served, candidate = (cluster.client.get_model(status.version) for status in statuses)
+    shares = {"campaign": {str(campaign): 1 / 500 for campaign in range(500)}}
+    _, omission = build_substitute(
+        served, None, None, ServedFit(), TrainingSettings(), candidate.feature_names, candidate.encoding, shares
+    )
+    assert omission is not None

@@ -1,6 +1,7 @@
 """The sums from which the release gate estimates each model's log-loss on new rows. Weights include the decay."""
 
 import enum
+import math
 from collections import defaultdict
 
 import msgspec
@@ -41,6 +42,8 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """
     offset_free_histograms: np.ndarray | None = None
     """`histograms` of the margins less their offsets, unless all offsets are 0."""
+    current_moments: tuple[float, float] = (0.0, 0.0)
+    """The weighted sums of the probabilities p that the model in service predicts and of p * (1 - p), or zeros."""
 
     def get_offset_free_histograms(self) -> np.ndarray:
         return self.histograms if self.offset_free_histograms is None else self.offset_free_histograms
@@ -59,6 +62,7 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and len(self.divergences) == 2 * candidate_count
             and all(len(values) == LossField.LOSS + model_count for values in fields)
             and all(np.isfinite(values).all() and values.min() >= 0 for values in self.list_arrays())
+            and all(0 <= value < math.inf for value in self.current_moments)
         )
 
     def select_candidate(self, index: int) -> "LossSums":
@@ -69,7 +73,8 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         divergences = self.divergences.reshape(-1, 2)[index]
         offset_free = self.offset_free_histograms
         offset_free = None if offset_free is None else offset_free.reshape(histograms.shape)[index]
-        return LossSums(snapshots, np.delete(self.held_out, others), histograms[index], divergences, offset_free)
+        held_out = np.delete(self.held_out, others)
+        return LossSums(snapshots, held_out, histograms[index], divergences, offset_free, self.current_moments)
 
 
 def combine_losses(parts: list[LossSums]) -> LossSums:
@@ -84,6 +89,7 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
         np.sum([part.histograms for part in parts], axis=0),
         np.sum([part.divergences for part in parts], axis=0),
         np.sum([part.get_offset_free_histograms() for part in parts], axis=0) if has_offsets else None,
+        tuple(np.sum([part.current_moments for part in parts], axis=0).tolist()),
     )
 
 
@@ -101,7 +107,14 @@ def sum_losses(
         _sum_histograms(distances, labels, totals),
         _sum_divergences(training_margins, totals, candidate_count),
         _sum_histograms(distances - offsets, labels, totals) if offsets.any() else None,
+        _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
     )
+
+
+def _sum_predictions(margins: np.ndarray, weights: np.ndarray) -> tuple[float, float]:
+    odds = np.exp(np.clip(margins, -MAX_MARGIN, MAX_MARGIN))
+    probabilities = odds / (1 + odds)
+    return float(weights @ probabilities), float(weights @ (probabilities / (1 + odds)))
 
 
 def _sum_histograms(distances: np.ndarray, labels: np.ndarray, weights: np.ndarray) -> np.ndarray:

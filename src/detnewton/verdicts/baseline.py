@@ -25,8 +25,9 @@ class Omission(msgspec.Struct, frozen=True, array_like=True):
     loss_increase: float | None
     """What the substitute adds to the training loss, over the entropy of the click rate, if that is known."""
     added_features: list[str] = []
+    """Unused. It keeps the positions of the fields in stored checkpoints."""
     has_offset: bool = False
-    """This and `added_features` are unused. They keep the positions of the fields in stored checkpoints."""
+    """`columns` include an offset whose cost is not in `loss_increase`. Only the lost information shows that cost."""
     added_offset_coefficient: float | None = None
     """If the retrain has a new offset column: its coefficient in the substitute, which may be 0."""
     parameter_share: float = 0.0

@@ -124,9 +124,12 @@ class _Judge:
         traffic = [item.retire_sites(absent_sites) for item in traffic]
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
+        added, offset = observations[0].summarize_traffic(), observations[0].offset
+        if offset and not offset.is_verified and not offset.select_levels([item.offset for item in traffic]):
+            added = replace(added, offset=None)  # A wrong first level would get every healthy snapshot rejected.
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, observations[0].summarize_traffic()),
+            traffic=append_traffic(traffic, added),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
@@ -184,9 +187,11 @@ class _Judge:
             return None
         traffic = self._baseline.traffic
         bounds = traffic[-1].information if traffic else None
-        served_information = bounds[0] if bounds else None
+        served_information, served = bounds[0] if bounds else None, self._comparison.served
+        if served.omission and served.omission.has_offset and not (bounds and newest.information):
+            served = replace(served, omission=replace(served.omission, loss_increase=None))
         return dataclasses.replace(
-            self._comparison, information=newest.information, served_information=served_information
+            self._comparison, served=served, information=newest.information, served_information=served_information
         )
 
     def _compare_losses(self) -> LossComparison | None:
@@ -266,7 +271,10 @@ class _Judge:
         is_provisional = np.isin(names, baseline.provisional_columns)
         limits = current.remove_peak_limits(is_provisional)
         served_ages = {age for age in snapshots if self._review.keys[age] in baseline.served.keys}
-        plausible_ages = {age for age in served_ages | {0} if not limits.find_change(snapshots[age], names)}
+        # The newest snapshot does not revise the units that judge it, unless it has a site that the last one lacked.
+        sites, known_sites = self._totals[0].sites.keys(), baseline.traffic[-1].site_shares if baseline.traffic else {}
+        voting_ages = served_ages | {0} if len(sites) > 1 and sites - known_sites.keys() else served_ages
+        plausible_ages = {age for age in voting_ages if not limits.find_change(snapshots[age], names)}
         complete_ages = {age for age in served_ages | plausible_ages if self._totals[age].is_complete}
         ages = sorted(complete_ages or served_ages & plausible_ages, reverse=True)
         return current.revise_columns(is_provisional, [snapshots[age] for age in ages]) if ages else current
@@ -410,11 +418,11 @@ class _Judge:
 
     def _measure_offset(self, scores: ScoreSums, score_center: float) -> OffsetFit | None:
         """The candidate stands in for a model in service that has another offset column, or none."""
-        column, traffic, comparison = self._settings.offset, self._baseline.traffic, self._comparison
+        column, comparison, omission = self._settings.offset, self._comparison, self._baseline.served.omission
         if column is None or comparison is None:
             return None
-        served_level = traffic[-1].offset if traffic and comparison.window.current is not None else None
-        uses_served_model = served_level is not None and served_level.column == column
+        is_added = omission is not None and omission.added_offset_coefficient is not None
+        uses_served_model = comparison.window.current is not None and not is_added
         optimism = comparison.optimism + (comparison.served_optimism if uses_served_model else 0.0)
         sampling_rate = self._settings.negative_sampling_rate
         return measure_offset(column, scores, score_center, sampling_rate, optimism, uses_served_model)

@@ -46,6 +46,8 @@ class _Worth(NamedTuple):
     upper_bound: float = 0.0
     optimism: float = 0.0
     """What the coefficients that the substitute lacks gained on their own training rows by chance."""
+    intercept_gain: float = 0.0
+    """The relative excess of the substitute's log-loss over that with a refitted intercept. `expected` excludes it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -96,7 +98,8 @@ class LossComparison:
         margin, extrapolation = self._compute_margin(window, current_loss), self._estimate_extrapolation_loss()
         worth = self._estimate_worth(current_loss)
         # Gains that the rows do not prove may offset an omission only up to the allowance, whatever their noise is.
-        credited = measured + max(0.0, _CREDIT_MARGIN_SHARE * margin - MAX_NOISE_ALLOWANCE)
+        credited = measured + (1 + measured) * worth.intercept_gain
+        credited += max(0.0, _CREDIT_MARGIN_SHARE * margin - MAX_NOISE_ALLOWANCE)
         credited /= self._estimate_signal_ratio() if credited < 0 else 1.0
         restored = (1 + credited) * (1 + worth.expected) - 1
         omitted = max(0.0, min(worth.expected + worth.optimism / 2, restored - predicted))
@@ -146,13 +149,30 @@ class LossComparison:
         increase = max(share / (1 - share), self._bound_information_loss() if omission.columns else 0.0)
         optimism = omission.parameter_share * self.served_optimism / current_loss
         upper_bound = increase if omission.is_bounded and omission.loss_increase is not None else math.inf
+        intercept_gain = self._estimate_intercept_gain(current_loss) if omission.columns else 0.0
         if omission.click_logit is not None:
             # A new offset may correct for sampling. The change of the click rate is then no error of the substitute.
             divergence = compute_divergence(compute_logit(self.window.click_rate), omission.click_logit)
             miscalibration = float(divergence) / self.window.candidate
             upper_bound += miscalibration
             increase += miscalibration if omission.columns else 0.0
-        return _Worth(increase - optimism, upper_bound, optimism)
+            intercept_gain = max(0.0, intercept_gain - miscalibration)
+        return _Worth(increase - optimism, upper_bound + (1 + upper_bound) * intercept_gain, optimism, intercept_gain)
+
+    def _estimate_intercept_gain(self, current_loss: float) -> float:
+        """If an omitted column's mean has moved, the substitute is miscalibrated, but the model in service is not.
+
+        The divergence of the two click rates is the gain of a constant model. Varying predictions have less curvature,
+        so they need a larger shift and gain more.
+        """
+        weight_sum = sum(float(values[:2].sum()) for values in self.sums.snapshots.values())
+        predicted_rate, curvature = (value / weight_sum for value in self.sums.current_moments)
+        if not (0 < predicted_rate < 1 and curvature > 0):
+            return 0.0
+        divergence = float(compute_divergence(compute_logit(self.window.click_rate), compute_logit(predicted_rate)))
+        gain = divergence * predicted_rate * (1 - predicted_rate) / curvature
+        share = min(gain / current_loss, _MAX_OMITTED_SHARE)
+        return share / (1 - share)
 
     def _estimate_signal_ratio(self) -> float:
         """Return the information that the substitute reaches over what it predicts, if the clicks are less predictable.
@@ -170,7 +190,9 @@ class LossComparison:
         information = self.information
         if information is None or information.expected is None or self.served_information is None:
             return 0.0
-        retained = information.expected + max(0.0, information.drift)
+        # If this is the only estimate of an offset's worth, more predictable clicks must not hide that worth.
+        max_drift = MAX_NOISE_ALLOWANCE if self.served.omission and self.served.omission.has_offset else math.inf
+        retained = information.expected + min(max(0.0, information.drift), max_drift)
         return (1 - retained) / (1 - self.served_information) - 1
 
     def _estimate_extrapolation_loss(self) -> float:

@@ -22,6 +22,10 @@ _MAX_MEAN_RISE, _MAX_MEAN_FALL = math.log(3.0), math.log(4.0)
 _MAX_RESCALED_MEAN_RISE = math.log(2.0)
 """Applies if the deviation has changed too, as both do when logits are multiplied by a factor."""
 _MAX_DEVIATION_RATIO = 1.5
+_MAX_DEVIATION_FALL = 5.0
+"""Beyond this ratio the offset is nearly constant, so even a candidate that lacks its signal is calibrated."""
+_MIN_DEVIATION = 0.05
+"""Below it an offset counts as constant, and a ratio of deviations shows no factor on the mean."""
 _MAX_EXCESS_LOSS = 0.03
 _OPTIMISM_FACTOR = 2.0
 """The estimated optimism is too low for sparse and heavy-tailed columns."""
@@ -50,21 +54,34 @@ class OffsetFit(NamedTuple):
     """By how much the model's margins are too high, beyond sampling noise."""
     curvature: float
     """The relative increase of the log-loss from errors of variance 1 in the margins."""
+    calibration_loss: float
+    """The share of the log-loss that the candidate loses to its own isotonic recalibration, beyond sampling noise.
+
+    The candidate follows any drift of the features, but cannot fit the offset's coefficient.
+    """
+    is_verified: bool
+    """The clicks confirm `level` without accepted levels, so it may be the first of them."""
+
+    def select_levels(self, accepted: Sequence[OffsetLevel | None]) -> list[OffsetLevel]:
+        return [item for item in accepted if item and item.column == self.level.column]
 
     def find_change(self, accepted: Sequence[OffsetLevel | None]) -> FailedCheck | None:
         level = self.level
-        if not (levels := [item for item in accepted if item and item.column == level.column]):
+        if not (levels := self.select_levels(accepted)):
             return None
         usual = _clip_to_range(level.deviation, [item.deviation for item in levels])
         smaller, larger = sorted([usual, level.deviation])
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
+        if usual <= _MAX_DEVIATION_FALL * level.deviation:
+            explained_loss = min(explained_loss, self.calibration_loss)
         is_rescaled = larger > _MAX_DEVIATION_RATIO * smaller
         if is_rescaled and explained_loss > _MAX_EXCESS_LOSS:
             return self._build_check("standard deviation", level.deviation, usual)
+        max_rise = _MAX_RESCALED_MEAN_RISE if is_rescaled and smaller > _MIN_DEVIATION else _MAX_MEAN_RISE
         usual = _clip_to_range(level.mean, [item.mean for item in levels])
         smaller, larger = sorted([level.mean - usual, self.intercept_error])
-        if smaller > (_MAX_RESCALED_MEAN_RISE if is_rescaled else _MAX_MEAN_RISE) or larger < -_MAX_MEAN_FALL:
+        if smaller > max_rise or larger < -_MAX_MEAN_FALL:
             return self._build_check("mean", level.mean, usual)
         return None
 
@@ -94,19 +111,21 @@ def measure_offset(
     if scores.offset_moments is None or not shares.all():
         return None
     margins = score_center + SNAPSHOT_BINS.compute_midpoints()
-    error = _estimate_intercept_error(scored, margins)
-    loss = float(np.sum(scored * np.logaddexp(0, np.outer([1, -1], margins - error))))
+    (error, loss), (_, candidate_loss) = (_refit_intercept(item, margins) for item in (scored, histograms[0]))
     label_variance, intercept_variance = float(shares.prod()), float(np.sum(squared_shares / shares**2))
-    best_loss = min(
-        compute_isotonic_loss(scored.T), compute_isotonic_loss(histograms[0].T) + _OPTIMISM_FACTOR * optimism
-    )
-    best_loss += _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
+    isotonic_noise = _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
+    calibrated_loss = compute_isotonic_loss(histograms[0].T) + isotonic_noise
+    best_loss = min(compute_isotonic_loss(scored.T) + isotonic_noise, calibrated_loss + _OPTIMISM_FACTOR * optimism)
+    calibration_loss = max(0.0, candidate_loss / calibrated_loss - 1)
+    error = math.copysign(max(0.0, abs(error) - 3 * math.sqrt(intercept_variance)), error)
     mean, mean_square = scores.offset_moments
     deviation = math.sqrt(max(0.0, mean_square - mean**2))
     return OffsetFit(
         OffsetLevel(column, mean + math.log(sampling_rate), deviation, max(0.0, loss / best_loss - 1)),
-        math.copysign(max(0.0, abs(error) - 3 * math.sqrt(intercept_variance)), error),
+        error,
         label_variance / 2 / best_loss,
+        calibration_loss,
+        abs(error) <= _MAX_RESCALED_MEAN_RISE if uses_served_model else calibration_loss <= _MAX_EXCESS_LOSS,
     )
 
 
@@ -118,14 +137,15 @@ def build_median_level(levels: Sequence[OffsetLevel]) -> OffsetLevel | None:
     return OffsetLevel(levels[0].column, *values.tolist())
 
 
-def _estimate_intercept_error(histograms: np.ndarray, margins: np.ndarray) -> float:
-    """Return the amount whose subtraction from `margins` makes the predicted click rate equal the observed one."""
+def _refit_intercept(histograms: np.ndarray, margins: np.ndarray) -> tuple[float, float]:
+    """Return the amount whose subtraction from `margins` minimizes the log-loss, and that loss."""
     low, high = -_MAX_INTERCEPT_ERROR, _MAX_INTERCEPT_ERROR
     for _ in range(_BISECTION_COUNT):
         middle = (low + high) / 2
         predicted_rate = histograms.sum(axis=0) @ (1 / (1 + np.exp(middle - margins)))
         low, high = (middle, high) if predicted_rate > histograms[1].sum() else (low, middle)
-    return (low + high) / 2
+    error = (low + high) / 2
+    return error, float(np.sum(histograms * np.logaddexp(0, np.outer([1, -1], margins - error))))
 
 
 def _clip_to_range(value: float, accepted: list[float]) -> float:

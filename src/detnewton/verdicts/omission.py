@@ -11,7 +11,7 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.state import OptimizerState
-from detnewton.verdicts.baseline import Omission, ServedFit
+from detnewton.verdicts.baseline import ConstantOffset, Omission, ServedFit
 from detnewton.verdicts.substitute import Reduction, StoredFit
 
 
@@ -46,10 +46,12 @@ def build_substitute(
             reductions.append((absent and fit.remove_features(model, omitted_names)) or reduction)
     coefficients = dict(zip(model.feature_names, substitute.coefficients, strict=True))
     has_offset = model.offset_column not in (None, settings.offset)
-    if has_offset and served.constant_offset:
-        shift = served.constant_offset.value + math.log(served_settings.negative_sampling_rate)
+    mean_offset = ConstantOffset(state.moments.offset_mean, 0.0) if state and state.moments else None
+    constant_offset, is_offset_unmeasured = served.constant_offset or mean_offset, not served.constant_offset
+    if has_offset and constant_offset:
+        shift = constant_offset.value + math.log(served_settings.negative_sampling_rate)
         substitute = replace(substitute, intercept=substitute.intercept + shift)
-        reductions.append(Reduction(substitute, served.constant_offset.loss_increase))
+        reductions.append(Reduction(substitute, constant_offset.loss_increase))
     if fit and encoding:
         reductions.append(fit.merge_categories(substitute, encoding, category_shares))
         substitute = reductions[-1].model
@@ -63,13 +65,16 @@ def build_substitute(
     if added_offset and state and state.moments:
         odds_ratio = served_settings.negative_sampling_rate / settings.negative_sampling_rate
         click_logit = compute_score_center(state.moments) + math.log(odds_ratio)
-    is_unknown = (omitted and not is_known) or (has_offset and not served.constant_offset)
+    is_unknown = (omitted and not is_known) or (has_offset and not constant_offset)
     return substitute, Omission(
         columns,
         None if is_unknown else increase,
+        has_offset=has_offset and is_offset_unmeasured,
         added_offset_coefficient=coefficients.get(added_offset, 0.0) if added_offset else None,
         parameter_share=min(1.0, math.fsum(item.parameter_share for item in reductions)),
-        is_bounded=is_known and not (added_offset and click_logit is None),
+        is_bounded=is_known
+        and not (added_offset and click_logit is None)
+        and not (has_offset and is_offset_unmeasured),
         click_logit=click_logit,
     )
 

@@ -1,0 +1,31 @@
+"""A first hour with excluded splits neither excuses wrong units nor predicts those of the excluded rows."""
+
+import numpy as np
+import pytest
+
+from tests.verdicts.test_provisional_units import build_currency_hour, run_retrain
+from tests.verdicts.trainer import Trainer
+
+
+@pytest.mark.parametrize(
+    "has_returned_site",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="The units may be the returned site's."))],
+)
+def test_an_hour_with_a_minority_of_rows_in_other_units_does_not_revise_provisional_units(has_returned_site):
+    trainer, hours = Trainer(window=3), [build_currency_hour(number, small_site_unit=1) for number in range(3)]
+    assert run_retrain(trainer, hours[:1], ["south"]) == ([], [])
+    for hour in hours[1:]:  # The excluded rows of hour-0 never return.
+        if not has_returned_site:
+            del hour.sites["south"]
+    next(iter(hours[1].sites.values()))["price"][:2000] *= 1000
+    assert "column 'price' has other units" in "; ".join(run_retrain(trainer, hours[1:2])[0])
+    assert run_retrain(trainer, hours[1:]) == ([], ["hour-1"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No worker has read a row of the missing site.")
+def test_a_partial_model_is_not_published_if_it_mispredicts_the_missing_site():
+    trainer, hour = Trainer(window=3), build_currency_hour(0)
+    violations, _ = run_retrain(trainer, [hour], ["south"])
+    columns = hour.sites["south"]
+    margins = trainer.model.compute_margins(columns)
+    assert violations or np.mean(np.logaddexp(0, margins) - columns["label"] * margins) < np.log(2)
