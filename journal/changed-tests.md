@@ -20,3 +20,44 @@ A model that wrote none of the changes read those to tests, harnesses and accept
 | `test_differential.py`, `test_logs.py`, `test_delayed_writes.py`, `test_releases.py` | Stricter | |
 | `test_site_attribution.py`, `{"north": 50}` (7f54346, read later by another such model) | Removed behaviour: an unread 0.4% of the rows excused a site that had 14%. As strict: the input and the exact assertion are unchanged, and `{"north": 700}` is still excused. The 50 rows are the site's own, so the case now shows [the fix's cost](small-unread-file-excuses-lost-site.md) | |
 | The rest | New cases, or new signatures, format numbers and `revision` parameters | |
+
+## After 5766c5a
+
+Another model that wrote none of the changes read each commit's changes to existing tests since 5766c5a, including those to tests
+that were added in between.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| Differential tests, `unscorable_optimum` | Weaker since before 0.3.0: all 50 seeds could end unconverged for that cause. The problems are those of bd2dd1e | Only seed 39 may, as a strict expected failure. Refusing it is right: bd2dd1e reported `converged`, but its models score 1.4e-7 and 4.4e-7 off in float64 |
+| `comparison.py`, its own check of large integers | As strict as before, but it judged each shard, so it could skip a problem that the product now accepts | It judges all rows, as the leader does |
+| `test_export_spellings.py` | Weaker: it accepts NaN for nearly every spelling, and replaced an expected failure that still fails. The manual permits NaN for unlisted spellings only | That expected failure is back. The manual's listed spellings must be scored. One is not: skops gives NaN for a decimal fraction with over 30 decimals in a column that also has text, a new expected failure |
+| The same, 50 long categories | Weaker: 600 short ones replaced them | The long ones are back |
+| `test_csv.py`, 12 cases that now expect a refusal | Removed behaviour: pandas and Spark write these bytes for different cells. The error names a remedy, but no option settles it. No case was left with escapes both inside and outside quotes | `test_csv_escapes.py` has all 12, with one more cell that rules out Spark |
+| `test_stale_standby.py` | Weaker: the primary's listing took 30 s, where it had hung throughout 100 s | That case is back. After `straggler_timeout_seconds` the primary counts as down, which is an expected failure |
+| `test_bad_files.py`, files that hang midway | The new fault is more realistic, and the assertion stricter. But the files changed from Parquet to Arrow, and the fix omits Parquet | CSV passes too. Parquet is an expected failure. Its reservation is real for profiles and large pages, and otherwise only the test's |
+| `test_long_texts_stay_within_the_memory_limit` | Weaker: it was deleted with its mark, and no new test measured the peak | It is back |
+| `test_sparse_columns.py`, `test_provisional_units.py` | Weaker: each lost a workload when it gained another | Those are back |
+| `test_next_hour.py` | It compares a window now, but no longer compared the model's snapshot | It compares both |
+| `test_shard_whose_files_are_all_replaced_is_planned_again` | Removed behaviour, with no replacement: a deletion after an addition was missing data. The manual says that the new listing applies | It asserts that |
+| `test_files_deleted_during_a_retrain_stay_in_its_table`, and the file that a complete listing lacks | Removed behaviour: a standby supplied a file whose rows may have moved. The file still counts as missing, and the old assertion remains for exact sizes | |
+| The 409s in `test_repeated_requests.py` and `test_changed_inputs.py` | Removed behaviour, with an upgrade step. As strict: they match the earlier id, the lost snapshot and the option, and the reverted model must still be in service | |
+| `test_repeated_submission_changes_nothing` | Removed behaviour: a request with the current `revision` now counts as a change. Copies must still write nothing, and otherwise only `confirmation_revision` may differ in the record | |
+| `test_recurring_identifiers_are_refused` | The assertion is unchanged, and became a strict expected failure when its fix was [undone](long-tail-category-is-refused.md) | |
+| Restores in `test_backup_sources.py` | Stricter: a skipped number names no model, one more version's records are retained, and restores of damaged and intact copies must start together | |
+| `test_copied_database.py`, a disk that ends before the copy | Removed behaviour, [with a sound argument](copied-database-blocks-restart.md) if the copy's index is that of its arrival. The start rule reads the copy's latest snapshot instead, which advances after 5,000 more entries. The test overrides that index. Not reproduced on real members | |
+| `test_sampling_rates.py`, a deleted case | Removed behaviour: a gap in another model's rates now skips a snapshot, which is the safe side | |
+| `test_predictions.py`, empty rows at the end | Removed behaviour, with a replacement as strict | |
+| `test_listing.py`, integer ranges | A removed function. `test_partitioning.py` tests the leader's check | |
+| `test_half_written_first_snapshot_is_incomplete`, the cut CSV part | Each expected failure keeps the input that still fails. The fixed inputs are in `test_listing_evidence.py` and `test_hadoop_checksums.py` | |
+| The other expected failures that were removed | Each passes with the same kind of input and an assertion as strict | |
+| The rest | The repairs of the first table, new cases, or new signatures | |
+
+## Two outside scripts
+
+That model also judged two scripts that were written against 0.3.0.
+
+| Report | Verdict | Evidence |
+|---|---|---|
+| A checker of client histories: a revert to a renewal is no copy of its source | The checker is too narrow. It requires `source_version` to be the requested number, which neither manual promises. The value did [change](revert-to-renewal-keeps-overridden-baseline.md) from 0.3.0 | In all three reported reverts of one record, the new model equals the requested one in every key but `version` |
+| The same: a model of hours 16, 15 and 13 is 1.3e-3 from its optimum | The checker is wrong: it takes the ages from the indices. The manual of 0.3.0 says "every 6 snapshots of age", and today's adds "skipped ones included" | With the ages 0, 1 and 3, the checker's own solver gives the reported loss, 0.379736533463, to 5e-14. The settings were found among the checker's 32 combinations |
+| A script that pauses a starting replica: its revert without `revision` gets a 409 | The script's set-up is outdated. The manual of 0.3.0 gave a 409 to any write that could be a delayed copy, and the changelog has the upgrade step for a first revert | With only `revision` added, it passes with and without the pause, and still shows the lost version on 0.3.0 |

@@ -156,6 +156,8 @@ def test_shard_whose_files_are_all_replaced_is_planned_again():
     retrain.advance_time()
     retrain.set_files("a", CURRENT)
     assert retrain.get_readers() == {"s/new-0": ["a"], "s/new-1": ["a"]}
+    retrain.set_files("a", FIRST)  # Once a file has been added, a deletion may be part of a compaction.
+    assert retrain.get_readers() == {"s/new-0": ["a"]}
 
 
 @pytest.mark.parametrize("order", [1, -1])

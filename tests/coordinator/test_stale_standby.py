@@ -2,7 +2,8 @@
 
 import subprocess
 import sys
-from contextlib import ExitStack
+import time
+from contextlib import ExitStack, contextmanager
 
 import pytest
 
@@ -16,10 +17,10 @@ from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
 
 SHARD_OPTIONS = ["--shard", "part", "--max-shard-rows", 4000]
-SLOW_WORKER = f"""
+SLOW_WORKER = """
 import functools, runpy, time
 from detnewton.nodes.worker import inventory
-wait_once = functools.cache(lambda: time.sleep({3 * TimingSettings().minor_timeout_seconds}))
+wait_once = functools.cache(lambda: time.sleep({delay_seconds}))
 list_files = inventory.list_snapshot_files
 inventory.list_snapshot_files = lambda *arguments, **options: wait_once() or list_files(*arguments, **options)
 runpy.run_module("detnewton", run_name="__main__")
@@ -39,15 +40,30 @@ def primary_paths(tmp_path):
     return write_snapshot(tmp_path / "primary", {"part/0.parquet": columns})
 
 
-def test_stale_standby_is_not_trained_on_while_the_primary_lists_slowly(tmp_path, primary_paths):
-    config = "--config", tmp_path / "deployment.toml"
-    arguments = "worker", *config, "--name", "part", "--data-directory", tmp_path / "primary"
-    with run_deployment(tmp_path, SHARD_OPTIONS, []) as client, run_standby(tmp_path), ExitStack() as stack:
-        primary = stack.enter_context(subprocess.Popen([sys.executable, "-c", SLOW_WORKER, *map(str, arguments)]))
+@contextmanager
+def run_with_slow_primary(directory, delay_seconds):
+    config, script = ("--config", directory / "deployment.toml"), SLOW_WORKER.format(delay_seconds=delay_seconds)
+    arguments = "worker", *config, "--name", "part", "--data-directory", directory / "primary"
+    with run_deployment(directory, SHARD_OPTIONS, []) as client, run_standby(directory), ExitStack() as stack:
+        primary = stack.enter_context(subprocess.Popen([sys.executable, "-c", script, *map(str, arguments)]))
         stack.callback(primary.kill)
         wait_until(lambda: len(client.get_status().workers) == 2)
+        yield client
+
+
+def test_stale_standby_is_not_trained_on_while_the_primary_lists_slowly(tmp_path, primary_paths):
+    with run_with_slow_primary(tmp_path, 3 * TimingSettings().minor_timeout_seconds) as client:
         status = client.wait_for_retrain(client.submit_retrain("hour"), timeout_seconds=120)
     assert status.state == "failed" and "have different copies" in status.reason, status.reason
+
+
+def test_stale_standby_is_not_trained_on_while_the_primarys_listing_hangs(tmp_path, primary_paths):
+    """After `straggler_timeout_seconds`, the primary counts as down."""
+    with run_with_slow_primary(tmp_path, 3600) as client:
+        retrain_id, deadline = client.submit_retrain("hour"), time.monotonic() + 100
+        while time.monotonic() < deadline:
+            assert (status := client.get_retrain(retrain_id)).state in ("pending", "running", "delayed"), status.reason
+            time.sleep(0.1)
 
 
 @expect_known_issue("a stale and a current standby send the same messages")

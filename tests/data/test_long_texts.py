@@ -1,6 +1,8 @@
 """Cells whose size does not follow from the row count are measured, or are read in bounded parts."""
 
 import gzip
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 import pyarrow as pa
@@ -12,6 +14,8 @@ from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.loading import SplitReader, check_batch_bytes, estimate_parser_bytes, read_feature_names
+from detnewton.data.pipeline import SplitPipeline
+from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.table_file import read_column_parts
 from detnewton.data.tables import open_table
@@ -19,7 +23,13 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import InputColumn
-from tests.data.test_memory_limit import build_source, write_batches
+from tests.data.test_memory_limit import (
+    DOCUMENTED_OVERHEAD_BYTES,
+    MEMORY_LIMIT,
+    build_source,
+    scan_sources,
+    write_batches,
+)
 
 ROW_COUNT = 1000
 TEXTS = [f"{index:04}" * 250 for index in range(ROW_COUNT)]
@@ -169,3 +179,31 @@ def test_vector_length_of_a_large_batch_is_found_without_reading_it(tmp_path, mo
     monkeypatch.setattr("detnewton.data.tables.validate_batch", lambda *_: pytest.fail("a batch was read"))
     names, _ = read_feature_names(build_source(path).files[0], DataSettings(exclude=("other",)))
     assert names == [f"v[{index}]" for index in range(length)]
+
+
+def measure_allocated_bytes(path):
+    """Return the peak of Arrow's allocations in this process, after it has read or refused the file.
+
+    Loading decodes only the selected columns of a Parquet file, so its texts are profiled, which takes no limit.
+    """
+    source = build_source(path)
+    if path.suffix == ".parquet":
+        profile_split(source.files[0], source.split, DataSettings(categorical=("text",)), ["text"])
+    else:
+        scan_sources(SplitPipeline(MEMORY_LIMIT, 1, lambda: None), [source])
+    return pa.default_memory_pool().max_memory()
+
+
+@pytest.mark.parametrize("name", ["texts.arrow", "texts.parquet"])
+def test_long_texts_stay_within_the_memory_limit(tmp_path, name):
+    """The texts have 500 MB in all."""
+    row_count, path = 50_000, tmp_path / name
+    columns = dict.fromkeys(["x0", "x1", "label"], np.arange(row_count) % 2)
+    columns["text"] = pa.repeat("a" * 10_000, row_count)
+    if path.suffix == ".parquet":
+        pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
+    else:
+        write_batches(path, columns, row_count, compression="zstd")
+    del columns
+    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
+        assert executor.submit(measure_allocated_bytes, path).result() <= MEMORY_LIMIT + DOCUMENTED_OVERHEAD_BYTES

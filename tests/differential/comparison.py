@@ -49,7 +49,7 @@ def compare_lasso(problem, l1):
     for index, hour in enumerate(problem.hours):
         subject = f"seed {problem.seed}, hour {index}, l2 = {l2}"
         try:
-            result = driver.run_retrain([_load_shard(hour, shard) for shard in hour.shards], l1=l1, l2=l2)
+            result = driver.run_retrain(_load_shards(hour), l1=l1, l2=l2)
         except InputError as error:
             yield Comparison(f"{subject}: {error}", ["no_convergence"] * ("integers" not in str(error)))
             continue
@@ -82,7 +82,7 @@ def _compare_hour(driver, hour, schedule, seed, subject, settings):
     max_rounds = max(TrainingSettings().max_rounds, min(200, (plain.evaluation_count or 0) + EXTRA_ROUND_COUNT))
     try:
         result = driver.run_retrain(
-            [_load_shard(hour, shard) for shard in hour.shards],
+            _load_shards(hour),
             find_absent=lambda round_number: SCHEDULES[schedule](hour, round_number, seed),
             l2=hour.l2,
             max_rounds=max_rounds,
@@ -119,19 +119,20 @@ def _solve_cold(hour):
     return solve_newton(hour.shards, hour.l2)
 
 
-def _convert_to_float(values, name):
-    """The driver has no leader, which refuses such integers."""
-    smallest, largest = values.min().item(), values.max().item()
-    if values.dtype.kind in "iu" and smallest < largest and is_rounded_range(smallest, largest):
-        raise InputError(f"column {name!r} has integers whose differences float64 cannot represent")
-    return values.astype(np.result_type(values.dtype, np.float32), copy=False)
+def _load_shards(hour):
+    """The driver has no leader, which refuses rounded integers by their range over all shards."""
+    features = np.vstack([shard.features for shard in hour.shards])
+    for name, feature_type, column in zip(hour.feature_names, hour.feature_types, features.T, strict=True):
+        values = column.astype(feature_type)
+        smallest, largest = values.min().item(), values.max().item()
+        if values.dtype.kind in "iu" and smallest < largest and is_rounded_range(smallest, largest):
+            raise InputError(f"column {name!r} has integers whose differences float64 cannot represent")
+    return [_load_shard(hour, shard) for shard in hour.shards]
 
 
 def _load_shard(hour, shard):
-    columns = zip(hour.feature_names, hour.feature_types, shard.features.T, strict=True)
-    features = [
-        _convert_to_float(values.astype(feature_type), name) for name, feature_type, values in columns if len(values)
-    ]
+    columns = zip(hour.feature_types, shard.features.T, strict=True)
+    features = [values.astype(feature_type) for feature_type, values in columns]
     return Shard(
         np.array(features, np.float64).T.reshape(shard.features.shape),
         shard.labels,

@@ -11,15 +11,6 @@ CANCELLING_TAGS = ["sum_column", "shared_sentinel"]
 """They have their own test, so that the other tests' seeds keep their problems."""
 
 
-@pytest.mark.parametrize("seed", range(50))
-def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(seed):
-    """The benchmark also reports round counts, which exceed their limit on a few problems (docs/performance.md)."""
-    problem = generate_problem(seed, CANCELLING_TAGS)
-    for schedule in ("none", ABSENCE_SCHEDULES[seed % len(ABSENCE_SCHEDULES)]):
-        for comparison in compare_problem(problem, schedule):
-            assert set(comparison.violations) <= {"round_count", "unscorable_optimum"}, comparison.description
-
-
 class NoConvergenceError(AssertionError):
     """The only failure that an expected failure may have, so that it cannot hide a wrong result."""
 
@@ -38,6 +29,19 @@ def list_seeds(seed_count, failure_reasons):
         for seed, reason in failure_reasons.items()
     }
     return [pytest.param(seed, marks=marks.get(seed, ())) for seed in range(seed_count)]
+
+
+@pytest.mark.parametrize("seed", list_seeds(50, {39: "float64 scoring changes the optimum's loss by up to 7e-7"}))
+def test_the_optimizer_converges_to_the_plain_solvers_optimum_and_never_rises(seed):
+    """The benchmark also reports round counts, which exceed their limit on a few problems (docs/performance.md)."""
+    problem, unscorable_descriptions = generate_problem(seed, CANCELLING_TAGS), []
+    for schedule in ("none", ABSENCE_SCHEDULES[seed % len(ABSENCE_SCHEDULES)]):
+        for comparison in compare_problem(problem, schedule):
+            assert set(comparison.violations) <= {"round_count", "unscorable_optimum"}, comparison.description
+            if "unscorable_optimum" in comparison.violations:
+                unscorable_descriptions.append(comparison.description)
+    if unscorable_descriptions:
+        raise NoConvergenceError(unscorable_descriptions[0])
 
 
 LASSO_FAILURES = {

@@ -1,6 +1,7 @@
 """Every scorer agrees on a column of each Arrow type that the readers accept, with and without nulls."""
 
 from decimal import Decimal
+from itertools import product
 
 import msgspec
 import numpy as np
@@ -21,6 +22,7 @@ from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.profile import ProfileSum
 from tests.support.exports import load_onnx, load_skops
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model
 
 ROW_COUNT = 1200
@@ -165,6 +167,47 @@ def test_export_gives_nan_for_an_identifier_that_a_float_has_rounded(tmp_path, l
 
     np.testing.assert_allclose(predict_frame(exact), model.predict_proba(exact), rtol=1e-12)
     assert np.isnan(predict_frame(exact[:2].astype(float))).tolist() == [False, True]
+
+
+@expect_known_issue("neither format can parse text, so an export scores NaN for a spelling that it does not list")
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, load_export):
+    model, frame = build_category_model("7", "New York"), pd.DataFrame({"x": ["0000000007", "New   York"]})
+    scores, expected = load_export(model, tmp_path)(frame), model.predict_proba(frame)
+    check_expectation(not np.isnan(scores[1]), scores)
+    np.testing.assert_allclose(scores, expected, rtol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("categories", "load_export"),
+    [
+        *product([("7", "-30", "1200"), ("0.1", "-2.5", "3"), ("New York", "Zürich", "7")], [load_onnx, load_skops]),
+        (("New York", "0.1"), load_onnx),
+        pytest.param(
+            ("New York", "0.1"), load_skops, marks=expect_known_issue("a fraction with over 30 decimals has no key")
+        ),
+    ],
+)
+def test_export_scores_every_spelling_that_the_manual_lists(tmp_path, load_export, categories):
+    cells = [padding.format(category) for category in categories for padding in ("{}", " {}", "{} ", " {} ")]
+    model, numbers = build_category_model(*categories), []
+    for number in (Decimal(category) for category in categories if category[-1].isdigit()):
+        cells += [str(float(number)), str(float(np.float32(number)))]
+        numbers += [Decimal(f"{number:.{scale}f}") for scale in range(1, 39)]
+    predict_frame = load_export(model, tmp_path)
+    frame = pd.DataFrame({"x": [*cells, "", "NULL", "NaN"]})
+    np.testing.assert_allclose(predict_frame(frame), model.predict_proba(frame), rtol=1e-12)
+    scores = predict_frame(frame := pd.DataFrame({"x": numbers}))
+    check_expectation(not np.isnan(scores).any(), frame["x"][np.isnan(scores)].tolist())
+    np.testing.assert_allclose(scores, model.predict_proba(frame), rtol=1e-12)
+
+
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_recognizes_the_unlisted_spellings_of_long_categories(tmp_path, load_export):
+    categories = [f"{index} " + "é " * 60 + "end" for index in range(50)]
+    frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
+    scores = load_export(build_category_model(*categories), tmp_path)(frame)
+    assert np.isnan(scores).tolist() == [False] * 50 + [True] * 50
 
 
 def test_skops_matches_a_fraction_whose_padding_is_not_ascii(tmp_path):

@@ -70,6 +70,7 @@ def run_next_hour(cluster, hour):
         status.id,
         status.state,
         measures,
+        model.snapshot,
         model.older_snapshots,
         model.feature_names,
         schedule,

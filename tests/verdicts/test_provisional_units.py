@@ -21,7 +21,8 @@ def run_retrain(trainer, hours, down_sites=()):
     return result.violations, list(result.skipped)
 
 
-@pytest.mark.parametrize(("small_site_unit", "max_price"), [(1000, 3.0), (1e6, 3.0), (1000, np.inf)])
+@pytest.mark.parametrize("small_site_unit", [1000, 1e6])
+@pytest.mark.parametrize("max_price", [3.0, np.inf])
 @pytest.mark.parametrize("partial_hour_count", [1, 3])
 @pytest.mark.parametrize("has_follow_up", [False, True])
 def test_complete_hours_are_accepted_after_partial_first_hours(

@@ -30,19 +30,22 @@ def test_a_small_hour_is_rejected_and_a_large_one_is_published(seed):
     assert trainer.run_retrain([Hour(2, {"site": draw_columns(generator, 150_000)})]).violations == []
 
 
-def test_a_small_hour_with_a_clickless_segment_is_published():
+@pytest.mark.parametrize(
+    ("segment_share", "served_row_count", "hour_count"), [(0.04, 200_000, 1), (0.12, 200_000, 1), (0.04, 250_000, 6)]
+)
+def test_a_small_hour_with_a_clickless_segment_is_published(segment_share, served_row_count, hour_count):
     generator, trainer = np.random.default_rng(0), Trainer()
 
     def run_retrain(number, row_count):
         columns = {f"x{index:02}": generator.normal(size=row_count) for index in range(40)}
-        is_in_segment = generator.random(row_count) < 0.04
+        is_in_segment = generator.random(row_count) < segment_share
         labels = (generator.random(row_count) < expit(columns["x00"] - 3.3)) & ~(is_in_segment & (number > 0))
         return trainer.run_retrain(
             [Hour(number, {"site": columns | {"segment": 1.0 * is_in_segment, "label": labels}})]
         )
 
-    served = run_retrain(0, 250_000)
-    for number in range(1, 7):
+    served = run_retrain(0, served_row_count)
+    for number in range(1, hour_count + 1):
         trainer.publish_result(served)
         assert run_retrain(number, 25_000).violations == []
 

@@ -4,6 +4,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pandas as pd
 import pytest
 
 from detnewton.data import fingerprint_cache
@@ -171,7 +172,21 @@ def test_buffers_of_hung_files_do_not_block_the_other_profiles(
 
 
 @pytest.mark.parametrize("is_profiled", [False, True], ids=["loads", "profiles"])
-def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(tmp_path, monkeypatch, reads, is_profiled):
+@pytest.mark.parametrize(
+    ("suffix", "options"),
+    [
+        ("arrow", {}),
+        ("csv", {}),
+        pytest.param(
+            "parquet",
+            {"timeout_seconds": 3},
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first byte is probed"),
+        ),
+    ],
+)
+def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
+    tmp_path, monkeypatch, reads, is_profiled, suffix, options
+):
     """Whoever reads the last byte of one of the first six files blocks, with or without a parser."""
     read_blocks = DataFile.read_blocks
 
@@ -191,7 +206,12 @@ def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(tmp
 
     sources = {}
     for index in range(8):
-        sources[index] = build_source(write_batches(tmp_path / f"part-{index:03}.arrow", build_columns(100, 2), 50))
+        path, columns = tmp_path / f"part-{index:03}.{suffix}", build_columns(100, 2)
+        if suffix == "arrow":
+            write_batches(path, columns, 50)
+        else:
+            getattr(pd.DataFrame(columns), f"to_{suffix}")(path, index=False)
+        sources[index] = build_source(path)
     monkeypatch.setattr(DataFile, "read_blocks", read_controlled_blocks)
     monkeypatch.setattr(profiler_module, "profile_split", profile_controlled_split)
     gates = stall_files(monkeypatch, reads, 6, hangs_at_start=False)
@@ -204,7 +224,7 @@ def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(tmp
                 executor.submit(profiler.create_part(0, list(sources), False))
             else:
                 pipeline.allocate_splits(sources, COLUMNS, ["hour"])
-            wait_until(lambda: list_finished_splits() == [6, 7])
+            wait_until(lambda: list_finished_splits() == [6, 7], **options)
         finally:
             for gate in gates:
                 gate.set()
