@@ -30,7 +30,7 @@ that were added in between.
 |---|---|---|
 | Differential tests, `unscorable_optimum` | Weaker since before 0.3.0: all 50 seeds could end unconverged for that cause. The problems are those of bd2dd1e | Only seed 39 may, as a strict expected failure. Refusing it is right: bd2dd1e reported `converged`, but its models score 1.4e-7 and 4.4e-7 off in float64 |
 | `comparison.py`, its own check of large integers | As strict as before, but it judged each shard, so it could skip a problem that the product now accepts | It judges all rows, as the leader does |
-| `test_export_spellings.py` | Weaker: it accepts NaN for nearly every spelling, and replaced an expected failure that still fails. The manual permits NaN for unlisted spellings only | That expected failure is back. The manual's listed spellings must be scored. One is not: skops gives NaN for a decimal fraction with over 30 decimals in a column that also has text, a new expected failure |
+| `test_export_spellings.py` | Weaker: it accepts NaN for nearly every spelling, and replaced an expected failure that still fails. The manual permits NaN for unlisted spellings only | That expected failure is back. The manual's listed spellings must be scored. One is not: skops gives NaN for `Decimal("0.1")` if the column also has text categories, a new expected failure |
 | The same, 50 long categories | Weaker: 600 short ones replaced them | The long ones are back |
 | `test_csv.py`, 12 cases that now expect a refusal | Removed behaviour: pandas and Spark write these bytes for different cells. The error names a remedy, but no option settles it. No case was left with escapes both inside and outside quotes | `test_csv_escapes.py` has all 12, with one more cell that rules out Spark |
 | `test_stale_standby.py` | Weaker: the primary's listing took 30 s, where it had hung throughout 100 s | That case is back. After `straggler_timeout_seconds` the primary counts as down, which is an expected failure |

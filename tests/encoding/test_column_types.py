@@ -184,7 +184,7 @@ def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, loa
         *product([("7", "-30", "1200"), ("0.1", "-2.5", "3"), ("New York", "Zürich", "7")], [load_onnx, load_skops]),
         (("New York", "0.1"), load_onnx),
         pytest.param(
-            ("New York", "0.1"), load_skops, marks=expect_known_issue("a fraction with over 30 decimals has no key")
+            ("New York", "0.1"), load_skops, marks=expect_known_issue("a Decimal fraction has no key beside text")
         ),
     ],
 )
