@@ -17,3 +17,7 @@ is farther from 0, and takes the mean of the other cells as the middle of the ra
 **Cost.** An ordinary column takes one comparison for each span, and a list of 64-bit integers or decimals one pass for its bounds (not
 measured). Floats above 2^53 with a narrow range are refused if a CSV file has them without an exponent, because a decimal column has the
 same text. With missing cells, a few outliers towards 0 do not widen the range.
+
+**Still open.** A vector's element that is used as a category is also read as float64, so identifiers above 2^53 can share a category.
+Exact elements would make stored models, whose categories are the rounded numbers, score those identifiers as unseen. No fix was attempted.
+`test_identifiers_in_a_categorical_element_are_not_merged` is expected to fail.

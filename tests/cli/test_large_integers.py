@@ -100,3 +100,10 @@ def test_timestamps_of_an_hour_are_trained_on(tmp_path, encoder):
 def test_floats_with_a_narrow_range_are_not_taken_for_integers(tmp_path, encode_floats):
     _, errors = train_column(tmp_path, encode_floats((1e18 + 2.0**22 * (INDEXES % 5)).tolist()))
     assert "has integers" not in errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vector's elements are read as float64")
+def test_identifiers_in_a_categorical_element_are_not_merged(tmp_path):
+    pq.write_table(pa.table({"id": [[value] for value in NARROW], "label": INDEXES % 3 == 0}), tmp_path / "a.parquet")
+    model, _ = train_model(tmp_path / "a.parquet", "--categorical=id[0]")
+    assert model is None or len(model.encoding.columns[0].categories) == 5
