@@ -36,10 +36,42 @@ def list_skipped_hours(model, records, models=None):
     return [hour for hour in range(5) if find_rate_conflicts(spec, [f"hour-{hour}"], rates)]
 
 
+@pytest.mark.parametrize(("rate", "expected"), [(1.0, []), (0.5, [1, 2, 3, 4])])
+@pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
+def test_another_rate_between_own_snapshots_counts_if_it_was_set(model, other_model, rate, expected):
+    assert list_skipped_hours(model, [build_record(model, 0, 0.1), build_record(other_model, 4, rate)]) == expected
+
+
 @pytest.mark.parametrize("rate", [1.0, 0.5])
 @pytest.mark.parametrize(("model", "other_model"), [("default", "ranking"), ("ranking", "default")])
 def test_own_rates_outrank_those_of_another_model(model, other_model, rate):
-    assert list_skipped_hours(model, [build_record(model, 0, 0.1), build_record(other_model, 4, rate)]) == []
+    records = [build_record(model, 0, 0.1), *(build_record(other_model, hour, rate) for hour in (0, 4))]
+    assert list_skipped_hours(model, records) == []
+
+
+def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
+    """A restore keeps only the checkpoints."""
+    root, workers = tmp_path / "data", [["--name", "pool-default"]]
+    options = ["--data", root, "--no-gate"]
+    with run_deployment(tmp_path / "first", options, workers) as client:
+        for hour, rate in enumerate([0.2, 0.1, 0.2]):
+            write_hour(root, hour, seed=hour)
+            for model in ("default", "daily") if hour == 0 else ("default",):
+                run_retrain(client, f"hour-{hour}", model=model, negative_sampling_rate=rate)
+    restore_history(tmp_path)
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
+        status = run_retrain(client, "hour-2", model="daily", window=3, negative_sampling_rate=0.2)
+    assert list(status.skipped_snapshots) == ["hour-1"]
+
+
+def test_model_that_never_set_a_rate_does_not_state_those_of_another(tmp_path):
+    root = tmp_path / "data"
+    for hour in range(3):
+        write_hour(root, hour, seed=hour)
+    with run_deployment(tmp_path, ["--data", root, "--no-gate"], [["--name", "pool-default"]]) as client:
+        run_retrain(client, "hour-0", negative_sampling_rate=0.1)
+        run_retrain(client, "hour-1", model="ranking")
+        assert not run_retrain(client, "hour-2", window=3, negative_sampling_rate=0.1).skipped_snapshots
 
 
 def test_named_model_that_never_set_a_rate_is_ignored():
