@@ -6,8 +6,12 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from detnewton.numerics.summation_orders import list_orders
+from detnewton.formats.settings import TrainingSettings
+from detnewton.numerics.row_block import RowBlock
+from detnewton.numerics.summation_orders import list_column_orders, list_orders
+from detnewton.optimizer import scoring_error
 from detnewton.optimizer.request import build_task
+from detnewton.optimizer.start import create_state, restart_optimizer
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
 from tests.optimizer.driver import Driver, Shard
 from tests.optimizer.test_replay import assert_documented_replay
@@ -98,6 +102,86 @@ def test_standard_errors_follow_the_scoring_round():
     assert result.model.converged and result.model.standard_errors and count_scoring_rounds(result) == 1
 
 
+@pytest.mark.parametrize("kind", ["zero-inflated fractions", "zero-inflated counts", "prices"])
+def test_many_columns_with_frequent_values_converge_beside_timestamps(kind):
+    generator = np.random.default_rng(0)
+    features, labels = generate_timestamp_rows("counts", 24, 3e8)
+    values = {
+        "zero-inflated fractions": generator.normal(size=(ROW_COUNT, 24)) * (features[:, :24] > 0),
+        "zero-inflated counts": generator.integers(1, 5000, (ROW_COUNT, 24)) * (features[:, :24] > 0),
+        "prices": generator.choice([0.35, 1.99, 4.2], (ROW_COUNT, 24)),
+    }
+    features[:, :24] = values[kind]
+    result = Driver().run_retrain(split_rows(features, labels, 2))
+    assert result.model.converged and len(result.rounds) < 15
+    assert compute_largest_error(result.model, features, labels) <= result.model.gap_bound
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+@pytest.mark.parametrize("interaction_size", [2, 3])
+def test_the_bound_covers_an_interaction_of_fractions_among_many_columns(interaction_size, seed):
+    """The pair is apart in the model, so no column order has it. The triple precedes a timestamp."""
+    generator, row_count = np.random.default_rng(seed), 30_000
+    starts, delays = generator.integers(1.7e12, 1.7001e12, row_count), generator.exponential(size=row_count)
+    flags = generator.random((row_count, 60)) < 0.5
+    interacting = [0, 37] if interaction_size == 2 else [0, 1, 2]
+    labels = generator.random(row_count) < expit(6 * (flags[:, interacting].sum(axis=1) % 2) - 2 - delays)
+    features = np.column_stack([0.37 * flags[:, :3], starts, starts + np.rint(3000 * delays), 0.37 * flags[:, 3:]])
+    result = Driver().run_retrain(split_rows(features, labels, 2))
+    terms = (features * result.model.coefficients).T
+    group = [0, 39] if interaction_size == 2 else [0, 1, 2]
+    grouped_sum = sum(terms[group])
+    errors = (grouped_sum + terms[3]) - terms[3] - grouped_sum
+    margins = result.model.compute_margins(features)
+    change = errors @ (expit(margins) - labels) / np.logaddexp(0, (1 - 2.0 * labels) * margins).sum()
+    assert result.model.converged and abs(change) <= result.model.gap_bound
+
+
+@pytest.mark.parametrize("term_size", [4e9, 6e9])
+def test_retries_of_the_scoring_round_are_limited(term_size):
+    features, labels = generate_timestamp_rows("counts", 8, term_size)
+    result = Driver().run_retrain(split_rows(features, labels, 2))
+    assert count_scoring_rounds(result) <= 5 and len(result.rounds) < 25
+
+
+def generate_epoch_rows(row_count, feature_count, hourly_effect):
+    generator = np.random.default_rng(0)
+    seconds = generator.integers(0, 3600, row_count)
+    features = np.column_stack([generator.normal(size=(row_count, feature_count)), 1.8e9 + seconds])
+    return features, generator.random(row_count) < expit(hourly_effect * (seconds / 3600 - 0.5))
+
+
+def test_epoch_seconds_among_many_columns_need_no_scoring_round():
+    features, labels = generate_epoch_rows(ROW_COUNT, 100, 1.5)
+    result = Driver().run_retrain(split_rows(features, labels, 2))
+    assert result.model.converged and count_scoring_rounds(result) == 0
+    assert compute_largest_error(result.model, features, labels) <= result.model.gap_bound
+
+
+@pytest.mark.parametrize("weight", [1e-30, 1.0, 1e30])
+def test_the_scoring_round_samples_the_rows(weight, monkeypatch):
+    row_counts, restore_column = [], RowBlock.restore_column
+
+    def record_row_count(block, column):
+        row_counts.extend([block.row_count] * (column == 0))
+        return restore_column(block, column)
+
+    monkeypatch.setattr(RowBlock, "restore_column", record_row_count)
+    features, labels = generate_epoch_rows(60_000, 10, 1.0)
+    features[:, -1] += 2e11
+    model = Driver().run_retrain(split_rows(features, labels, 3, np.full(len(labels), weight))).model
+    assert model.converged and 15_000 < sum(row_counts) < 18_000
+    assert compute_largest_error(model, features, labels) <= model.gap_bound
+
+
+def test_the_column_orders_follow_the_published_model():
+    models = {"initial_model": None, "published_model": None, "previous": None}
+    state = create_state(TrainingSettings(), ["a", "b", "c"], model_feature_names=["c", "a", "b"], **models)
+    ranks = restart_optimizer(state, "", is_cold=True).column_ranks
+    query = scoring_error.build_query(np.ones(4), np.array([1.0, 4, 2, 3]), ranks, 1e-7, 1.0, False)
+    assert [query.term_indices[position] for position in query.column_positions] == [2, 0, 1, 3]
+
+
 def test_ordinary_columns_need_no_scoring_round():
     features, labels = generate_rows(ROW_COUNT)
     features[:, 0] += 1e4
@@ -108,7 +192,8 @@ def test_ordinary_columns_need_no_scoring_round():
 @pytest.mark.parametrize(("term_count", "large_count"), [(1, 1), (4, 2), (5, 2), (6, 6), (40, 1), (40, 3)])
 def test_every_order_adds_each_term_once(term_count, large_count):
     terms, errors = list(2.0 ** np.arange(term_count)[:, None]), [np.zeros(1)] * large_count
-    sums = {order.sum_terms(terms, errors).item() for order in list_orders(term_count, large_count)}
+    orders = list_orders(term_count, large_count) + list_column_orders(tuple(range(term_count)))
+    sums = {order.sum_terms(terms, errors).item() for order in orders}
     assert sums == {2.0**term_count - 1}
 
 

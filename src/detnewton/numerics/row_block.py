@@ -73,6 +73,21 @@ class RowBlock:
             held_out_weights=self.held_out_weights[held_out],
         )
 
+    def take_rows(self, rows: np.ndarray, weights: np.ndarray) -> "RowBlock":
+        """Return a copy of the training rows at `rows`, with new `weights`, as one tile that kernels cannot read."""
+        tile_indices, positions = np.divmod(rows, self.tiles.shape[2])
+        return replace(
+            self,
+            row_count=len(rows),
+            tiles=np.ascontiguousarray(self.tiles[tile_indices, :, positions].T)[None],
+            error_tiles=np.ascontiguousarray(self.error_tiles[tile_indices, :, positions].T)[None],
+            labels=self.labels[rows],
+            weights=weights,
+            offsets=self.offsets[rows],
+            held_out_rows=self.held_out_rows[:0],
+            held_out_weights=self.held_out_weights[:0],
+        )
+
     def restore_column(self, column: int) -> tuple[np.ndarray, np.ndarray]:
         """Return the raw values of the padded rows, and the resolution with which their rounding errors are stored."""
         values = self.tiles[:, column].astype(np.float64).ravel()

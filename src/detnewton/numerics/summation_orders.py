@@ -49,6 +49,17 @@ def list_orders(term_count: int, large_count: int) -> list[SummationOrder]:
     return [_draw_order(generator, term_count, large_count) for _ in range(sample_size)]
 
 
+@lru_cache(maxsize=2)
+def list_column_orders(indices: tuple[int, ...]) -> list[SummationOrder]:
+    """Return the orders of loops over `indices`: backwards, and forwards with 1 to 16 interleaved partial sums."""
+    layouts = [[indices[::-1]], *([indices[lane::count] for lane in range(count)] for count in (1, 2, 4, 8, 16))]
+    orders = []
+    for lanes in (list(filter(None, layout)) for layout in layouts):
+        additions = [(lane[0], index) for lane in lanes for index in lane[1:]]
+        orders.append(SummationOrder([*additions, *((lanes[0][0], lane[0]) for lane in lanes[1:])], ()))
+    return orders
+
+
 def _list_trees(indices: tuple[int, ...]) -> list[list[tuple[int, int]]]:
     """Return the additions of every binary tree with these leaves. The sum ends at `indices[0]`."""
     if len(indices) == 1:

@@ -22,7 +22,7 @@ from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.missing_splits import sum_terms
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT
 from detnewton.optimizer.responses import Responses
-from detnewton.optimizer.scoring_error import build_query
+from detnewton.optimizer.scoring_error import ScoringQuery
 from detnewton.optimizer.start import compute_click_rate
 from detnewton.optimizer.state import OptimizerState, Plan, Point
 from detnewton.optimizer.step import apply_step
@@ -65,14 +65,14 @@ def plan_awaited_round(state: OptimizerState, point: np.ndarray, reason: str) ->
     return replace(state, plan=plan, pooling_reason=state.pooling_reason or reason, awaits_all=True, gap_estimates=[])
 
 
-def plan_scoring_round(state: OptimizerState, point: Point, term_sizes: np.ndarray) -> OptimizerState:
+def plan_scoring_round(state: OptimizerState, point: Point, query: ScoringQuery) -> OptimizerState:
     """Plan a round in which every split is scored at the complete `point` as a reader would score it."""
     plan = Plan(
         kind=RoundKind.GRADIENT,
         reason="the margins have large terms, so the error of scoring them in float64 is measured",
         candidates=[point.coefficients],
         is_awaited=True,
-        scoring_query=build_query(point.coefficients, term_sizes),
+        scoring_query=query,
     )
     return replace(state, plan=plan, points=[point])
 

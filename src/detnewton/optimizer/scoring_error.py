@@ -4,6 +4,9 @@ A worst-case bound needs only the columns' ranges. Where it is too large, the wo
 """
 
 import enum
+import math
+import threading
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -11,8 +14,8 @@ import numpy as np
 from detnewton.numerics.layout import MAX_MARGIN
 from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.row_block import RowBlock
-from detnewton.numerics.summation import add_with_error, compute_dot, multiply_with_error
-from detnewton.numerics.summation_orders import SummationOrder, is_enumerable, list_orders
+from detnewton.numerics.summation import add_with_error, multiply_with_error
+from detnewton.numerics.summation_orders import SummationOrder, is_enumerable, list_column_orders, list_orders
 
 _UNIT_ROUNDOFF = 2.0**-53
 _LARGE_TERM_SHARE = 1e-3
@@ -22,19 +25,26 @@ _MAX_MEASURED_ERROR = 1e-3
 """Up to this error of a margin, the second-order expansion of a row's loss is accurate."""
 _CHUNK_VALUE_COUNT, _MAX_CHUNK_ROW_COUNT = 2**21, 2**14
 _FREQUENT_VALUE_SHARE = 1 / 128
+_PAIR_BUCKET_COUNT = 4096
+_MIN_SAMPLE_ROW_COUNT = 2**14
+_FIRST_SAMPLING_DEVIATION, _RETRY_SAMPLING_DEVIATION = 6e-10, 2.5e-10
 _MAX_QUANTIZATION_SHIFT = 3e-5
 """Of a margin. It adds about a twentieth of its square to the gap."""
+_MEASUREMENT_LOCK = threading.Lock()
+"""Threads that make many short NumPy calls contend for the interpreter, and take several times as long as one."""
 
 
 class ScoringField(enum.IntEnum):
-    """Changes of the weighted loss sum, except `INEXACT_CHUNK_COUNT`."""
+    """Changes of the weighted loss sum, except the count and the variance."""
 
     WORST_CASE = 0
     ALLOWANCE = 1
-    """The worst case of the rows that were not scored, and of one group of terms that no sampled order has."""
+    """The worst case of the rows that were not scored and, unless pairs are measured, of any one group of terms."""
     INEXACT_CHUNK_COUNT = 2
-    ORDERS = 3
-    """The first of one entry for each order, over the rows that were scored."""
+    SAMPLING_VARIANCE = 3
+    """Of an order's change on the sampled rows, times `rows_per_loss`, which gives it the unit of the weights."""
+    ORDERS = 4
+    """The first of one entry for each order, over the rows that were scored. The buckets of pairs follow."""
 
 
 class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
@@ -43,14 +53,21 @@ class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
     term_indices: list[int]
     """The nonzero terms, largest first, as indices of the point. The index after the intercept's is the offset."""
     large_count: int
+    column_positions: tuple[int, ...]
+    """The positions in `term_indices` of the model's terms, in the model's order."""
+    measures_pairs: bool
+    """The rounding of each sum of two small terms is measured, and replaces the worst case of any group of them."""
+    rows_per_loss: float | None
+    """A row is sampled with this probability for each unit of its weighted loss. None samples every row."""
 
     @property
     def orders(self) -> list[SummationOrder]:
-        return list_orders(len(self.term_indices), self.large_count)
+        column_orders = [] if self.has_every_order else list_column_orders(self.column_positions)
+        return list_orders(len(self.term_indices), self.large_count) + column_orders
 
     @property
     def sum_count(self) -> int:
-        return ScoringField.ORDERS + len(self.orders)
+        return ScoringField.ORDERS + len(self.orders) + _PAIR_BUCKET_COUNT * self.measures_pairs
 
     @property
     def has_every_order(self) -> bool:
@@ -59,16 +76,19 @@ class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
 
 def bound_worst_case(coefficients: np.ndarray, moments: ColumnMoments, has_offset: bool) -> float:
     """A row's loss is at least its slope, so an error `e` of the margin changes it by a factor of at most `exp(e)`."""
-    magnitudes = np.append(np.maximum(np.abs(moments.minima), np.abs(moments.maxima)), 1.0)
-    magnitude = compute_dot(np.abs(coefficients), magnitudes)
+    extremes = coefficients * np.array([np.append(moments.minima, 1.0), np.append(moments.maxima, 1.0)])
+    # No partial sum exceeds the sum of the positive terms, or that of the negative ones.
+    positive, negative = extremes.max(axis=0, initial=0.0).sum(), -extremes.min(axis=0, initial=0.0).sum()
     if has_offset:  # It is the margin less the other terms.
-        magnitude = 2 * magnitude + MAX_MARGIN
-    return float(np.expm1(_bound_margin_error(int(np.count_nonzero(coefficients)) + has_offset, magnitude)))
+        positive = negative = positive + negative + MAX_MARGIN
+    addition_error = np.spacing(max(positive, negative) * (1 + 1e-9)) / 2
+    error = (np.count_nonzero(coefficients) + has_offset) * addition_error + 2 * _UNIT_ROUNDOFF * (positive + negative)
+    return float(np.expm1(error))
 
 
-def _bound_margin_error(term_count: np.ndarray | int, magnitude: np.ndarray | float) -> np.ndarray | float:
+def _bound_margin_error(term_count: np.ndarray, magnitude: np.ndarray) -> np.ndarray:
     """`magnitude` sums the absolute terms. Each is rounded on conversion, on multiplication and in each addition."""
-    return (term_count + 2) * _UNIT_ROUNDOFF * magnitude
+    return np.asarray((term_count + 2) * _UNIT_ROUNDOFF * magnitude)
 
 
 def estimate_term_sizes(coefficients: np.ndarray, squares: np.ndarray, offset_mean: float | None) -> np.ndarray:
@@ -85,25 +105,57 @@ def quantize_coefficients(coefficients: np.ndarray, sizes: np.ndarray, moments: 
     return np.where(np.append(is_quantized, False), np.rint(coefficients / quantum) * quantum, coefficients)
 
 
-def build_query(coefficients: np.ndarray, sizes: np.ndarray) -> ScoringQuery:
+def build_query(
+    coefficients: np.ndarray,
+    sizes: np.ndarray,
+    column_ranks: Sequence[int],
+    worst_case: float,
+    objective_sum: float,
+    measures_pairs: bool,
+) -> ScoringQuery:
+    """`worst_case` sets only the sample size, and so the time. The workers measure the sample's variance."""
     is_term = np.append(coefficients[:-1] != 0, [True, True])
     indices = [index for index in np.argsort(-sizes, kind="stable").tolist() if is_term[index]]
-    return ScoringQuery(indices, int((sizes[indices] >= _LARGE_TERM_SHARE * sizes.max()).sum()))
+    rows_per_loss = None
+    if worst_case < _MAX_MEASURED_ERROR:
+        row_deviation = 0.4 * worst_case / math.sqrt(len(indices))  # The additions' errors are about independent.
+        deviation = _RETRY_SAMPLING_DEVIATION if measures_pairs else _FIRST_SAMPLING_DEVIATION
+        rows_per_loss = max(_MIN_SAMPLE_ROW_COUNT, (row_deviation / deviation) ** 2) / objective_sum
+    large_count = int((sizes[indices] >= _LARGE_TERM_SHARE * sizes.max()).sum())
+    ranks = [*column_ranks, len(coefficients), len(coefficients) - 1]  # Readers add the offset, then the intercept.
+    column_positions = tuple(sorted(range(len(indices)), key=lambda position: ranks[indices[position]]))
+    return ScoringQuery(indices, large_count, column_positions, measures_pairs, rows_per_loss)
 
 
 def bound_measured_change(query: ScoringQuery, sums: np.ndarray) -> float:
     """Return the bound on the change of the loss sum, from the total of `measure_changes` over all rows."""
-    changes = sums[ScoringField.ORDERS :]
+    changes, pair_changes = np.split(sums[ScoringField.ORDERS :], [len(query.orders)])
     largest = np.abs(changes).max()
     if not query.has_every_order or sums[ScoringField.INEXACT_CHUNK_COUNT]:
         largest = max(largest, abs(changes.mean()) + _DEVIATION_COUNT * changes.std())
+    largest += np.abs(pair_changes).max(initial=0.0)
+    if query.rows_per_loss is not None:
+        largest += _DEVIATION_COUNT * np.sqrt(sums[ScoringField.SAMPLING_VARIANCE]) / np.sqrt(query.rows_per_loss)
     return float(min(sums[ScoringField.WORST_CASE], sums[ScoringField.ALLOWANCE] + largest))
 
 
-def measure_changes(query: ScoringQuery, point: np.ndarray, block: RowBlock) -> np.ndarray:
-    """Return the `ScoringField` sums over the training rows of `block`."""
-    chunks = block.split_rows(min(_CHUNK_VALUE_COUNT // len(query.term_indices), _MAX_CHUNK_ROW_COUNT))
-    return np.asarray(sum(_measure_chunk(query, point, chunk) for chunk in chunks))
+def measure_changes(
+    query: ScoringQuery, point: np.ndarray, block: RowBlock, margins: np.ndarray, decay: float, seed: tuple[int, int]
+) -> np.ndarray:
+    """Return unbiased estimates of the `ScoringField` sums over the training rows of `block`, times `decay`."""
+    weights, probabilities = decay * block.weights, (block.weights > 0).astype(float)
+    if query.rows_per_loss is not None:
+        losses = np.logaddexp(0, (1 - 2.0 * block.labels) * margins)
+        probabilities = np.minimum(probabilities, query.rows_per_loss * weights * losses)
+    sampled_rows = np.flatnonzero(np.random.default_rng(seed).random(len(weights)) < probabilities)
+    chunk_size = min(_CHUNK_VALUE_COUNT // len(query.term_indices), _MAX_CHUNK_ROW_COUNT)
+    sums = np.zeros(query.sum_count)
+    if len(sampled_rows):
+        for rows in np.array_split(sampled_rows, math.ceil(len(sampled_rows) / chunk_size)):
+            with _MEASUREMENT_LOCK:
+                chunk = block.take_rows(rows, weights[rows] / probabilities[rows])
+                sums += _measure_chunk(query, point, chunk, probabilities[rows])
+    return sums
 
 
 def _read_cells(block: RowBlock, index: int) -> tuple[np.ndarray, np.ndarray]:
@@ -113,7 +165,7 @@ def _read_cells(block: RowBlock, index: int) -> tuple[np.ndarray, np.ndarray]:
     return np.ones_like(block.offsets) if index == len(block.shifts) else block.offsets, np.zeros_like(block.offsets)
 
 
-def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock) -> np.ndarray:
+def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock, probabilities: np.ndarray) -> np.ndarray:
     factors = np.append(point, 1.0)[query.term_indices]
     margins = block.offsets * (len(point) not in query.term_indices)
     exact_offsets, terms = margins, []
@@ -139,29 +191,56 @@ def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock) -> n
     half_curvatures, slopes = slopes * (1 - residuals) / 2, slopes * signs[rows]
     large_cells = [[a[rows] for a in _read_cells(block, i)] for i in query.term_indices[: query.large_count]]
     scorer, exact_margins = _ChunkScorer(factors, terms, large_cells), (margins - exact_offsets)[rows]
+    variance_factors, variances = (1 - probabilities[rows]) * (query.rows_per_loss or 0.0) * slopes * slopes, []
     for index, order in enumerate(query.orders):
         errors = scorer.compute_margins(order, index) - exact_margins
         sums[ScoringField.ORDERS + index] = errors @ (slopes + half_curvatures * errors)
-    sums[ScoringField.INEXACT_CHUNK_COUNT] = scorer.is_inexact
+        variances.append(variance_factors @ errors**2)
+    sums[ScoringField.INEXACT_CHUNK_COUNT], sums[ScoringField.SAMPLING_VARIANCE] = scorer.is_inexact, max(variances)
     if not query.has_every_order:
         # No partial sum exceeds the sum of the positive terms, or that of the negative ones.
         spacings = np.spacing((magnitudes[rows] + np.abs(exact_margins)) / 2)
-        rounded_terms = [
-            term for term in terms[query.large_count :] if (np.rint(term / spacings) != term / spacings).any()
-        ]
-        sums[ScoringField.ALLOWANCE] += _bound_group_change(rounded_terms, slopes * spacings / 2)
+        rounded_terms = {
+            index: term
+            for index, term in enumerate(terms[query.large_count :])
+            if (np.rint(term / spacings) != term / spacings).any() and _find_frequent_values(term).any()
+        }
+        if len(rounded_terms) > 1 and query.measures_pairs:
+            sums[-_PAIR_BUCKET_COUNT:] = _measure_pair_changes(rounded_terms, slopes, spacings)
+        elif len(rounded_terms) > 1:
+            sums[ScoringField.ALLOWANCE] += _bound_group_change(list(rounded_terms.values()), slopes * spacings / 2)
     return sums
+
+
+def _find_frequent_values(term: np.ndarray) -> np.ndarray:
+    """Return a positive code for each row's value, or 0 where that value is rare."""
+    _, codes, counts = np.unique(term, return_inverse=True, return_counts=True)
+    return np.asarray((codes + 1) * (counts > _FREQUENT_VALUE_SHARE * len(term))[codes])
 
 
 def _bound_group_change(terms: list[np.ndarray], largest_changes: np.ndarray) -> float:
     """Bound the effect of rounding a sum of two or more `terms`. Rows with equal frequent values have equal errors."""
-    keys, discrete_count = np.zeros(len(largest_changes), np.int64), 0
+    keys = np.zeros(len(largest_changes), np.int64)
     for term in terms:
-        _, codes, counts = np.unique(term, return_inverse=True, return_counts=True)
-        if (is_frequent := counts > max(1, _FREQUENT_VALUE_SHARE * len(term))).any():
-            keys = np.unique(keys * (len(counts) + 1) + (codes + 1) * is_frequent[codes], return_inverse=True)[1]
-            discrete_count += 1
-    return float(np.abs(np.bincount(keys, largest_changes)).sum()) if discrete_count > 1 else 0.0
+        keys = np.unique(keys * (len(term) + 1) + _find_frequent_values(term), return_inverse=True)[1]
+    return float(np.abs(np.bincount(keys, largest_changes)).sum())
+
+
+def _measure_pair_changes(terms: dict[int, np.ndarray], slopes: np.ndarray, spacings: np.ndarray) -> np.ndarray:
+    """Return the effect of rounding the sum of two `terms` instead of each, at `spacings` and at half of them.
+
+    By its keys in `terms`, a pair adds to the same bucket in every chunk, so that noise cancels.
+    """
+    indices, values, buckets = np.array(list(terms)), np.array(list(terms.values())), np.zeros(_PAIR_BUCKET_COUNT)
+    for level, steps in enumerate([spacings, spacings / 2]):
+        remainders = (values / steps - np.rint(values / steps)).astype(np.float32)
+        scale = np.abs(slopes * steps).max()  # Sample weights can be beyond the range of float32.
+        carry_changes = (slopes * steps / scale).astype(np.float32)
+        for position, index in enumerate(indices):
+            carries = remainders[:position] + remainders[position]
+            keys = 2 * (index * (index - 1) // 2 + indices[:position]) + level
+            np.add.at(buckets, keys % _PAIR_BUCKET_COUNT, scale * (np.rint(carries) @ carry_changes).astype(float))
+    return buckets
 
 
 class _ChunkScorer:

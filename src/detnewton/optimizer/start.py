@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from detnewton.errors import InputError, MissingClassError
@@ -32,14 +33,20 @@ def create_state(
     initial_model: Model | None,
     published_model: Model | None,
     previous: OptimizerState | None,
+    model_feature_names: list[str] | None = None,
 ) -> OptimizerState:
-    """`initial_model` is the warm start, and `previous` the state that the last published retrain left."""
+    """`initial_model` is the warm start, and `previous` the state that the last published retrain left.
+
+    `model_feature_names` are `feature_names` in the order of the model that will be published.
+    """
+    ranks = {name: rank for rank, name in enumerate(model_feature_names or feature_names)}
     start = _convert_model(initial_model, feature_names)
     carries_reference = start is not None and previous is not None and previous.feature_names == feature_names
     return OptimizerState(
         settings=settings,
         feature_names=feature_names,
         current_point=_convert_model(published_model, feature_names),
+        column_ranks=UNSET if list(ranks) == feature_names else [ranks[name] for name in feature_names],
         plan=_plan_start(np.zeros(len(feature_names) + 1) if start is None else start, "the workers load their splits"),
         is_warm=start is not None,
         has_carried_state=start is not None,
@@ -73,6 +80,7 @@ def restart_optimizer(
         current_point=state.current_point,
         snapshot_query=state.snapshot_query,
         added_offset=state.added_offset,
+        column_ranks=state.column_ranks,
         plan=replace(_plan_start(point, reason), is_awaited=awaits_all),
         is_warm=state.is_warm and not is_cold,
         has_carried_state=state.has_carried_state,

@@ -87,6 +87,8 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """The model in service, for the release gate."""
     snapshot_query: SnapshotQuery | msgspec.UnsetType = msgspec.UNSET
     added_offset: AddedOffset | msgspec.UnsetType = msgspec.UNSET
+    column_ranks: list[int] | msgspec.UnsetType = msgspec.UNSET
+    """Each feature's index in the published model, if that has another order."""
     plan: Plan
     is_warm: bool = False
     has_carried_state: bool = False
@@ -132,3 +134,5 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     rejected_step_count: int = msgspec.field(default=0, name="setback_count")  # The key in stored checkpoints.
     awaits_all: bool = False
     """Speculation has failed, or has ceased to save waits."""
+    large_scoring_error_count: int | msgspec.UnsetType = msgspec.UNSET
+    """The scoring rounds whose result was over half of the tolerance."""

@@ -25,6 +25,7 @@ from detnewton.optimizer.scoring_error import (
     ScoringQuery,
     bound_measured_change,
     bound_worst_case,
+    build_query,
     estimate_term_sizes,
     quantize_coefficients,
 )
@@ -46,6 +47,7 @@ _BLOCKED_LENGTH = 1e-3
 _LBFGS_PAIR_COUNT = 20
 _MAX_RETRIED_SCORING_ERROR = 2 * GAP_TOLERANCE
 """A further step changes the last bits of the coefficients, and so the scoring error, but not its typical size."""
+_MAX_LARGE_SCORING_ERROR_COUNT = 4
 _MAX_MISSED_ROUND_COUNT = 4
 """With a random 2% absent in each round, one of 800 workers misses 3 rounds in a row too often, and 4 rarely."""
 
@@ -162,18 +164,39 @@ class _RoundUpdate:
                 continue
             scoring_error = point.scoring_error
             if scoring_error is msgspec.UNSET:
-                has_offset = self._state.settings.offset is not None
-                scoring_error = bound_worst_case(point.coefficients, self._moments, has_offset)
+                scoring_error = self._bound_worst_case(point)
             if gap_bound + scoring_error <= GAP_TOLERANCE:
                 return self._finish_at(point, gap_bound + scoring_error)
             if point.scoring_error is msgspec.UNSET:
-                self._state = planning.plan_scoring_round(self._state, point, self._estimate_term_sizes(point))
-                self._gap_estimate = gap_bound
-                return self._stay_at(point)
-            if scoring_error > GAP_TOLERANCE / 2 and (update := self._restart_quantized(point)):
+                return self._request_scoring(point, gap_bound)
+            if scoring_error > GAP_TOLERANCE / 2 and (update := self._retry_scoring(point, gap_bound, scoring_error)):
                 return update
-            if scoring_error > _MAX_RETRIED_SCORING_ERROR:
-                self._update_state(max_length=0.0)
+        return None
+
+    def _bound_worst_case(self, point: Point) -> float:
+        return bound_worst_case(point.coefficients, self._moments, self._state.settings.offset is not None)
+
+    def _sum_objective(self, point: Point) -> float:
+        return float(self._compute_objective(point) * missing_splits.sum_terms(point)[Term.WEIGHT])
+
+    def _request_scoring(self, point: Point, gap_bound: float) -> Update:
+        sizes, worst_case = self._estimate_term_sizes(point), self._bound_worst_case(point)
+        measures_pairs = bool(self._state.large_scoring_error_count)
+        ranks = self._state.column_ranks or range(len(self._state.feature_names))
+        query = build_query(point.coefficients, sizes, ranks, worst_case, self._sum_objective(point), measures_pairs)
+        self._state = planning.plan_scoring_round(self._state, point, query)
+        self._gap_estimate = gap_bound
+        return self._stay_at(point)
+
+    def _retry_scoring(self, point: Point, gap_bound: float, scoring_error: float) -> Update | None:
+        """Quantize, or else measure more closely, or else take a further step. The retries are limited."""
+        may_retry = (self._state.large_scoring_error_count or 0) < _MAX_LARGE_SCORING_ERROR_COUNT
+        if may_retry and (update := self._restart_quantized(point)):
+            return update
+        if (query := self._task.scoring_query) and not (query.measures_pairs or query.has_every_order):
+            return self._request_scoring(point, gap_bound)
+        if not may_retry or scoring_error > _MAX_RETRIED_SCORING_ERROR:
+            self._update_state(max_length=0.0)
         return None
 
     def _estimate_term_sizes(self, point: Point) -> np.ndarray:
@@ -197,14 +220,17 @@ class _RoundUpdate:
             known_objective=self._compute_loss(),
             pooling_reason=state.pooling_reason,
             rejected_step_count=state.rejected_step_count,
+            large_scoring_error_count=state.large_scoring_error_count,
         )
         return self._stay_at(point)
 
     def _record_scoring_error(self, query: ScoringQuery) -> None:
         (point,) = self._state.points
         change = bound_measured_change(query, sum_rows(self._responses.stack_curvatures()))
-        objective_sum = self._compute_objective(point) * missing_splits.sum_terms(point)[Term.WEIGHT]
-        self._update_state(points=[replace(point, scoring_error=float(change / objective_sum))])
+        scoring_error = change / self._sum_objective(point)
+        self._update_state(points=[replace(point, scoring_error=scoring_error)])
+        if scoring_error > GAP_TOLERANCE / 2:
+            self._update_state(large_scoring_error_count=(self._state.large_scoring_error_count or 0) + 1)
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
         state, task = replace(self._state, points=[optimum], pairs=[]), self._task
@@ -320,7 +346,7 @@ class _RoundUpdate:
         """Start again from 0 if late splits show that the warm start is worse, or if the steps are blocked.
 
         An extreme row that a warm start or an extrapolation has saturated shows no curvature until a step has overshot
-        it, whereas from 0 it guides every step.
+        it, whereas from 0 it guides every step. A restart cannot lower a scoring error.
         """
         state = self._state
         if not (state.is_warm or state.has_extrapolated) or state.accepted is None or self._task.frame is None:
@@ -328,7 +354,7 @@ class _RoundUpdate:
         is_worse = state.is_warm and planning.is_cold_start_better(
             self._moments, state.accepted.coefficients, self._compute_objective(state.accepted)
         )
-        if not is_worse and state.max_length > _BLOCKED_LENGTH:
+        if not is_worse and (state.max_length > _BLOCKED_LENGTH or state.large_scoring_error_count):
             return None
         reason = "the warm start is worse than a cold one" if is_worse else "an extreme row blocks the steps"
         restarted = start.restart_optimizer(state, reason, awaits_all=state.awaits_all, is_cold=True)

@@ -41,6 +41,7 @@ class WeightedRows:
 
 
 _MarginConsumer = Callable[[np.ndarray, list[np.ndarray], list[np.ndarray]], None]
+_SliceArguments = tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer, tuple[int, int]]
 
 
 class _SliceResult(NamedTuple):
@@ -148,7 +149,7 @@ class WorkerStep:
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
 
-        def list_slices() -> Iterator[tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer]]:
+        def list_slices() -> Iterator[_SliceArguments]:
             for index, rows, decay, age in ((item.index, item.rows, item.decay, item.age) for item in splits):
                 owed = [position for position, missing in enumerate(missing_splits) if index in missing]
                 owed_indices.update(owed)
@@ -156,10 +157,11 @@ class WorkerStep:
                     moment_parts.append((index, _apply_decay(rows.moments, decay)))
                     snapshots.add_columns(age, index, rows)
                 slice_indices.extend([index] * len(rows.slices))
-                for part in rows.slices:
-                    yield part, rows.moments, decay, owed, partial(snapshots.add_margins, age, decay, index, part.block)
+                for position, part in enumerate(rows.slices):
+                    add_margins = partial(snapshots.add_margins, age, decay, index, part.block)
+                    yield part, rows.moments, decay, owed, add_margins, (index, position)
 
-        def evaluate_slice(item: tuple[RowSlice, ColumnMoments, float, list[int], _MarginConsumer]) -> _SliceResult:
+        def evaluate_slice(item: _SliceArguments) -> _SliceResult:
             return _evaluate_slice(task, *item, row_count, hessian_sum)
 
         results = []
@@ -175,7 +177,7 @@ class WorkerStep:
         terms = np.zeros((len(task.points) + len(task.pending), Term.GRADIENT + task.dimension))
         scoring_sums = np.zeros(task.scoring_query.sum_count if task.scoring_query else 0)
         for result in results:
-            scoring_sums += result.decay * result.scoring_sums
+            scoring_sums += result.scoring_sums
             movements = np.maximum(terms[:, Term.MOVEMENT], result.terms[:, Term.MOVEMENT])
             result.terms[:, Term.GRADIENT : -1] += result.terms[:, -1:] * (result.shifts - origins)
             terms += result.decay * result.terms
@@ -220,6 +222,7 @@ def _evaluate_slice(
     decay: float,
     owed_indices: list[int],
     add_margins: _MarginConsumer,
+    seed: tuple[int, int],
     row_count: int,
     hessian_sum: LocalHessianSum | None,
 ) -> _SliceResult:
@@ -242,5 +245,8 @@ def _evaluate_slice(
         current = [] if task.current_point is None else [evaluations[id(task.current_point)].margins]
         validation = score_slice(task, part.block, [*candidates, *current], decay, row_count)
         add_margins(evaluations[id(task.base)].margins, candidates, current)
-    scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block) if task.scoring_query else 0.0
+    scoring_sums: np.ndarray | float = 0.0
+    if task.scoring_query:
+        margins = evaluations[id(task.candidates[0])].margins
+        scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block, margins, decay, seed)
     return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums)

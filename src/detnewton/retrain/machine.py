@@ -359,6 +359,7 @@ class RetrainMachine:
             initial_model=initial_model,
             published_model=None if start.review_context.is_independent else published_model,
             previous=previous.checkpoint.optimizer if previous else None,
+            model_feature_names=feature_names,
         )
         checkpoint = Checkpoint(
             retrain_id=start.retrain_id,
