@@ -87,12 +87,24 @@ def test_gate_publishes_a_dropped_noise_column_in_a_less_predictable_hour(cluste
     run_retrain(cluster.client, "hour-1", features=["a", "b", "prior"])
 
 
-@pytest.mark.xfail(strict=True, reason="A fall in predictability counts as the worth of the old offset.")
 def test_gate_publishes_a_renamed_offset_in_a_less_predictable_hour(cluster, write_hour):
     write_hour(0, strength=1.4)
     write_hour(1, has_prior_copy=True)
     run_retrain(cluster.client, "hour-0", features=["a", "b"], offset="prior")
     run_retrain(cluster.client, "hour-1", features=["a", "b"], offset="prior_copy")
+
+
+def test_gate_publishes_a_replaced_column_in_a_less_predictable_hour(cluster, write_hour):
+    write_hour(0, strength=1.4)
+    run_retrain(cluster.client, "hour-0", features=["a", "b"])
+    run_retrain(cluster.client, "hour-1", features=["a_copy", "b"])
+
+
+@pytest.mark.xfail(strict=True, reason="Without the old column, this looks like its replacement by a worse one.")
+def test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others(cluster, write_hour):
+    write_hour(0, strength=1.4)
+    run_retrain(cluster.client, "hour-0", features=["a", "b", "prior"])
+    run_retrain(cluster.client, "hour-1", features=["a_copy", "b", "prior"])
 
 
 def test_repeated_request_with_a_shorter_window_keeps_a_revert_until_a_file_changes(cluster, write_hour, tmp_path):
