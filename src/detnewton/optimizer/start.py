@@ -81,6 +81,7 @@ def restart_optimizer(
         snapshot_query=state.snapshot_query,
         added_offset=state.added_offset,
         column_ranks=state.column_ranks,
+        has_borderline_scoring_error=state.has_borderline_scoring_error,
         plan=replace(_plan_start(point, reason), is_awaited=awaits_all),
         is_warm=state.is_warm and not is_cold,
         has_carried_state=state.has_carried_state,

@@ -136,3 +136,5 @@ class OptimizerState(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Speculation has failed, or has ceased to save waits."""
     large_scoring_error_count: int | msgspec.UnsetType = msgspec.UNSET
     """The scoring rounds whose result was over half of the tolerance."""
+    has_borderline_scoring_error: bool | msgspec.UnsetType = msgspec.UNSET
+    """One of those results, also before a restart, was so near the tolerance that other last bits may meet it."""

@@ -48,6 +48,7 @@ _LBFGS_PAIR_COUNT = 20
 _MAX_RETRIED_SCORING_ERROR = 2 * GAP_TOLERANCE
 """A further step changes the last bits of the coefficients, and so the scoring error, but not its typical size."""
 _MAX_LARGE_SCORING_ERROR_COUNT = 4
+_MAX_BORDERLINE_SCORING_ERROR = 1.1 * GAP_TOLERANCE
 _MAX_MISSED_ROUND_COUNT = 4
 """With a random 2% absent in each round, one of 800 workers misses 3 rounds in a row too often, and 4 rarely."""
 
@@ -189,8 +190,9 @@ class _RoundUpdate:
         return self._stay_at(point)
 
     def _retry_scoring(self, point: Point, gap_bound: float, scoring_error: float) -> Update | None:
-        """Quantize, or else measure more closely, or else take a further step. The retries are limited."""
-        may_retry = (self._state.large_scoring_error_count or 0) < _MAX_LARGE_SCORING_ERROR_COUNT
+        """Quantize, or else measure more closely, or else take a further step, while that can help."""
+        count = self._state.large_scoring_error_count or 0
+        may_retry = count < _MAX_LARGE_SCORING_ERROR_COUNT or self._state.has_borderline_scoring_error
         if may_retry and (update := self._restart_quantized(point)):
             return update
         if (query := self._task.scoring_query) and not (query.measures_pairs or query.has_every_order):
@@ -231,6 +233,8 @@ class _RoundUpdate:
         self._update_state(points=[replace(point, scoring_error=scoring_error)])
         if scoring_error > GAP_TOLERANCE / 2:
             self._update_state(large_scoring_error_count=(self._state.large_scoring_error_count or 0) + 1)
+            if scoring_error < _MAX_BORDERLINE_SCORING_ERROR:
+                self._update_state(has_borderline_scoring_error=True)
 
     def _finish_at(self, optimum: Point, gap_bound: float) -> Update:
         state, task = replace(self._state, points=[optimum], pairs=[]), self._task
