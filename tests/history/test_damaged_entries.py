@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 
+from detnewton.errors import DetnewtonError
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive import offline
 from detnewton.storage.archive.audit import audit_directory
@@ -17,6 +18,7 @@ from tests.history.replicas import FENCE, build_commit, flip_byte
 from tests.history.test_backup_sources import publish_versions
 from tests.history.test_commands import publish_snapshot, run_audit, write_snapshots
 from tests.support.commands import run_command
+from tests.support.shards import write_shards
 from tests.support.waiting import wait_until
 
 MODEL_NAMES = ("default", "second", "third")
@@ -114,3 +116,48 @@ def test_cluster_is_rebuilt_without_the_entry_of_its_published_model(start_clust
     version = publish_snapshot(restored, "hour-2").version
     restored.stop()
     assert run_audit(restored.state_directory)["version_count"] >= version
+
+
+def test_intact_copy_stands_for_a_lost_publication(start_cluster, tmp_path):
+    """Both publications are lost. Their renewals, and the revert from the second to the first, are intact."""
+    data_directory = write_snapshots(tmp_path / "data", 3)
+    original = start_cluster(data_directory, replica_count=1)
+    index, models = VersionIndex(original.state_directory / "replicas/replica-0"), []
+    for snapshot in ("hour-0", "hour-1"):
+        models.append(publish_snapshot(original, snapshot))
+        wait_until(lambda: index.read_state().version > models[-1].version)
+    revert_version = original.client.revert_model(models[0].version).version
+    original.stop()
+    for model in models:
+        flip_byte(index.get_entry_path(model.version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", revert_version + 5)
+
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    assert publish_snapshot(restored, "hour-1").snapshot == "hour-0"
+    publish_snapshot(restored, "hour-2")
+    for version, model in [(revert_version, models[0]), (models[1].version + 1, models[1])]:
+        assert restored.client.revert_model(version).coefficients == model.coefficients
+    restored.stop()
+    run_audit(restored.state_directory)
+
+
+def test_request_with_a_changed_window_does_not_undo_a_revert_after_a_lost_entry(start_cluster, tmp_path):
+    data_directory = tmp_path / "data"
+    for hour in (1, 2):
+        write_shards(data_directory / f"hour-{hour}", seed=hour)
+    original = start_cluster(data_directory, replica_count=1)
+    first_version = publish_snapshot(original, "hour-1").version
+    lost_version = original.client.wait_for_retrain(original.client.submit_retrain("hour-2", window=3)).version
+    index = VersionIndex(original.state_directory / "replicas/replica-0")
+    wait_until(lambda: index.read_state().version > lost_version)
+    revert_version = original.client.revert_model(first_version).version
+    original.stop()
+    flip_byte(index.get_entry_path(lost_version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", revert_version)
+
+    write_shards(data_directory / "hour-0", seed=0)
+    restored = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored")
+    with pytest.raises(DetnewtonError, match="may repeat retrain"):
+        restored.client.submit_retrain("hour-2", window=3)

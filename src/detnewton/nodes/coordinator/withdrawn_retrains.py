@@ -13,6 +13,7 @@ from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, i
 from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 
@@ -70,9 +71,7 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
             is_name_reused = True
             continue
         entry = await term.log.read_version(publication.version)
-        while entry is not None and entry.source_version is not None:
-            entry = await term.log.read_version(entry.source_version)
-        if entry is None or entry.is_candidate:
+        if entry is None or (entry := await read_trained_entry(term.log, entry)).is_candidate:
             continue
         stored, record = term.queue.records.get(entry.retrain_id), await rebuild_record(term.log, entry)
         if record is None or (stored is not None and (stored.state != record.state or stored.resolved_id)):
@@ -96,7 +95,7 @@ async def _compare_legacy_record(
     snapshots = term.catalogs.get_snapshots(spec, retrain.marker)
     if not all(name in snapshots and name in retrain.window_keys for name in model.older_snapshots):
         is_possible_copy = stored is None or (stored.content_digest == content_digest and not retrain.is_scheduled)
-        if is_possible_copy and _has_same_settings(model, retrain):
+        if is_possible_copy and _has_same_settings(model, retrain) and await _has_later_choice(term, entry):
             raise build_repetition_error(entry.retrain_id, "whose window cannot be compared")
         return None
     identities = [snapshots[name].identity for name in model.older_snapshots]
@@ -109,6 +108,14 @@ async def _compare_legacy_record(
         raise build_repetition_error(entry.retrain_id, f"whose window has since gained snapshot {min(added_names)!r}")
     request_id = spec.compute_request_id()
     return replace(record, request_id=request_id, content_digest=content_digest, window_keys=retrain.window_keys)
+
+
+async def _has_later_choice(term: LeaderTerm, entry: Entry) -> bool:
+    """Return whether a revert, an override or a promotion has followed `entry`."""
+    async for publication in term.publications.iterate_publications(entry.model_name):
+        if publication.is_copy or publication.version <= entry.version:
+            return publication.version > entry.version
+    return False
 
 
 def _has_same_settings(model: Model, retrain: RetrainInput) -> bool:
