@@ -35,8 +35,8 @@ guided the fix, whereas the differential seeds did not, and neither release repo
 `test_the_scoring_error_of_counts_beside_timestamps_is_within_the_bound`. Seed 62 now ends unconverged: its last points score up to 2.4e-8 off.
 
 **Cost.** A retrain with large terms, which includes sentinels, takes a further round that waits for every split, and at least 3 more if it
-restarts. With terms of 3e7, the processor time of a whole retrain rose from 0.5 to 2.1 s on 100,000 x 100, and from 1.0 to 3.4 s on
-50,000 x 400. Terms from about 1e8 can be refused beside non-integer columns with few values. Tasks, plans and points gain an optional
+restarts. This fix at first [refused ordinary tables](zero-inflated-columns-prevent-convergence.md) and
+[scored every row](scoring-round-dominates-wide-retrain.md), and the table shows that first form. Tasks, plans and points gain an optional
 field, and a contribution's `curvature` holds the measured sums in that round.
 
 | Failed attempt | Result |
