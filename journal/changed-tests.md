@@ -49,6 +49,9 @@ that were added in between.
 | `test_predictions.py`, empty rows at the end | Removed behaviour, with a replacement as strict | |
 | `test_listing.py`, integer ranges | A removed function. `test_partitioning.py` tests the leader's check | |
 | `test_half_written_first_snapshot_is_incomplete`, the cut CSV part | Each expected failure keeps the input that still fails. The fixed inputs are in `test_listing_evidence.py` and `test_hadoop_checksums.py` | |
+| `test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert` | Weaker: after a revert, a silent acceptance passed too. The case without a revert became an expected failure | The refusal is required again |
+| `test_schedule_progress.py`, renamed snapshots | Its fix was undone. The original input is a strict expected failure again | |
+| `test_full_disks.py`, `test_own_rates_outrank_those_of_another_model` | Removed behaviour, with a replacement as strict: the commit is delayed and later succeeds, and another model's stated rate skips a snapshot | |
 | The other expected failures that were removed | Each passes with the same kind of input and an assertion as strict | |
 | The rest | The repairs of the first table, new cases, or new signatures | |
 

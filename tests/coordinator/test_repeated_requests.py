@@ -283,6 +283,8 @@ async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_aft
             await submit_snapshot(term, deployment, "hour-2", window=2)
         except ApiError as error:
             assert "cannot be compared" in str(error)
+        else:
+            assert not is_revert, "the request was accepted after a revert"
         queued_ids = term.queue.control.runnable_ids
     check_expectation(bool(queued_ids) == has_new_files, queued_ids)
 
