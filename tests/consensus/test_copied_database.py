@@ -3,19 +3,22 @@
 import asyncio
 import contextlib
 import errno
+import itertools
 import shutil
 import time
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
 
 from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.errors import DetnewtonError
+from detnewton.storage.consensus.etcd.comparison import DatabaseComparison
 from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
 from detnewton.storage.consensus.etcd.store import open_etcd_store
 from detnewton.storage.consensus.etcd.wal import LogState
+from detnewton.storage.consensus.recovery import runner
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Resume, Wait, plan_start
 from tests.consensus.replica_set import RequestError
@@ -202,6 +205,19 @@ def test_unconfirmed_copy_is_accepted_only_if_no_second_original_remains(last_in
     disk = reports["c"].disk
     reports["c"] = replace(reports["c"], disk=replace(disk, log=replace(disk.log, snapshot_index=10_000)))
     assert plan_start("c", "abc", reports) == Resume(accepts_copy=is_accepted)
+
+
+async def test_unconfirmed_copy_stops_long_before_its_next_snapshot(monkeypatch):
+    async def compare_databases(witness_names):
+        assert next(entry_counts) < RETAINED_ENTRY_COUNT / 10
+        return DatabaseComparison()
+
+    monkeypatch.setattr(runner, "wait_for_event", AsyncMock())
+    entry_counts, member = itertools.count(), Mock()
+    member.database_origin.is_copy.return_value, member.database_origin.is_own.return_value = True, False
+    config, comparer = Mock(timeouts=ConsensusTimeouts()), Mock(compare_databases=compare_databases)
+    with pytest.raises(runner.MemberError, match="has not confirmed"):
+        await runner.MemberRunner(config, member, Mock(), Mock(), Mock(), comparer)._monitor_database()
 
 
 def test_file_system_without_hard_links_is_named(tmp_path, monkeypatch):

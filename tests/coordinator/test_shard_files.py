@@ -22,9 +22,9 @@ FIRST = {"s/new-0": "100:a"}
 class Retrain:
     """A state machine for the shard `s` with `fields`, and the shard `large` with 99% of the rows."""
 
-    def __init__(self, large_files=None, **fields):
+    def __init__(self, large_files=None, is_large_exact=True, **fields):
         shards = [
-            ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=False),
+            ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=not is_large_exact),
             ShardExpectation(age=0, shard="s", size=SplitSize(10, 10.0), **fields),
         ]
         window = Window(catalogs=[Catalog(snapshot="hour", shards=shards, digest="catalog")], feature_names=["x"])
@@ -35,7 +35,7 @@ class Retrain:
         self.set_files("large", large_files or {"large/0": "9900:e"})
 
     def set_files(self, name, fingerprints, is_marked=True, is_reported=True, shard_fingerprint=""):
-        shard = next(iter(fingerprints)).partition("/")[0]
+        shard = next(iter(fingerprints), "s").partition("/")[0]
         if name not in self.members.workers:
             self.members.connect_worker(WorkerIdentity(name, "site", shard), self.now)
         files = [
@@ -263,6 +263,45 @@ def test_file_that_moved_before_its_destination_was_first_listed_is_not_read_twi
     retrain.set_files("a", FIRST)
     missing_files = {} if fingerprint == CURRENT["s/new-1"] else {"s/new-1": []}
     assert retrain.get_readers() == {"s/new-0": ["a", "b"]} | missing_files
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_shard_that_loses_all_files_is_not_read_from_a_copy(has_moved):
+    retrain = Retrain()
+    retrain.set_files("a", CURRENT)
+    retrain.set_files("b", CURRENT, is_marked=False)
+    retrain.advance_time()
+    retrain.set_files("a", {})
+    if has_moved:
+        retrain.set_files("large", {"large/0": "9900:e", "large/merged": "200:f"})
+    assert retrain.get_readers() == ({} if has_moved else {"s/new-0": [], "s/new-1": []})
+
+
+def test_standby_with_only_the_marker_does_not_contradict_the_primary():
+    retrain = Retrain()
+    retrain.set_files("a", CURRENT)
+    retrain.set_files("b", {})
+    assert retrain.get_readers() == {"s/new-0": ["a"], "s/new-1": ["a"]}
+    assert not retrain.members.supervisor.exclusion.split_errors
+
+
+def test_deleted_file_of_an_exact_shard_is_not_read_if_another_shard_may_have_received_it():
+    retrain = Retrain(is_large_exact=False, is_upper_bound=False)
+    retrain.set_files("a", CURRENT)
+    retrain.set_files("b", CURRENT, is_marked=False)
+    retrain.advance_time()
+    retrain.set_files("a", FIRST)
+    assert retrain.get_readers()["s/new-1"] == []
+
+
+@pytest.mark.parametrize("is_large_exact", [False, True])
+def test_measured_row_count_admits_another_holders_files_only_if_every_size_is_exact(is_large_exact):
+    retrain = Retrain(is_large_exact=is_large_exact, is_upper_bound=False)
+    retrain.set_files("a", FIRST)
+    retrain.set_files("b", CURRENT, is_marked=False)
+    table = retrain.advance_time().table
+    table.set_size(table.tables[0].file_splits["s/new-0"][0], SplitSize(5, 5.0))
+    assert retrain.get_readers().get("s/new-1") == (["b"] if is_large_exact else None)
 
 
 def test_late_file_beside_the_files_of_a_shard_fingerprint_is_not_hidden_by_another_holder():

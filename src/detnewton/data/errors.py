@@ -14,6 +14,10 @@ class DataUnavailableError(DetnewtonError):
     """A file is missing or an I/O operation failed. A later attempt may succeed."""
 
 
+class EmptyShardError(DataUnavailableError):
+    """The snapshot's directory was listed, and has no data file of the shard."""
+
+
 class AmbiguousEscapeError(InputError):
     """A cell of a CSV file has two readings. The file's other columns can be read."""
 

@@ -12,7 +12,7 @@ from detnewton.data import table_formats
 from detnewton.data.data_file import DataFile as DataFile
 from detnewton.data.data_file import Directory, FileStore
 from detnewton.data.documents import is_document
-from detnewton.data.errors import DataUnavailableError, translate_read_errors
+from detnewton.data.errors import DataUnavailableError, EmptyShardError, translate_read_errors
 from detnewton.data.names import (
     FileFormat,
     get_format,
@@ -87,7 +87,7 @@ def find_shard_files(snapshot_uri: str, shard: str) -> list[DataFile]:
         with _translate_listing_errors(child):
             if files := [file] if file else _collect_files(_list_tree(store, child, store.list_tree(child)), child):
                 return files
-    raise DataUnavailableError(f"shard {shard!r} has no data file in {path}")
+    raise EmptyShardError(f"shard {shard!r} has no data file in {path}")
 
 
 def find_files(uri: str) -> list[DataFile]:

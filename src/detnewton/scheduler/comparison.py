@@ -14,6 +14,7 @@ from detnewton.formats.catalog import Catalog
 from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count, has_same_samples
 from detnewton.formats.splits import FileEntry, ShardExpectation
 from detnewton.scheduler.messages import Holding, ShardFingerprints, SnapshotFingerprints
+from detnewton.scheduler.readers import list_shard_names
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.workers import Worker
 
@@ -99,6 +100,9 @@ class SnapshotComparison:
         """The deleted files whose content is listed under another path."""
         self.miscounted_shards: set[str] = set()
         """Those whose complete listing has another row count than the manifest, so that other holders' files count."""
+        self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
+        """Otherwise no row count would show that a file which a complete listing lacks has moved to another shard."""
+        self._shards_with_unused_files: set[str] = set()
         self._resumed_verdicts: dict[str, ShardVerdict] = {}
         self._shards = {shard.shard: shard for shard in catalog.shards}
         self._copies: dict[str, dict[Worker, list[FileEntry]]] = defaultdict(dict)
@@ -119,6 +123,8 @@ class SnapshotComparison:
             self.root_readers[worker] = holding
             return
         self.holdings[worker] = holding
+        for name in self._list_held_shards(worker) if holding.is_marked else ():
+            self._copies[name][worker] = []  # A shard's worker may have lost all of its files.
         for file in holding.files:
             self._copies[file.shard].setdefault(worker, []).append(file)
         for name, old_count in () if holding.is_marked else old_counts.items():
@@ -157,6 +163,9 @@ class SnapshotComparison:
         for name in names:
             old = self.verdicts.get(name) or self._resumed_verdicts.get(name) or ShardVerdict()
             new = self.verdicts[name] = _ShardComparison(self, self._shards[name], old).compare(self._copies[name])
+            (self._shards_with_unused_files.add if new.has_unused_files else self._shards_with_unused_files.discard)(
+                name
+            )
             for worker in self._copies[name]:
                 has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)
                 if has_other_paths or old.rejections.get(worker) != new.rejections.get(worker):
@@ -172,8 +181,11 @@ class SnapshotComparison:
 
     def check_row_counts(self, table: SnapshotTable) -> None:
         """Compare the shards again whose row counts in `table` may be wrong only because they omit a holder's files."""
-        for name in {table.shards[index].shard for index in table.shard_errors} - self.miscounted_shards:
-            if name in self.verdicts and self.verdicts[name].has_unused_files:
+        for name in self._shards_with_unused_files - self.miscounted_shards if self.has_exact_sizes else ():
+            counts = [
+                table.records[index].size.row_count for index in table.list_shard_splits(table.shard_indices[name])
+            ]
+            if None not in counts and sum(filter(None, counts)) != self._shards[name].size.row_count:
                 self.miscounted_shards.add(name)
                 self._changed_shards.add(name)
 
@@ -257,7 +269,10 @@ class SnapshotComparison:
         return listed is not None and listed.identity == file.identity
 
     def _list_held_shards(self, worker: Worker) -> set[str]:
-        return {file.shard for file in self.holdings[worker].files or ()} if worker in self.holdings else set()
+        if worker not in self.holdings:
+            return set()
+        own_names = self._shards.keys() & list_shard_names(worker) if self.holdings[worker].is_marked else set()
+        return own_names.union(file.shard for file in self.holdings[worker].files or ())
 
 
 def _sum_byte_counts(files: list[FileEntry]) -> int:
@@ -306,7 +321,8 @@ class _ShardComparison:
 
     def compare(self, holders: dict[Worker, list[FileEntry]]) -> ShardVerdict:
         shard, verdict, copies, listings = self._shard, self._verdict, defaultdict(list), {}
-        holders = dict(sorted(holders.items(), key=lambda item: item[0].name))
+        ordered = sorted(holders.items(), key=lambda item: item[0].name)
+        holders = {worker: files for worker, files in ordered if files or worker.name in self._previous.listings}
         expected_paths, manifest_conflict = self._find_expected_paths(holders), ""
         partial_listings = []
         file_count = len(expected_paths or {file.path for files in holders.values() for file in files})
@@ -351,8 +367,8 @@ class _ShardComparison:
             if not listings or shard.shard in self._snapshot.miscounted_shards:
                 verdict.files |= files
             verdict.has_unused_files |= not files.keys() <= verdict.files.keys()
-        # Unless a row count would show it, the rows of a deleted file may also be in another file.
-        for path in verdict.deleted_paths if shard.is_upper_bound else ():
+        # Unless a row count would show it, the rows of a deleted file may also be in another file of any shard.
+        for path in () if self._snapshot.has_exact_sizes else verdict.deleted_paths:
             for copy in copies.pop(path, ()):
                 verdict.rejections[copy.worker][copy.file] = f"file {path} was deleted from a disk with the marker"
         for path in () if self._root_files else sorted(self._manifest.keys() - verdict.files.keys()):

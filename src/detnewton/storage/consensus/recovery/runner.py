@@ -26,6 +26,8 @@ _LEARNER_TIMEOUT_FACTOR = 6
 """A learner downloads the whole database, so it gets this multiple of the timeout of other starts."""
 _DIFFERENCE_LIMIT = 2
 """One comparison can overlap a compaction."""
+_COPY_COMPARISON_LIMIT = 300
+"""Each comparison appends to the log, and the start rule needs the copy to remain the member's last snapshot."""
 
 
 class MemberError(DetnewtonError):
@@ -192,8 +194,9 @@ class MemberRunner:
                 difference_count, unconfirmed_seconds = 0, 0.0
                 continue
             difference_count += bool(comparison.differing_names)
-            # A copy serves nothing, and may wait: a restart would end its continuity, and so need every replica.
-            unconfirmed_seconds += 0.0 if self._member.database_origin.is_copy() else self._timeouts.read
+            # A copy serves nothing, and may wait longer: a restart would end its continuity, and need every replica.
+            copy_seconds = self._timeouts.unresponsive_member / _COPY_COMPARISON_LIMIT
+            unconfirmed_seconds += copy_seconds if self._member.database_origin.is_copy() else self._timeouts.read
             if difference_count >= _DIFFERENCE_LIMIT or unconfirmed_seconds > self._timeouts.unresponsive_member:
                 raise MemberError(comparison.describe_failure())
 
