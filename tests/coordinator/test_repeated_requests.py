@@ -24,6 +24,7 @@ from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
+from tests.support.waiting import wait_until
 
 REVERTED = PublishedModel(retrain_id="earlier", snapshot="hour-1", is_republished=True)
 
@@ -206,6 +207,7 @@ def test_repetition_without_a_record_keeps_the_retrain_that_followed_a_revert(tm
     restore_history(tmp_path)
     shutil.rmtree(root / "hour-0")
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], workers) as client:
+        wait_until(lambda: client.get_status().workers)  # A worker that is stopped during its start exits non-zero.
         try:
             client.wait_for_retrain(client.submit_retrain("hour-2", window=3), timeout_seconds=60)
         except DetnewtonError as error:
