@@ -137,11 +137,14 @@ def test_the_bound_covers_an_interaction_of_fractions_among_many_columns(interac
     assert result.model.converged and abs(change) <= result.model.gap_bound
 
 
-@pytest.mark.parametrize("term_size", [4e9, 6e9])
-def test_retries_of_the_scoring_round_are_limited(term_size):
-    features, labels = generate_timestamp_rows("counts", 8, term_size)
-    result = Driver().run_retrain(split_rows(features, labels, 2))
-    assert count_scoring_rounds(result) <= 5 and len(result.rounds) < 25
+@pytest.mark.parametrize("kind", ["counts", "fractions"])
+def test_retries_of_the_scoring_round_are_limited(kind, monkeypatch):
+    shards = split_rows(*generate_timestamp_rows(kind, 8, 3e7), 2)
+    loss_sum = Driver().run_retrain(shards).updates[-1].loss * ROW_COUNT
+    monkeypatch.setattr("detnewton.optimizer.update.bound_measured_change", lambda query, sums: 1.5e-8 * loss_sum)
+    result = Driver().run_retrain(shards)
+    assert "subtract its offset" in result.updates[-1].failure
+    assert count_scoring_rounds(result) == 4 and len(result.rounds) < 25
 
 
 def generate_epoch_rows(row_count, feature_count, hourly_effect):
