@@ -18,6 +18,5 @@ is farther from 0, and takes the mean of the other cells as the middle of the ra
 measured). Floats above 2^53 with a narrow range are refused if a CSV file has them without an exponent, because a decimal column has the
 same text. With missing cells, a few outliers towards 0 do not widen the range.
 
-**Still open.** A vector's element that is used as a category is also read as float64, so identifiers above 2^53 can share a category.
-Exact elements would make stored models, whose categories are the rounded numbers, score those identifiers as unseen. No fix was attempted.
-`test_identifiers_in_a_categorical_element_are_not_merged` is expected to fail.
+**Categories.** A vector's element is also read as float64 if it is categorical, so identifiers above 2^53 shared a category.
+[They are now refused](categorical-element-merges-large-identifiers.md).

@@ -102,8 +102,30 @@ def test_floats_with_a_narrow_range_are_not_taken_for_integers(tmp_path, encode_
     assert "has integers" not in errors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a vector's elements are read as float64")
-def test_identifiers_in_a_categorical_element_are_not_merged(tmp_path):
-    pq.write_table(pa.table({"id": [[value] for value in NARROW], "label": INDEXES % 3 == 0}), tmp_path / "a.parquet")
-    model, _ = train_model(tmp_path / "a.parquet", "--categorical=id[0]")
-    assert model is None or len(model.encoding.columns[0].categories) == 5
+def train_categorical_element(directory, cells, name):
+    pq.write_table(pa.table({"id": cells, "label": INDEXES % 3 == 0}), directory / "a.parquet")
+    return train_model(directory / "a.parquet", f"--categorical={name}", "--standardize", "--workers=1")
+
+
+@pytest.mark.parametrize(
+    ("cells", "name"),
+    [
+        pytest.param([[value] for value in NARROW], "id[0]", id="list"),
+        pytest.param([[Decimal(-value)] for value in NARROW], "id[0]", id="negative decimals"),
+        pytest.param([[value] for value in (0, 2**53, 2**53 + 1) * (ROW_COUNT // 3)], "id[0]", id="wide range"),
+        pytest.param(ENCODERS["spark_vector"](NARROW), "id[1]", id="spark vector"),
+    ],
+)
+def test_identifiers_in_a_categorical_element_are_not_merged(tmp_path, cells, name):
+    model, errors = train_categorical_element(tmp_path, cells, name)
+    assert model is None and f"categorical column {name!r} has the value" in errors
+
+
+@pytest.mark.parametrize(
+    "identifiers", [2**53 - 1 - INDEXES % 5, 1e18 + 2.0**22 * (INDEXES % 5)], ids=["integers", "floats"]
+)
+def test_categorical_element_that_float64_represents_is_trained_on(tmp_path, identifiers):
+    """The other element is above 2^53, but numeric."""
+    cells = pa.array(np.column_stack([identifiers, TIMESTAMPS]).tolist())
+    model, errors = train_categorical_element(tmp_path, cells, "id[0]")
+    assert model and len(model.encoding.columns[0].categories) == 5, errors

@@ -12,6 +12,7 @@ from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, is_numeric_type, match_columns, select_categorical
 from detnewton.data.errors import translate_read_errors
+from detnewton.data.rounded_integers import check_categorical_element
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, read_column_parts
@@ -58,6 +59,7 @@ def profile_split(
                     missing_columns.add(name)
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
+                check_categorical_element(name, part)
                 for category, count in _count_categories(*cells.factorize_categories(column, name, part)):
                     if category == MISSING_CATEGORY:
                         missing_columns.add(name)

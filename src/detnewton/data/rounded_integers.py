@@ -11,10 +11,13 @@ from detnewton.arrow_arrays import factorize_column
 from detnewton.cell_text import is_missing_number
 from detnewton.data.file_context import TEXT_TYPES, convert_to_text
 from detnewton.data.table_file import RowSpan
+from detnewton.errors import InputError
 from detnewton.formats.conventions import VARYING_INTEGERS, Convention, ConventionKind, is_rounded_range
 
 _MIN_MAGNITUDE = 2**52
 """Every value in a range that satisfies `is_rounded_range` exceeds it."""
+_MIN_AMBIGUOUS_INTEGER = 2**53
+"""The smallest float64 to which two integers are rounded."""
 
 
 def report_rounded_integers(column: pa.ChunkedArray, values: np.ndarray, name: str, span: RowSpan) -> None:
@@ -33,6 +36,15 @@ def report_rounded_integers(column: pa.ChunkedArray, values: np.ndarray, name: s
     if (first := next(numbers, None)) is not None:
         value = VARYING_INTEGERS if any(number != first for number in numbers) else _format_number(first)
         span.get_context().conventions.add(Convention(ConventionKind.ROUNDED_INTEGERS, name, value))
+
+
+def check_categorical_element(name: str, span: RowSpan) -> None:
+    """Raise `InputError` if `name` is a vector's element whose identifiers may share a float64. Read it first."""
+    if abs(bound := max(span.get_element_bounds(name), key=abs, default=Decimal())) >= _MIN_AMBIGUOUS_INTEGER:
+        raise InputError(
+            f"categorical column {name!r} has the value {_format_number(bound)}, but a vector's elements are read as "
+            "float64, which merges integers of magnitude 2^53 or more; store it as a scalar column or exclude it"
+        )
 
 
 def find_element_bounds(vectors: pa.Array, length: int) -> Iterator[tuple[int, list[Decimal]]]:
