@@ -378,6 +378,7 @@ class RetrainMachine:
             initial_model=initial_model.change_encoding(encoding) if initial_model and encoding else initial_model,
             published_model=substitute,
             previous=previous.checkpoint.optimizer if previous else None,
+            model_feature_names=feature_names,
         )
         checkpoint = Checkpoint(
             retrain_id=start.retrain_id,
