@@ -1,0 +1,20 @@
+"""An open bug: a member serves a damaged database until the next comparison. With real etcd members."""
+
+from msgspec.structs import replace
+
+from detnewton.config.consensus import LOCAL_TIMEOUTS
+from tests.consensus.test_damaged_database import CURRENT_VALUE, damage_database, write_setting
+from tests.support.known_issues import check_expectation, expect_known_issue
+
+
+@expect_known_issue("a read uses only the local database, and the value's checksum is valid")
+def test_database_that_is_damaged_between_comparisons_is_not_served(start_replica_set):
+    """Comparisons are 25 s apart here, and the read follows the damage at once."""
+    replicas = start_replica_set(timeouts=replace(LOCAL_TIMEOUTS, unresponsive_member=50))
+    write_setting(replicas, "abc")
+    assert replicas.retry_call("a", "read_value", key="setting") == CURRENT_VALUE
+
+    damage_database(replicas, "a", "other_value")
+
+    value = replicas.retry_call("a", "read_value", key="setting")
+    check_expectation(value == CURRENT_VALUE, value)

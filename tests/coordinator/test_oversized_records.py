@@ -1,0 +1,54 @@
+"""An open bug: a retrain whose record fits on no disk blocks the queue. The leader runs in the test's process."""
+
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from detnewton.formats.reports import RetrainState
+from detnewton.formats.settings import RetrainSpec, TrainingSettings
+from detnewton.nodes.coordinator import leader, operations
+from detnewton.nodes.coordinator.records import RetrainInput
+from tests.coordinator.test_follow_up import run_leader
+from tests.history.replicas import build_commit
+from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.waiting import wait_until_async
+
+FREE_BYTES = 50_000
+RECORD_BYTES = {"hour-1": 60_000, "hour-2": 1000}
+MAX_ATTEMPT_COUNT = 20
+
+
+@expect_known_issue("a delayed retrain stays first in the queue")
+async def test_retrain_whose_record_fits_on_no_disk_does_not_block_the_next(deployment, monkeypatch):
+    """They train different models, because a newer snapshot supersedes a retrain of its own model."""
+
+    async def submit_retrain(snapshot, model):
+        spec = RetrainSpec(snapshot=snapshot, manifest=[], settings=TrainingSettings(), model=model)
+        retrain = RetrainInput(spec=spec, revision=term.queue.control.revision)
+        return await operations.submit_retrain(term, deployment.config.snapshots, retrain)
+
+    async def save_last_round(_runner):
+        record = term.queue.get_active()
+        attempted_snapshots.append(record.snapshot)
+        fields = {"state": RetrainState.PUBLISHED, "retrain_id": record.id}
+        commit = build_commit(await term.read_head_version() + 1, record_bytes=RECORD_BYTES[record.snapshot], **fields)
+        async with term.lock_queue():
+            await term.save_commit(replace(commit, model=replace(commit.model, snapshot=record.snapshot)), 0.0)
+
+    def is_published():
+        return term.queue.records[small_id].state is RetrainState.PUBLISHED
+
+    attempted_snapshots, disk_usage = [], SimpleNamespace(free=deployment.config.history.min_free_bytes + FREE_BYTES)
+    monkeypatch.setattr("shutil.disk_usage", lambda _path: disk_usage)
+    monkeypatch.setattr(leader.RetrainRunner, "run", save_last_round)
+    monkeypatch.setattr(leader, "FULL_DISK_BACKOFF_SECONDS", 0.01)
+    for snapshot in RECORD_BYTES:
+        deployment.write_snapshot(snapshot)
+    async with run_leader(deployment.config) as term:
+        large_id, small_id = await submit_retrain("hour-1", "large"), await submit_retrain("hour-2", "small")
+        attempted_snapshots.clear()
+        await wait_until_async(lambda: is_published() or len(attempted_snapshots) > MAX_ATTEMPT_COUNT)
+        if is_blocked := not is_published():
+            await operations.cancel_retrain(term, large_id, revision=None)
+            await wait_until_async(is_published)
+    check_expectation(not is_blocked, attempted_snapshots)

@@ -1,0 +1,61 @@
+"""Open bugs of backups that lack versions, on replica processes."""
+
+from contextlib import suppress
+
+import pytest
+
+from detnewton.errors import DetnewtonError
+from detnewton.storage.archive.backup import create_backup, restore_backup
+from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.index import VersionIndex
+from tests.history.replicas import flip_byte
+from tests.history.test_commands import publish_snapshot, write_snapshots
+from tests.history.test_stale_sources import get_data_directory
+from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.waiting import wait_until
+
+
+@expect_known_issue("the source's disk is the same whether the other replicas continued or stopped with it")
+@pytest.mark.parametrize("has_replica_list", [True, False], ids=["no replica answers", "source before 0.4.0"])
+def test_backup_of_a_stale_source_is_refused(start_cluster, tmp_path, has_replica_list):
+    cluster = start_cluster(write_snapshots(tmp_path / "data", 2))
+    version = publish_snapshot(cluster, "hour-0").version
+    source = get_data_directory(cluster, "replica-2")
+    wait_until(lambda: VersionIndex(source).read_state().complete_version > version)
+    cluster.kill_node("replica-2")
+    version = publish_snapshot(cluster, "hour-1").version
+    if has_replica_list:
+        for name in ("replica-0", "replica-1"):
+            cluster.kill_node(name)
+    else:
+        (source / "history/replicas").unlink()
+
+    with suppress(HistoryUnavailableError):
+        backup = create_backup(source, tmp_path / "backup")
+        check_expectation(backup.version >= version, backup)
+
+
+@expect_known_issue("no remaining entry shows that the retrain was in service")
+def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(start_cluster, tmp_path):
+    """`test_intact_copy_stands_for_a_lost_publication` keeps the renewal's entry."""
+    data_directory = write_snapshots(tmp_path / "data", 2)
+    original = start_cluster(data_directory, replica_count=1)
+    index, versions = VersionIndex(original.state_directory / "replicas/replica-0"), []
+    for snapshot in ("hour-0", "hour-1"):
+        versions.append(publish_snapshot(original, snapshot).version)
+        wait_until(lambda: index.read_state().version > versions[-1])
+    revert_version = original.client.revert_model(versions[0]).version
+    original.stop()
+    for version in range(versions[0] + 2, revert_version):  # From the first round of `hour-1` to its renewal.
+        flip_byte(index.get_entry_path(version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", revert_version)
+
+    client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
+    assert client.get_model().snapshot == "hour-0"
+    try:
+        client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
+    except DetnewtonError as error:
+        assert "--allow-older" in str(error)
+    snapshot = client.get_model().snapshot
+    check_expectation(snapshot == "hour-0", snapshot)

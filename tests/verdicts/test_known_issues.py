@@ -1,0 +1,71 @@
+"""Open bugs of the release gate: wrong offsets that pass, and healthy requests that do not."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.verdicts.test_offsets import build_hour, start_trainer
+from tests.verdicts.test_substitute import PRIOR_FEATURE, PRIOR_OFFSET, hours  # noqa: F401
+
+
+def compute_log_loss(model, hour):
+    columns = hour.sites["site"]
+    margins = model.compute_margins(columns)
+    return np.mean(np.logaddexp(0, margins) - columns["label"] * margins)
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        pytest.param(
+            lambda offsets: offsets - 0.9,
+            id="minus 0.9",
+            marks=expect_known_issue("a sampling rate that follows a changed click rate has the same rows"),
+        ),
+        pytest.param(
+            lambda offsets: (offsets + 2.5) / 4 - 2.5,
+            id="spread divided by 4",
+            marks=expect_known_issue("the features compensate for it, so the candidate is calibrated"),
+        ),
+    ],
+)
+def test_an_hour_whose_offset_is_moderately_wrong_is_rejected(transform):
+    trainer, earlier_hours = start_trainer(1)
+    served, next_hour = trainer.model, build_hour(4)
+    result = trainer.run_retrain([*earlier_hours, build_hour(3, transform)])
+    increase = compute_log_loss(result.model, next_hour) / compute_log_loss(served, next_hour) - 1
+    assert increase > 0.04
+    check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")
+
+
+@expect_known_issue("earlier releases store no accepted offsets")
+def test_a_wrong_offset_is_rejected_in_the_first_retrain_after_an_upgrade():
+    trainer, earlier_hours = start_trainer(1)
+    wrong_hours = [*earlier_hours, build_hour(4, lambda offsets: offsets + 2)]
+    result = trainer.run_retrain([*earlier_hours, build_hour(3)])
+    assert "has other units" in "; ".join(trainer.run_retrain(wrong_hours).violations)
+
+    baseline = result.review.baseline
+    traffic = [replace(item, offset=None) for item in baseline.traffic]
+    result.review = replace(result.review, baseline=replace(baseline, traffic=traffic))
+    trainer.publish_result(result)
+    check_expectation(trainer.run_retrain(wrong_hours).violations, "published")
+
+
+@expect_known_issue("the gain from a new intercept is no credit against an omitted column")
+def test_a_better_model_without_a_valuable_column_is_published_as_a_sale_starts(hours):  # noqa: F811
+    hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    status, increase = hours.run_retrain(40_000, {"intercept": 0.0}, features=["x0"])
+    assert increase < -0.05
+    assert status.state == "published" or "omit its column 'prior'" in status.reason, status.reason
+    check_expectation(status.state == "published", status.reason)
+
+
+@expect_known_issue("a retrain without the gate stores nothing that values the offset")
+def test_an_offset_may_become_a_feature_after_a_retrain_without_the_gate(hours):  # noqa: F811
+    hours.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)
+    status, increase = hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    assert increase < 0.005
+    assert status.state == "published" or "cannot be compared" in status.reason, status.reason
+    check_expectation(status.state == "published", status.reason)
