@@ -23,7 +23,7 @@ A model that wrote none of the changes read those to tests, harnesses and accept
 
 ## After 5766c5a
 
-Another model that wrote none of the changes read each commit's changes to existing tests since 5766c5a, including those to tests
+Another model that wrote none of the changes read each commit's changes to existing tests from 5766c5a to fd3a80b, including those to tests
 that were added in between.
 
 | Change | Verdict | Repair |
@@ -52,6 +52,7 @@ that were added in between.
 | `test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert` | Weaker: after a revert, a silent acceptance passed too. The case without a revert became an expected failure | The refusal is required again |
 | `test_schedule_progress.py`, renamed snapshots | Its fix was undone. The original input is a strict expected failure again | |
 | `test_full_disks.py`, `test_own_rates_outrank_those_of_another_model` | Removed behaviour, with a replacement as strict: the commit is delayed and later succeeds, and another model's stated rate skips a snapshot | |
+| `test_retries_of_the_scoring_round_are_limited` | Weaker: a mock replaced its workload, of which one case now takes 6 scoring rounds against the limit of 5 | The workload is back beside it, with that case as an expected failure |
 | The other expected failures that were removed | Each passes with the same kind of input and an assertion as strict | |
 | The rest | The repairs of the first table, new cases, or new signatures | |
 

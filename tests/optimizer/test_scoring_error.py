@@ -15,6 +15,7 @@ from detnewton.optimizer.start import create_state, restart_optimizer
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
 from tests.optimizer.driver import Driver, Shard
 from tests.optimizer.test_replay import assert_documented_replay
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 ROW_COUNT = 4000
 
@@ -145,6 +146,14 @@ def test_retries_of_the_scoring_round_are_limited(kind, monkeypatch):
     result = Driver().run_retrain(shards)
     assert "subtract its offset" in result.updates[-1].failure
     assert count_scoring_rounds(result) == 4 and len(result.rounds) < 25
+
+
+@pytest.mark.parametrize("term_size", [4e9, pytest.param(6e9, marks=expect_known_issue("it takes 6 scoring rounds"))])
+def test_large_terms_take_few_scoring_rounds(term_size):
+    features, labels = generate_timestamp_rows("counts", 8, term_size)
+    result = Driver().run_retrain(split_rows(features, labels, 2))
+    assert len(result.rounds) < 25
+    check_expectation(count_scoring_rounds(result) <= 5, count_scoring_rounds(result))
 
 
 def generate_epoch_rows(row_count, feature_count, hourly_effect):
