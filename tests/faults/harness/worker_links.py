@@ -10,9 +10,10 @@ from functools import partial
 
 import msgspec
 
+from detnewton.nodes.transport.frames import PROTOCOL_VERSION
 from tests.faults.harness.decoding import decode_plain
 
-UPGRADE_PREFIX = b"GET /v4/connect"
+UPGRADE_PREFIX = f"GET /v{PROTOCOL_VERSION}/connect".encode()
 _BINARY_FRAME = 0x82
 _TEXT_FRAME = 0x81
 _PONG_FRAME = 0x8A
