@@ -49,6 +49,12 @@ def test_own_rates_outrank_those_of_another_model(model, other_model, rate):
     assert list_skipped_hours(model, records) == []
 
 
+def test_another_model_does_not_admit_a_snapshot_inside_a_run_of_another_own_rate():
+    """A checkpoint keeps only the ends of the run, so `default` may have stated 0.5 for hour-2."""
+    records = [build_record("default", 0, 0.5), build_record("default", 4, 0.5), build_record("ranking", 2, 0.1)]
+    assert list_skipped_hours("default", records) == [0, 1, 2, 3, 4]
+
+
 def test_published_rates_of_another_model_count_between_own_snapshots(tmp_path):
     """A restore keeps only the checkpoints."""
     root, workers = tmp_path / "data", [["--name", "pool-default"]]

@@ -80,6 +80,8 @@ def collect_sampling_rates(
         is_stated = any(rate != 1 for rate in other_rates.values())
         is_stated = (is_stated or name == DEFAULT_MODEL) if columns == own.columns else (is_stated and own.rate != 1)
         if is_stated and not _has_contradiction(rates, other_rates):
+            # A checkpoint keeps only the ends of a run, so the model may have stated the run's rate for this snapshot.
+            other_rates |= _find_run_rates(rates, [key for key, rate in other_rates.items() if rate == own.rate])
             rates = _select_ordered_rates(other_rates | rates, spec.snapshot)
     return rates
 
@@ -90,19 +92,21 @@ def _select_ordered_rates(rates: Mapping[str, float], snapshot: str) -> dict[str
     return {name: rates[name] for name in sorted(names, key=get_sort_key)}
 
 
+def _find_run_rates(rates: Mapping[str, float], names: Iterable[str]) -> dict[str, float]:
+    """Return the rate for each of `names` that lies between two neighbours of one rate in the ordered `rates`."""
+    values, keys = list(rates.values()), list(map(get_sort_key, rates))
+    indices = {name: bisect_left(keys, get_sort_key(name)) for name in names}
+    return {name: values[i] for name, i in indices.items() if 0 < i < len(keys) and values[i - 1] == values[i]}
+
+
 def _has_contradiction(rates: Mapping[str, float], other_rates: Mapping[str, float]) -> bool:
     """Return whether `other_rates` has another rate for a snapshot of the ordered `rates`.
 
     The rate may change between two of those, unless `other_rates` are all 1, and so may never have been set.
     """
     is_unset = all(rate == 1 for rate in other_rates.values())
-    values, keys = list(rates.values()), list(map(get_sort_key, rates))
-    for name, rate in other_rates.items():
-        index = bisect_left(keys, get_sort_key(name))
-        is_inside_run = is_unset and 0 < index < len(keys) and values[index - 1] == values[index]
-        if (name in rates or is_inside_run) and values[index] != rate:
-            return True
-    return False
+    own_rates = _find_run_rates(rates, other_rates if is_unset else ()) | dict(rates)
+    return any(own_rates.get(name, rate) != rate for name, rate in other_rates.items())
 
 
 def compress_sampling_rates(rates: Mapping[str, float]) -> dict[str, float]:
