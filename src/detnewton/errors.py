@@ -13,5 +13,13 @@ class MissingClassError(InputError):
     """The training rows lack one of the two labels, or both."""
 
 
+class MemoryLimitError(InputError):
+    """A file cannot be read within this worker's memory limit, but can be within `required_memory_limit` bytes."""
+
+    def __init__(self, message: str, required_memory_limit: int = 0) -> None:
+        super().__init__(message)
+        self.required_memory_limit = required_memory_limit
+
+
 class AuditError(DetnewtonError):
     """A stored record violates a guarantee."""

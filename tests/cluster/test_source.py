@@ -1,13 +1,17 @@
-"""The default number of `train`'s workers."""
+"""The default number of `train`'s workers, and the parts of a CSV file that they share."""
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
 from detnewton.cluster import source
+from detnewton.data.listing import DataLocation, list_snapshot_files
+from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.formats.settings import TrainingSettings
+from detnewton.formats.splits import Split
 
 
 @pytest.mark.parametrize(("feature_count", "byte_count", "expected"), [(10, 1e7, 1), (400, 3.3e9, 8), (2000, 3.3e9, 2)])
@@ -17,3 +21,19 @@ def test_small_or_wide_data_gets_fewer_workers(tmp_path, monkeypatch, feature_co
     pq.write_table(pa.table(columns | {"label": [1]}), tmp_path / "a.parquet")
     (file,) = find_files(str(tmp_path))
     assert source.choose_worker_count([file, replace(file, size=int(byte_count))], TrainingSettings()) == expected
+
+
+@pytest.mark.parametrize("file_name", ["clicks.csv", "my clicks (1).csv"])
+def test_csv_file_holds_out_the_same_rows_with_any_worker_count(tmp_path, file_name):
+    (tmp_path / file_name).write_text("x,label\n" + "1,0\n2,1\n" * 500)
+    settings, masks = TrainingSettings(holdout_fraction=0.2), []
+    for worker_count in 1, 2, 3:
+        (scratch_directory := tmp_path / f"scratch-{worker_count}").mkdir()
+        prepared = source.prepare_source(str(tmp_path / file_name), worker_count, scratch_directory, settings)
+        files = list_snapshot_files(DataLocation(prepared.root), prepared.snapshot)
+        assert len(files) == worker_count
+        sources = [SplitSource(Split(entry, 0, 1), (file,), "", 0, False) for entry, file in files.items()]
+        chunks = [chunk for item in sources for chunk in SplitReader(item, settings, ["x"]).read_chunks(10**8)]
+        masks.append(np.concatenate([segment.read_roles()[-1] for chunk in chunks for segment in chunk.segments]))
+    assert 0 < masks[0].sum() < 1000
+    assert masks[0].tolist() == masks[1].tolist() == masks[2].tolist()

@@ -11,10 +11,10 @@ import pytest
 
 from detnewton.arrow_arrays import factorize_column
 from detnewton.data.arrow_batches import measure_batch_bytes
-from detnewton.data.encoded_columns import read_category_offsets
+from detnewton.data.encoded_columns import encode_span, read_category_offsets
 from detnewton.data.file_context import TEXT_TYPES
 from detnewton.data.loading import SplitReader, check_batch_bytes, estimate_parser_bytes, read_feature_names
-from detnewton.data.pipeline import SplitPipeline
+from detnewton.data.pipeline import ColumnKey, SplitPipeline
 from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.table_file import read_column_parts
@@ -22,7 +22,7 @@ from detnewton.data.tables import open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.objective.encoder import CategoryEncoder
-from detnewton.objective.encoding import InputColumn
+from detnewton.objective.encoding import Encoding, InputColumn
 from tests.data.test_memory_limit import (
     DOCUMENTED_OVERHEAD_BYTES,
     MEMORY_LIMIT,
@@ -151,15 +151,39 @@ def test_parts_have_the_cells_of_every_text_type_and_encoding(tmp_path, data_typ
     assert cells == texts[10:9100]
 
 
-@pytest.mark.parametrize("use_dictionary", [True, False])
-def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, use_dictionary):
-    table = pa.table({"x": np.zeros(50_000), "Text": [f"{index:05}" * 200 for index in range(50_000)]})
-    options = {"data_page_size": 2**27, "dictionary_pagesize_limit": 2**27, "max_rows_per_page": 10**6}
+def test_columns_of_one_page_each_need_the_largest_page_and_are_decoded_serially(tmp_path, monkeypatch):
+    row_count, names = 200_000, ["a", "b", "c"]
+    table = pa.table(dict.fromkeys(names, pa.repeat("x" * 96, row_count)) | {"label": np.arange(row_count) % 2})
+    options = {"data_page_size": 2**27, "max_rows_per_page": 10**6, "use_dictionary": False}
+    pq.write_table(table, tmp_path / "a.parquet", **options)
+    source = build_source(tmp_path / "a.parquet")
+    assert check_batch_bytes(source, 10**8, names) == pytest.approx(21e6, rel=0.02)
+
+    lock_states = []
+
+    def record_lock(span, encoding, lock):
+        lock_states.append(lock is not None)
+        return encode_span(span, encoding, lock)
+
+    monkeypatch.setattr("detnewton.data.loading.encode_span", record_lock)
+    encoding = Encoding(columns=tuple(InputColumn(name, ("x" * 96, "y")) for name in names))
+    feature_names = tuple(feature.name for feature in encoding.list_features())
+    pipeline = SplitPipeline(10**9, 4, lambda: None)
+    pipeline.allocate_splits({0: source}, ColumnKey(DataSettings(), feature_names, encoding), [source.snapshot])
+    assert list(pipeline.read_scan(pipeline.start_scan([0])))
+    assert lock_states == [True]
+
+
+@pytest.mark.parametrize(("use_dictionary", "row_count"), [(True, 50_000), (False, 200_000)])
+def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, use_dictionary, row_count):
+    texts = [f"{index % 50_000:05}" * 200 for index in range(row_count)]
+    table = pa.table({"x": np.zeros(row_count), "Text": texts})
+    options = {"data_page_size": 2**28, "dictionary_pagesize_limit": 2**28, "max_rows_per_page": 10**6}
     pq.write_table(table, tmp_path / "a.parquet", compression="zstd", use_dictionary=use_dictionary, **options)
     pq.write_table(table, tmp_path / "b.parquet", compression="zstd", use_dictionary=use_dictionary)
     source = build_source(tmp_path / "a.parquet")
 
-    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 201 MB"):
+    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 20[12] MB"):
         check_batch_bytes(source, 10**8, ["text"])
     assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(201e6, rel=0.01)
     assert check_batch_bytes(source, 10**8, ["x", "absent"]) == 0

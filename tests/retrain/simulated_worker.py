@@ -166,6 +166,7 @@ class SimulatedWorker:
                 row_group_byte_count=cluster.row_group_byte_count,
                 thread_count=self.spec.thread_count,
                 capacity=round(self._capacity),
+                memory_limit=round(min(self.spec.memory_limit, 2**62)),
             )
         )
         self.session.add_fingerprints(

@@ -181,5 +181,7 @@ async def test_file_with_a_batch_above_the_limit_is_refused(start_worker, tmp_pa
     leader.allocate_files()
     leader.send_request()
 
-    assert "record batches need 268 MB" in (await wait_until_async(lambda: leader.collect_failures()))[0].message
+    failure = (await wait_until_async(lambda: leader.collect_failures()))[0]
+    assert "record batches need 268 MB" in failure.message
+    assert failure.required_memory_limit == pytest.approx(2**28 * 8 / 5, rel=0.001)
     assert pa.default_memory_pool().total_bytes_allocated() - baseline < 10**8

@@ -2,6 +2,7 @@
 
 import threading
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from dataclasses import replace
 from functools import lru_cache
 from itertools import groupby
@@ -17,9 +18,14 @@ from detnewton.objective.encoder import CategoryEncoder, compute_feature
 from detnewton.objective.encoding import Encoding, Feature, InputColumn
 
 
-def encode_span(span: RowSpan, encoding: Encoding | None) -> RowSpan:
-    """Return a span that reads the features from their input columns, and other columns as they are."""
-    return span if encoding is None else replace(span, read_columns=_FeatureReader(span, encoding).read_columns)
+def encode_span(
+    span: RowSpan, encoding: Encoding | None, lock: AbstractContextManager[object] | None = None
+) -> RowSpan:
+    """Return a span that reads the features from their input columns, and other columns as they are.
+
+    With `lock`, only one categorical column is decoded at a time.
+    """
+    return span if encoding is None else replace(span, read_columns=_FeatureReader(span, encoding, lock).read_columns)
 
 
 def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryEncoder) -> np.ndarray:
@@ -41,12 +47,12 @@ def _build_encoders(encoding: Encoding) -> dict[str, CategoryEncoder]:
 class _FeatureReader:
     """Decodes each categorical column of a span once, however many threads read its features."""
 
-    def __init__(self, span: RowSpan, encoding: Encoding) -> None:
+    def __init__(self, span: RowSpan, encoding: Encoding, lock: AbstractContextManager[object] | None) -> None:
         self._span = span
         self._allows_missing = encoding.allows_missing
         self._features = {feature.name: feature for feature in encoding.list_features()}
         self._encoders = _build_encoders(encoding)
-        self._locks = {name: threading.Lock() for name in encoding.list_categorical_names()}
+        self._locks = {name: lock or threading.Lock() for name in encoding.list_categorical_names()}
         self._offsets: dict[str, np.ndarray] = {}
 
     def read_columns(self, names: list[str]) -> Iterator[pa.ChunkedArray]:

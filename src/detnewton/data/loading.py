@@ -3,7 +3,6 @@
 import heapq
 import itertools
 import math
-import posixpath
 import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext, suppress
@@ -32,7 +31,7 @@ from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, SPAN_BYTES
 from detnewton.data.tables import TableFile, open_stored_table, open_table
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
 from detnewton.numerics.limits import count_row_bytes
@@ -132,7 +131,7 @@ def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
 
 
 def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names: Sequence[str]) -> int:
-    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `InputError` if they do not fit."""
+    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large."""
     sizes = []
     for file in source.files:
         sizes.append(
@@ -142,10 +141,12 @@ def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names:
             source.verify_files()
             unit = "pages" if file.is_splittable else "batches"
             subject = "the pages of its categorical columns" if file.is_splittable else "its record batches"
-            raise InputError(
+            required_memory_limit = math.ceil(byte_count / _MAX_BATCH_SHARE)
+            raise MemoryLimitError(
                 f"file {file.path}: {subject} need {byte_count / 1e6:.0f} MB at once, which is too much for "
                 f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
-                f"{math.ceil(byte_count / _MAX_BATCH_SHARE / 1e6)}MB"
+                f"{math.ceil(required_memory_limit / 1e6)}MB",
+                required_memory_limit,
             )
     # The first batch of a packed file is read while the last one of the previous file is referenced.
     byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
@@ -156,12 +157,12 @@ def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names:
 
 
 def _measure_file_pages(file: DataFile, names: Sequence[str]) -> BatchSizes:
-    """Threads may decode all of the columns `names` at once. Return zeros for invalid content."""
+    """The columns `names` are decoded one at a time. Return zeros for invalid content."""
     if names:
         with suppress(InputError), translate_read_errors(f"file {file.path}"):
             table = open_stored_table(file, DETECTED_DIALECT)
             stored_names = set(map(table.resolve_name, names)).intersection(table.schema.names)
-            return BatchSizes(sum(map(table.measure_page_bytes, stored_names)))
+            return BatchSizes(max(map(table.measure_page_bytes, stored_names), default=0))
     return BatchSizes()
 
 
@@ -217,6 +218,8 @@ class SplitReader:
         self._feature_names = tuple(feature_names)
         self._is_direct, self._count_bytes = is_direct, count_bytes
         self.estimated_row_count = 1
+        self.has_large_pages = False
+        """Categorical columns are then decoded one at a time, because `check_batch_bytes` counts only one page."""
         self.has_exact_features = True
         """Whether the rows that were read so far are also valid as part of the newest snapshot."""
 
@@ -262,8 +265,8 @@ class SplitReader:
             with translate_read_errors(f"file {table.path}"):
                 with _PLAN_LOCK:
                     plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
-                # A file that was cut from another one holds out the rows that its source would.
-                name = entry.path if table.path == file.path else posixpath.basename(table.path)
+                # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
+                name = entry.path if table.path == file.path else ""
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())
                 spans = read_split_spans(table, [*get_role_columns(self._settings), *plan.input_names], split)
                 if file.is_splittable:
@@ -297,7 +300,8 @@ class SplitReader:
         decoding_share = 1 - _RECEIVING_SHARE * received_share
         with self._decode_semaphore if math.isclose(received_share, 1) else nullcontext():
             roles = list(map(Segment.read_roles, chunk.segments))
-            segments = [replace(segment, span=encode_span(segment.span, self._encoding)) for segment in chunk.segments]
+            lock = threading.Lock() if self.has_large_pages else None
+            segments = [replace(item, span=encode_span(item.span, self._encoding, lock)) for item in chunk.segments]
             loader = ChunkLoader(replace(chunk, segments=segments), roles, memory)
             return loader.load_rows(thread_count, lambda share: report_progress(decoding_share * share))
 

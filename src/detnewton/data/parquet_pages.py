@@ -20,8 +20,9 @@ _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
 _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
 """`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
-_UNCOMPRESSED_PAGE_SIZE = (2,)
-"""Of a page header."""
+_PAGE_FIELDS = [(1,), (2,), (3,)]
+"""Of a page header: `type`, `uncompressed_page_size` and `compressed_page_size`."""
+_DICTIONARY_PAGE = 2
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
 _MAX_GAP_BYTES = 2**16
@@ -34,7 +35,7 @@ _TEXT_BATCH_GROWTH = 8
 _LARGE_CHUNK_BYTES = 16 * 2**20
 _PAGE_HEADER_BYTES = 2**14
 _PAGE_COPY_COUNT = 4
-"""A page as it is stored and decompressed, and the decoded values or dictionary, whose buffer grows by doubling."""
+"""Of a page that is decoded whole: as it is stored and decompressed, and its values, whose buffer grows by doubling."""
 
 
 @dataclass
@@ -67,19 +68,22 @@ class ParquetLayout:
         """Return the memory for decoding a page of the column `name`, or 0 if its pages are small.
 
         The footer states no page sizes. The largest chunk's first page, which is its dictionary if it has one, and its
-        average cell stand for the others.
+        average cell stand for the others. A data page of many cells is decoded in batches, which copy little of it.
         """
         leaf = self.leaf_indexes[name][0]
         row_counts, sizes = self.get_chunk_sizes(range(self.metadata.num_row_groups), leaf)
         if sizes.max(initial=0) <= _LARGE_CHUNK_BYTES:
             return 0
-        byte_counts = (sizes * _TEXT_BATCH_ROW_COUNT / np.maximum(row_counts, _TEXT_BATCH_ROW_COUNT)).tolist()
-        index = int(sizes.argmax())
-        if 0 < (start := int(self.get_jobs()[index, leaf, Job.SOURCE_ADDRESS])) < self.file.size:
+        batch_bytes = (sizes * _TEXT_BATCH_ROW_COUNT / np.maximum(row_counts, _TEXT_BATCH_ROW_COUNT)).max()
+        byte_counts = [_PAGE_COPY_COUNT * batch_bytes] if batch_bytes > _TEXT_BATCH_BYTES else []
+        job = self.get_jobs()[sizes.argmax(), leaf]
+        if 0 < (start := int(job[Job.SOURCE_ADDRESS])) < self.file.size:
             header = b"".join(self.file.read_blocks(start, min(start + _PAGE_HEADER_BYTES, self.file.size)))
-            page_sizes = _read_records(np.frombuffer(header, np.uint8), (), [_UNCOMPRESSED_PAGE_SIZE], 1)
-            byte_counts += np.minimum(page_sizes[:, 0], sizes[index]).tolist()
-        return _PAGE_COPY_COUNT * int(max(byte_counts)) if max(byte_counts) > _TEXT_BATCH_BYTES else 0
+            for page_type, size, stored_size in _read_records(np.frombuffer(header, np.uint8), (), _PAGE_FIELDS, 1):
+                if (size := min(size, sizes.max())) > _TEXT_BATCH_BYTES:
+                    stored_size = 0 if job[Job.CODEC] == Codec.UNCOMPRESSED else np.clip(stored_size, 0, size)
+                    byte_counts.append(_PAGE_COPY_COUNT * size if page_type == _DICTIONARY_PAGE else size + stored_size)
+        return int(max(byte_counts, default=0))
 
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""

@@ -410,6 +410,7 @@ class SplitPipeline:
 
     def _load_split(self, load: _Load, reader: SplitReader) -> None:
         cached, chunk_count = load.cached, 0
+        reader.has_large_pages = bool(cached.batch_byte_count) and reader.source.files[0].is_splittable
         with self._condition:
             # Half of the memory leaves room to load one chunk while another is evaluated.
             batch_share = (cached.batch_byte_count or 0) / self._row_capacity

@@ -42,6 +42,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     thread_count: int = 1
     capacity: int = 0
     """The file bytes that fit in its memory."""
+    memory_limit: int = 0
     error: str = ""
     """Why it could not list its files, or read any schema."""
     is_input_error: bool = False
@@ -123,6 +124,8 @@ class SplitFailure(msgspec.Struct, frozen=True, kw_only=True):
     """True for invalid content, and False for a cause that may pass."""
     is_shard_invalid: bool = False
     """The input error applies to every split of the shard."""
+    required_memory_limit: int = 0
+    """If positive, the input error applies only to the workers whose `Inventory.memory_limit` is lower."""
     size: SplitSize = SplitSize()
     attempt: int = 0
 

@@ -85,11 +85,18 @@ class Readers:
         return [volume for volumes in self._volumes.values() for volume in volumes.values() if volume.queue]
 
     def iterate_readers(self, index: int) -> Iterator[Worker]:
-        """Yield the usable workers with a copy of the split that has not proved invalid."""
+        """Yield the usable workers with a copy of the split that has not proved invalid, or too large for them."""
         causes = self.failures[index].causes if index in self.failures else {}
-        refusing = [worker for worker, cause in causes.items() if cause.is_input_error]
+        refusing = [
+            worker for worker, cause in causes.items() if cause.is_input_error and not cause.required_memory_limit
+        ]
         volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
-        return (worker for volume in volumes for worker in volume.workers if worker.is_usable)
+        readers = (worker for volume in volumes for worker in volume.workers if worker.is_usable)
+        if required_limit := max((cause.required_memory_limit for cause in causes.values()), default=0):
+            return (
+                worker for worker in readers if worker.inventory and worker.inventory.memory_limit >= required_limit
+            )
+        return readers
 
     def count_failures(self, worker: Worker, index: int) -> int:
         return self.failures[index].counts[worker] if index in self.failures else 0
@@ -121,7 +128,11 @@ class Readers:
             record, volumes = self.table.records[index], self.get_volumes(index)
             # Another copy was valid when it was loaded, and its worker may return.
             has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
-            if refusals and not has_valid_copy and not any(self.iterate_readers(index)):
+            may_fit_elsewhere = any(cause.required_memory_limit for cause in failures.causes.values()) and any(
+                worker.is_connected and worker.shard is None and worker.inventory is None  # Its limit is unknown.
+                for worker in self._workers.values()
+            )
+            if refusals and not (has_valid_copy or may_fit_elsewhere or any(self.iterate_readers(index))):
                 errors[index] = next(iter(refusals.values()))
                 if any(cause.is_shard_invalid for cause in failures.causes.values()):
                     errors |= dict.fromkeys(self._list_sibling_splits(index), errors[index])

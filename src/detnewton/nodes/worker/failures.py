@@ -1,6 +1,6 @@
 """Errors as a worker reports them to the leader."""
 
-from detnewton.errors import DetnewtonError, InputError
+from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.splits import MAX_ERROR_LENGTH, SplitSize
 from detnewton.scheduler.messages import SplitFailure
 
@@ -22,5 +22,6 @@ def describe_failure(error: Exception, size: SplitSize) -> SplitFailure:
         message=describe_error(error),
         is_input_error=isinstance(error, InputError),
         is_shard_invalid=isinstance(error, InvalidShardError),
+        required_memory_limit=error.required_memory_limit if isinstance(error, MemoryLimitError) else 0,
         size=size,
     )

@@ -179,6 +179,7 @@ class WorkerService:
                 row_group_byte_count=listing.row_group_byte_count,
                 thread_count=self._pipeline.thread_count,
                 capacity=self._pipeline.estimate_capacity(),
+                memory_limit=self._pipeline.memory_limit,
                 error=describe_error(error) if error else "",
                 is_input_error=isinstance(error, InputError),
             )
