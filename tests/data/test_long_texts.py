@@ -174,18 +174,19 @@ def test_columns_of_one_page_each_need_the_largest_page_and_are_decoded_serially
     assert lock_states == [True]
 
 
-@pytest.mark.parametrize(("use_dictionary", "row_count"), [(True, 50_000), (False, 200_000)])
+@pytest.mark.parametrize(("use_dictionary", "row_count"), [(True, 60_000), (False, 240_000)])
 def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, use_dictionary, row_count):
-    texts = [f"{index % 50_000:05}" * 200 for index in range(row_count)]
+    texts = [f"{index % 60_000:05}" * 200 for index in range(row_count)]
     table = pa.table({"x": np.zeros(row_count), "Text": texts})
     options = {"data_page_size": 2**28, "dictionary_pagesize_limit": 2**28, "max_rows_per_page": 10**6}
     pq.write_table(table, tmp_path / "a.parquet", compression="zstd", use_dictionary=use_dictionary, **options)
     pq.write_table(table, tmp_path / "b.parquet", compression="zstd", use_dictionary=use_dictionary)
     source = build_source(tmp_path / "a.parquet")
 
-    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 20[12] MB"):
+    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 241 MB"):
         check_batch_bytes(source, 10**8, ["text"])
-    assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(201e6, rel=0.01)
+    assert check_batch_bytes(source, 12 * 10**7, ["text"]) == 75 * 10**6
+    assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(241e6, rel=0.01)
     assert check_batch_bytes(source, 10**8, ["x", "absent"]) == 0
     assert check_batch_bytes(build_source(tmp_path / "b.parquet"), 10**8, ["text"]) == 0
 

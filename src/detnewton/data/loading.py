@@ -137,11 +137,13 @@ def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names:
         sizes.append(
             _measure_file_pages(file, categorical_names) if file.is_splittable else _measure_file_batches(file)
         )
-        if (byte_count := sizes[-1].peak_byte_count) > max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES):
+        byte_count = sizes[-1].peak_byte_count
+        # Parquet needs no parser, so a page may also take that part of the process's overhead.
+        required_memory_limit = math.ceil((byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
+        if byte_count > _PARSER_BYTES and required_memory_limit > memory_limit:
             source.verify_files()
             unit = "pages" if file.is_splittable else "batches"
             subject = "the pages of its categorical columns" if file.is_splittable else "its record batches"
-            required_memory_limit = math.ceil(byte_count / _MAX_BATCH_SHARE)
             raise MemoryLimitError(
                 f"file {file.path}: {subject} need {byte_count / 1e6:.0f} MB at once, which is too much for "
                 f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
