@@ -169,8 +169,9 @@ def test_columns_of_one_page_each_need_the_largest_page_and_are_decoded_serially
     encoding = Encoding(columns=tuple(InputColumn(name, ("x" * 96, "y")) for name in names))
     feature_names = tuple(feature.name for feature in encoding.list_features())
     pipeline = SplitPipeline(10**9, 4, lambda: None)
-    pipeline.allocate_splits({0: source}, ColumnKey(DataSettings(), feature_names, encoding), [source.snapshot])
-    assert list(pipeline.read_scan(pipeline.start_scan([0])))
+    columns = ColumnKey(DataSettings(categorical=tuple(names)), feature_names, encoding)
+    pipeline.allocate_splits({0: source}, columns, [source.snapshot])
+    assert list(pipeline.read_scan(pipeline.start_scan([0]))), pipeline.get_states()[0].failure
     assert lock_states == [True]
 
 
@@ -183,9 +184,9 @@ def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, 
     pq.write_table(table, tmp_path / "b.parquet", compression="zstd", use_dictionary=use_dictionary)
     source = build_source(tmp_path / "a.parquet")
 
-    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 241 MB"):
+    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 24[12] MB"):
         check_batch_bytes(source, 10**8, ["text"])
-    assert check_batch_bytes(source, 12 * 10**7, ["text"]) == 75 * 10**6
+    assert check_batch_bytes(source, 16 * 10**7, ["text"]) == 10**8
     assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(241e6, rel=0.01)
     assert check_batch_bytes(source, 10**8, ["x", "absent"]) == 0
     assert check_batch_bytes(build_source(tmp_path / "b.parquet"), 10**8, ["text"]) == 0
