@@ -6,7 +6,7 @@ published 106% worse, and the next healthy hour trained on it again. Probabiliti
 **Cause.** The check of units covered only features. The loss check scored both models with the same wrong offsets, to which only
 the candidate had been fitted.
 
-**Fix.** Each accepted snapshot records its offset's mean and standard deviation. A snapshot is unfit if one of them has left the
+**Fix.** The newest snapshot of each published model records its offset's mean and standard deviation. A snapshot is unfit if one of them has left the
 accepted range, and the clicks do not follow it:
 
 - The mean has moved by over ln 3 upward or ln 4 downward, and the model in service is wrong by as much, in the same direction.
@@ -33,8 +33,8 @@ the loss check covers. With factors from 1e-6 to 1e6 in a window of 3 without dr
 
 **Tests.** `tests/verdicts/test_offsets.py`.
 
-**Cost.** A lasting change that the clicks do not follow needs one override, and windows then mix both kinds of hour. The first
-retrain after an upgrade has no accepted offsets. Score sums and accepted traffic gain a field each. The time was not measured.
+**Cost.** A lasting change that the clicks do not follow needs one override, and windows then mix both kinds of hour. The check
+[starts with the third model](gate-skips-offset-check-in-second-hour.md). Score sums and accepted traffic gain a field each. The time was not measured.
 
 **Still open.** A smaller shift passes. It has the rows of a changed click rate under a sampling rate that follows it, and the gate
 accepts that. At a click rate of 12%, a shift by 1 cost 12 to 18% with a window of one, and 1 to 2% with a window of 3. An offset that

@@ -25,7 +25,7 @@ def build_hour(number, transform=lambda offsets: offsets, shift=0.0, spread=1.0,
 
 def start_trainer(window):
     trainer, hours = Trainer(window=window, offset="offset"), [build_hour(number) for number in range(3)]
-    assert trainer.run_retrain(hours).violations == []
+    assert [trainer.run_retrain(hours[:count]).violations for count in (2, 3)] == [[], []]
     return trainer, hours
 
 
@@ -108,6 +108,7 @@ def build_drifted_hour(number, deviation, coefficient):
 )
 def test_a_correct_offset_is_not_blamed_for_the_drift_of_a_feature(old_deviation, new_deviation, window):
     trainer, hours = Trainer(window=window, offset="offset"), [build_drifted_hour(n, old_deviation, 0) for n in (0, 1)]
+    trainer.run_retrain(hours[:1])
     trainer.run_retrain(hours)
     result = trainer.run_retrain([*hours, build_drifted_hour(2, new_deviation, 0.9)])
     assert (result.violations, result.skipped) == ([], {})
@@ -116,7 +117,7 @@ def test_a_correct_offset_is_not_blamed_for_the_drift_of_a_feature(old_deviation
 @pytest.mark.parametrize("deviations", [(1e-4, 1e-3), (1e-3, 0.0), (0.0, 0.2)])
 def test_a_constant_offset_has_the_limit_of_an_offset_that_is_not_rescaled(deviations):
     trainer = Trainer(window=1, offset="offset")
-    for number, (deviation, shift) in enumerate(zip(deviations, (0.0, math.log(2.7)), strict=True)):
+    for number, deviation, shift in (2, deviations[0], 0.0), (0, deviations[0], 0.0), (1, deviations[1], math.log(2.7)):
         hour = build_hour(number, shift=shift, spread=deviation, lift=1.5 - shift)
         assert trainer.run_retrain([hour]).violations == []
 
@@ -130,24 +131,45 @@ def test_a_wrong_offset_does_not_start_the_accepted_range_after_an_upgrade(trans
     trainer.publish_result(result)
     trainer.run_retrain([build_hour(1, transform)])
     assert [trainer.run_retrain([build_hour(number)]).violations for number in (2, 3)] == [[], []]
-    assert "has other units" in "; ".join(trainer.run_retrain([build_hour(4, transform)]).violations)
+    hour = build_hour(4, lambda offsets: 2 * offsets - transform(offsets))  # The range includes the level of hour-1.
+    assert "has other units" in "; ".join(trainer.run_retrain([hour]).violations)
 
 
-@pytest.mark.parametrize(
-    "transform",
-    [
-        pytest.param(lambda offsets: 4 * offsets, id="times 4"),
-        pytest.param(
-            lambda offsets: offsets + 4,
-            id="plus 4",
-            marks=pytest.mark.xfail(strict=True, reason="A correct first hour and a wrong second one have these rows."),
-        ),
-    ],
-)
+@pytest.mark.parametrize("transform", [lambda offsets: 4 * offsets, lambda offsets: offsets + 4])
 def test_a_wrong_offset_in_the_first_hour_does_not_start_the_accepted_range(transform):
     trainer = Trainer(window=1, offset="offset")
     trainer.run_retrain([build_hour(0, transform)])
     assert [trainer.run_retrain([build_hour(number)]).violations for number in (1, 2)] == [[], []]
+
+
+def test_the_older_snapshots_of_a_window_add_no_offset_level_and_keep_their_own():
+    trainer, hours = Trainer(window=3, offset="offset"), [build_hour(number) for number in range(3)]
+    trainer.down_sites = {"south"}  # A snapshot with excluded splits is judged again in each window.
+    for hour in hours:
+        hour.sites["south"] = hour.sites["site"]
+    trainer.run_retrain(hours[:1])
+    traffic = trainer.run_retrain(hours).review.baseline.traffic
+    assert [item.snapshot for item in traffic if item.offset] == ["hour-0", "hour-2"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A shifted first hour and a correct second one have these rows."
+)
+def test_a_shifted_offset_in_the_second_hour_is_rejected():
+    trainer = Trainer(window=1, offset="offset")
+    trainer.run_retrain([build_hour(0)])
+    assert trainer.run_retrain([build_hour(1, lambda offsets: offsets + 4)]).violations
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A correct offset and a drifted feature have these rows.")
+def test_a_rescaled_offset_that_the_features_explain_is_rejected():
+    trainer = Trainer(window=1, offset="offset")
+    for number, factor in enumerate([1, 1, 3]):
+        hour = build_drifted_hour(number, 0.1, 1.0)
+        columns = hour.sites["site"]
+        columns["offset"] = factor * (columns["offset"] + 2.5 + columns["campaign"]) - 2.5
+        violations = trainer.run_retrain([hour]).violations
+    assert violations
 
 
 @pytest.mark.xfail(strict=True, reason="A first window compares the click rates in the files, without their offsets.")

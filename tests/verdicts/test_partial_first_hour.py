@@ -29,3 +29,12 @@ def test_a_partial_model_is_not_published_if_it_mispredicts_the_missing_site():
     columns = hour.sites["south"]
     margins = trainer.model.compute_margins(columns)
     assert violations or np.mean(np.logaddexp(0, margins) - columns["label"] * margins) < np.log(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A minority of rows in wrong units looks the same.")
+def test_complete_hours_are_accepted_if_the_first_lacked_the_only_file_of_a_site_in_another_currency():
+    trainer, hours = Trainer(window=3), [build_currency_hour(number) for number in range(2)]
+    north, south = hours[1].sites["north"], hours[1].sites.pop("south")
+    hours[1].sites["north"] = {name: np.concatenate([north[name], south[name]]) for name in north}
+    run_retrain(trainer, hours[:1], ["south"])
+    assert run_retrain(trainer, hours, ["south"]) == ([], [])

@@ -18,13 +18,22 @@ class Hours:
     def __init__(self, cluster):
         self._cluster, self._generator, self._hour_count = cluster, np.random.default_rng(0), 0
 
-    def generate_columns(self, row_count, campaigns=(0,), intercept=-2.0, eligible_share=1.0, prior_mean=0.0):
+    def generate_columns(
+        self,
+        row_count,
+        campaigns=(0,),
+        intercept=-2.0,
+        eligible_share=1.0,
+        prior_mean=0.0,
+        prior_deviation=1.0,
+        slope=1.0,
+    ):
         generator = self._generator
         columns = {name: generator.normal(size=row_count) for name in (*NUMERIC_NAMES, "latitude", "prior")}
-        columns["prior"] += prior_mean
+        columns["prior"] = prior_mean + prior_deviation * columns["prior"]
         columns["campaign"] = generator.choice(campaigns, row_count)
         effects = np.random.default_rng(1).normal(size=1000)[columns["campaign"]]
-        margins = intercept + columns["x0"] + 0.05 * columns["latitude"] + columns["prior"] + effects
+        margins = intercept + slope * columns["x0"] + 0.05 * columns["latitude"] + columns["prior"] + effects
         columns["latitude"] += 40
         columns["is_eligible"] = (generator.random(row_count) < eligible_share).astype(float)
         probabilities = expit(margins) * columns["is_eligible"]
@@ -144,6 +153,19 @@ def test_an_offset_without_a_stored_constant_may_become_a_feature_but_not_be_dro
     assert increase > 0.05 and status.state == "rejected" and "expected log-loss" in status.reason
     status, increase = hours.run_retrain(40_000, traffic, **PRIOR_FEATURE)
     assert increase < 0.005 and status.state == "published"
+
+
+def test_a_shifted_first_hour_of_a_new_offset_column_does_not_block_healthy_hours(hours):
+    hours.run_retrain(20_000, {}, features=["x0"])
+    hours.run_retrain(20_000, {"prior_mean": 4.0, "intercept": -6.0}, **PRIOR_OFFSET)
+    assert [hours.run_retrain(20_000, {}, **PRIOR_OFFSET)[0].state for _ in range(2)] == ["published"] * 2
+
+
+def test_more_predictable_clicks_do_not_hide_the_worth_of_an_offset_without_a_stored_constant(hours):
+    traffic = {"prior_mean": -14.0, "intercept": 12.0, "prior_deviation": 0.7}
+    hours.run_retrain(150_000, traffic, **PRIOR_OFFSET)
+    status, increase = hours.run_retrain(150_000, traffic | {"slope": 1.5}, features=["x0"])
+    assert increase > 0.03 and status.state == "rejected"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the stored fit can value the merged categories.")

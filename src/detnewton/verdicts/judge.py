@@ -124,12 +124,9 @@ class _Judge:
         traffic = [item.retire_sites(absent_sites) for item in traffic]
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
-        added, offset = observations[0].summarize_traffic(), observations[0].offset
-        if offset and not offset.is_verified and not offset.select_levels([item.offset for item in traffic]):
-            added = replace(added, offset=None)  # A wrong first level would get every healthy snapshot rejected.
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, added),
+            traffic=append_traffic(traffic, observations[0].summarize_traffic()),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
@@ -359,7 +356,10 @@ class _Judge:
                 check.measure is not GateMeasure.NORMALIZED_ENTROPY for check in checks
             )
             if not checks:
-                traffic = append_traffic(traffic, self._remove_closed_sites(observations[age].summarize_traffic(), age))
+                added = self._remove_closed_sites(observations[age].summarize_traffic(), age)
+                # Only a published model's newest snapshot adds an offset level. This one may have been rejected.
+                offset = next((item.offset for item in traffic if item.key == added.key), None)
+                traffic = append_traffic(traffic, replace(added, offset=offset))
             elif not is_excused:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)

@@ -190,9 +190,9 @@ class LossComparison:
         information = self.information
         if information is None or information.expected is None or self.served_information is None:
             return 0.0
-        # If this is the only estimate of an offset's worth, more predictable clicks must not hide that worth.
-        max_drift = MAX_NOISE_ALLOWANCE if self.served.omission and self.served.omission.has_offset else math.inf
-        retained = information.expected + min(max(0.0, information.drift), max_drift)
+        # If this is the only estimate of an offset's worth, drift in either direction must not hide that worth.
+        has_offset = self.served.omission is not None and self.served.omission.has_offset
+        retained = information.expected + (min(0.0, information.drift) if has_offset else max(0.0, information.drift))
         return (1 - retained) / (1 - self.served_information) - 1
 
     def _estimate_extrapolation_loss(self) -> float:

@@ -31,6 +31,8 @@ _OPTIMISM_FACTOR = 2.0
 """The estimated optimism is too low for sparse and heavy-tailed columns."""
 _ISOTONIC_PARAMETER_COUNT = 30
 """A bound on the gain of an isotonic recalibration from noise, in units of one parameter's optimism."""
+_MIN_ACCEPTED_SNAPSHOT_COUNT = 2
+"""The first level is unchecked. As the whole range, a wrong one would get every healthy snapshot rejected."""
 _MIN_PEER_COUNT = 3
 _MAX_INTERCEPT_ERROR = 40.0
 _BISECTION_COUNT = 20
@@ -44,6 +46,8 @@ class OffsetLevel(msgspec.Struct, frozen=True, array_like=True):
     deviation: float
     excess_loss: float
     """The share of the log-loss that a model loses by more than its intercept, beyond sampling noise."""
+    snapshot_count: int = 1
+    """Above 1 for the median of a first window."""
 
 
 class OffsetFit(NamedTuple):
@@ -59,15 +63,11 @@ class OffsetFit(NamedTuple):
 
     The candidate follows any drift of the features, but cannot fit the offset's coefficient.
     """
-    is_verified: bool
-    """The clicks confirm `level` without accepted levels, so it may be the first of them."""
-
-    def select_levels(self, accepted: Sequence[OffsetLevel | None]) -> list[OffsetLevel]:
-        return [item for item in accepted if item and item.column == self.level.column]
 
     def find_change(self, accepted: Sequence[OffsetLevel | None]) -> FailedCheck | None:
         level = self.level
-        if not (levels := self.select_levels(accepted)):
+        levels = [item for item in accepted if item and item.column == level.column]
+        if sum(item.snapshot_count for item in levels) < _MIN_ACCEPTED_SNAPSHOT_COUNT:
             return None
         usual = _clip_to_range(level.deviation, [item.deviation for item in levels])
         smaller, larger = sorted([usual, level.deviation])
@@ -125,7 +125,6 @@ def measure_offset(
         error,
         label_variance / 2 / best_loss,
         calibration_loss,
-        abs(error) <= _MAX_RESCALED_MEAN_RISE if uses_served_model else calibration_loss <= _MAX_EXCESS_LOSS,
     )
 
 
@@ -133,8 +132,8 @@ def build_median_level(levels: Sequence[OffsetLevel]) -> OffsetLevel | None:
     """Return None if `levels` are too few for a majority."""
     if len(levels) < _MIN_PEER_COUNT:
         return None
-    values = np.median([(item.mean, item.deviation, item.excess_loss) for item in levels], axis=0)
-    return OffsetLevel(levels[0].column, *values.tolist())
+    mean, deviation, loss = np.median([(item.mean, item.deviation, item.excess_loss) for item in levels], 0).tolist()
+    return OffsetLevel(levels[0].column, mean, deviation, loss, snapshot_count=len(levels))
 
 
 def _refit_intercept(histograms: np.ndarray, margins: np.ndarray) -> tuple[float, float]:
