@@ -142,6 +142,15 @@ def test_a_wrong_offset_in_the_first_hour_does_not_start_the_accepted_range(tran
     assert [trainer.run_retrain([build_hour(number)]).violations for number in (1, 2)] == [[], []]
 
 
+@pytest.mark.parametrize(("shifts", "skipped"), [((0, 4, 0), ["hour-1"]), ((4, 0, 0), [])])
+def test_one_published_level_and_the_newest_snapshot_judge_an_older_one(shifts, skipped):
+    trainer = Trainer(window=2, offset="offset")
+    hours = [build_hour(n, lambda offsets, shift=shift: offsets + shift) for n, shift in enumerate(shifts)]
+    trainer.run_retrain(hours[:1])
+    result = trainer.run_retrain(hours)
+    assert (result.violations, list(result.skipped)) == ([], skipped)
+
+
 def test_the_older_snapshots_of_a_window_add_no_offset_level_and_keep_their_own():
     trainer, hours = Trainer(window=3, offset="offset"), [build_hour(number) for number in range(3)]
     trainer.down_sites = {"south"}  # A snapshot with excluded splits is judged again in each window.

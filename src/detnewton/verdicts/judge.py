@@ -387,7 +387,9 @@ class _Judge:
         self, observations: dict[int, Observation], age: int, peers: list[Traffic], traffic: list[Traffic]
     ) -> list[FailedCheck]:
         min_click_ratio = self._settings.gate_min_click_ratio * (_MEDIAN_CLICK_RATIO if peers else 1.0)
-        return observations[age].list_failed_checks(peers + traffic, set(self._review.snapshots[:age]), min_click_ratio)
+        newest_level = offset.level if age > 0 and (offset := observations[0].offset) else None
+        newer_snapshots = set(self._review.snapshots[:age])
+        return observations[age].list_failed_checks(peers + traffic, newer_snapshots, min_click_ratio, newest_level)
 
     def _observe_snapshot(self, age: int) -> Observation:
         update, state, sampling_rate = self._update, self._update.state, self._settings.negative_sampling_rate

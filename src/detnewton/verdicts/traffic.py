@@ -108,15 +108,24 @@ class Observation:
         )
 
     def list_failed_checks(
-        self, accepted: Sequence[Traffic], newer_snapshots: Collection[str], min_click_ratio: float
+        self,
+        accepted: Sequence[Traffic],
+        newer_snapshots: Collection[str],
+        min_click_ratio: float,
+        newest_level: OffsetLevel | None,
     ) -> list[FailedCheck]:
-        """`accepted` is in the order of acceptance. A site that only `newer_snapshots` have is not required."""
+        """`accepted` is in the order of acceptance. A site that only `newer_snapshots` have is not required.
+
+        `newest_level` is the offset level of the window's newest snapshot, which counts as accepted for an older one.
+        """
         recent = [item for item in accepted[-RECENT_SNAPSHOT_COUNT:] if item.snapshot not in newer_snapshots]
         return [
             *self._check_sites(recent),
             *self._check_information(accepted),
             *self._check_click_rates(accepted, min_click_ratio),
-            *filter(None, [self.offset and self.offset.find_change([item.offset for item in accepted])]),
+            *filter(
+                None, [self.offset and self.offset.find_change([newest_level, *(item.offset for item in accepted)])]
+            ),
         ]
 
     def _select_owners(self) -> dict[str, Totals]:
