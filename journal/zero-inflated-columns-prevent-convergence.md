@@ -30,6 +30,8 @@ and terms up to 5e9. Each model was scored in 31 orders, including `Model`, BLAS
 
 **Still refused.** 11 of the 600 tables converged before the rounding fix and do not now. They have terms of 3e8 to 3e9, and the 31 orders
 changed their earlier models' loss by 2e-9 to 1e-8. The estimate is a few times that, because it covers more orders.
+`tests/optimizer/test_overestimated_scoring_error.py` has such a table as an expected failure. Its 23 columns each hold 4 click rates.
+Of 100 tables of that kind with terms of about 5e8 to 1.4e9, 67 converged before the rounding fix and 27 do now.
 
 **Tests.** In `tests/optimizer/test_scoring_error.py`: `test_many_columns_with_frequent_values_converge_beside_timestamps`,
 `test_the_bound_covers_an_interaction_of_fractions_among_many_columns` and `test_retries_of_the_scoring_round_are_limited`.
