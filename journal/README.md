@@ -225,6 +225,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [A categorical column of ids neither finished nor was refused](categorical-column-of-ids-never-finishes.md)
+- [A categorical element of a vector merged large identifiers](categorical-element-merges-large-identifiers.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [Long texts and compressed lists exceeded the memory limit](compressed-list-batch-exceeds-memory-limit.md)
 - [Only the first of concatenated Arrow streams was read](concatenated-arrow-streams-lose-rows.md)
@@ -238,6 +239,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The shard `delta_2027_01` was taken for Hive's](dated-delta-directory-is-refused-as-hive.md)
 - [One column was read with two decimal separators](decimal-separator-differs-within-column.md)
 - [Forced `determinantal` on unlike shards: still open](determinantal-on-unlike-shards.md)
+- [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
 - [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
 - [An escaped line break in the last column was refused](escaped-line-break-in-last-column-is-refused.md)
 - [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
@@ -248,6 +250,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
+- [Open: one invalid file in the first hour gets healthy hours rejected](invalid-first-file-blocks-healthy-hours.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
@@ -255,25 +258,32 @@ The [manual](../README.md#documentation) describes the present product.
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
+- [The next due time replaces a promoted model with an older hour (open)](next-due-time-replaces-promotion.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [A snapshot with another form of name erased the sampling rates](other-name-form-erases-sampling-rates.md)
+- [An outage of the data root repeats a cancelled retrain of a constant name (open)](outage-repeats-cancelled-constant-name.md)
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
+- [The scoring round that measures pairs of columns takes most of a wide retrain (open)](pair-round-dominates-wide-retrain.md)
 - [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [After a partial first hour, every complete hour was rejected](partial-first-hour-gets-complete-hours-rejected.md)
 - [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
+- [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
+- [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
 - [Several Arrow files of one large batch exceeded the memory limit](several-arrow-files-exceed-memory-limit.md)
+- [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
+- [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
@@ -283,6 +293,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
+- [A retrain that waits for disk space fills the disk that has room (open)](waiting-retrain-fills-healthy-disk.md)
 - [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)
 
@@ -323,6 +334,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
+- [A healthy schedule reports another model's series as ignored (open)](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
@@ -354,6 +366,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [Closing a site delayed every window](closed-site-delays-windows.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
+- [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
@@ -364,11 +377,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate ignored the offset's units](gate-ignores-offset-units.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
+- [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [The gate published the exclusion of a column whose mean had moved](gate-publishes-exclusion-of-shifted-column.md)
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
 - [The gate published an overfitted hour](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
+- [Open: a rescaled offset is published if the features explain most of it](gate-publishes-rescaled-offset-of-upstream-model.md)
 - [The gate published a small hour after a revert to an expired version](gate-publishes-small-hour-after-revert-to-expired-version.md)
 - [The gate published a small hour whose categories had become rare](gate-publishes-small-hour-with-categories.md)
 - [The gate published a small hour with sparse, heavy-tailed columns](gate-publishes-small-hour-with-sparse-columns.md)
@@ -384,6 +399,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate rejected an equally good replacement of a feature](gate-rejects-replaced-feature.md)
 - [The gate's sample followed the order of the rows](gate-sample-aliases-with-row-order.md)
 - [The model in service was scored without excluded features](gate-scores-model-in-service-without-its-features.md)
+- [Open: the offset is not checked in a model's second hour](gate-skips-offset-check-in-second-hour.md)
 - [The substitute for the model in service](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
@@ -397,7 +413,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
 - [One sentinel cell got every window rejected](one-outlier-gets-every-window-rejected.md)
 - [One hour with cross-site copies erased a site's history](one-replicated-hour-erases-site-history.md)
+- [After a restore, another model's mistaken sampling rate overrode the model's own](other-model-overrides-own-rate-after-restore.md)
 - [Another model's sampling rate made a window skip healthy hours](other-model-rate-empties-window.md)
+- [One experiment's sampling rate shortens another model's long window (open)](other-model-rate-shortens-long-window.md)
 - [An outage of a small site got a healthy hour rejected](outage-of-small-site-gets-healthy-hour-rejected.md)
 - [A retrain that an override restarted was still rejected](override-during-retrain-is-ignored.md)
 - [After a partial first hour, wrong units were published and adopted](provisional-units-accept-bad-hour.md)
@@ -433,6 +451,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
 - [A reader's rounding of large terms](timestamp-pair-no-convergence.md)
 - [One cell of 0 stopped publication](zero-in-positive-column-stops-publication.md)
+- [Ordinary columns beside timestamps ended unconverged](zero-inflated-columns-prevent-convergence.md)
 
 ### Waits, listings and workers
 

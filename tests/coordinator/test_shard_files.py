@@ -12,6 +12,7 @@ from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.messages import WorkerIdentity
 from detnewton.scheduler.messages import FingerprintReport, Holding, Inventory, ShardFingerprints, SnapshotFingerprints
 from detnewton.scheduler.planning import Planner
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 TIMING = TimingSettings()
 CURRENT = {"s/new-0": "100:a", "s/new-1": "100:b"}
@@ -275,6 +276,24 @@ def test_shard_that_loses_all_files_is_not_read_from_a_copy(has_moved):
     if has_moved:
         retrain.set_files("large", {"large/0": "9900:e", "large/merged": "200:f"})
     assert retrain.get_readers() == ({} if has_moved else {"s/new-0": [], "s/new-1": []})
+
+
+@expect_known_issue("a marked disk that never listed a file of its shard has no say")
+def test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read():
+    retrain = Retrain(large_files={"large/0": "9900:e", "large/new-0": "100:a", "large/new-1": "100:b"})
+    retrain.set_files("a", {})
+    retrain.set_files("b", CURRENT)
+    check_expectation(not any((readers := retrain.get_readers()).values()), readers)
+
+
+@expect_known_issue("a replaced disk with only the marker looks like a drained one")
+def test_standby_replaces_a_primary_whose_new_disk_has_only_the_marker():
+    retrain = Retrain()
+    retrain.set_files("a", CURRENT)
+    retrain.set_files("b", CURRENT)
+    retrain.advance_time()
+    retrain.set_files("a", {})
+    check_expectation(all((readers := retrain.get_readers()).values()), readers)
 
 
 def test_standby_with_only_the_marker_does_not_contradict_the_primary():

@@ -9,20 +9,37 @@ from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.retrain.messages import WorkerIdentity
 from tests.coordinator.test_authority import write_snapshot
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
 
 
-@pytest.mark.parametrize("is_marked", [False, True])
-def test_shard_without_files_is_an_outage_only_without_the_marker(tmp_path, is_marked):
+def list_paths_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_digests=()):
     (path,) = write_snapshot(tmp_path, {"part/0.parquet": build_columns()})
     location = create_location(SnapshotSettings(root=str(tmp_path)))
     storage = Storage(location, WorkerIdentity("worker", "site", "part"), "_SUCCESS", is_private=True)
-    assignment = SimpleNamespace(snapshots=["hour"], change_digests=[], needs_feature_names=False)
+    assignment = SimpleNamespace(snapshots=snapshots, change_digests=change_digests, needs_feature_names=False)
     first = storage.list_window(assignment, Listing(location))
     path.unlink()
     if not is_marked:
         (tmp_path / "hour/_SUCCESS").unlink()
-
     holding = storage.list_window(assignment, first).snapshots["hour"].holding
+    assert holding.is_marked
+    return [file.path for file in holding.files]
 
-    assert holding.is_marked and [file.path for file in holding.files] == ([] if is_marked else ["part/0.parquet"])
+
+def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
+    assert list_paths_after_deletion(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"is_marked": False}, {"snapshots": ["newer", "hour"]}, {"change_digests": [{"": "digest"}]}],
+    ids=["outage", "retention", "root"],
+)
+def test_other_listing_without_files_does_not_withdraw_loaded_rows(tmp_path, options):
+    assert list_paths_after_deletion(tmp_path, **options) == ["part/0.parquet"]
+
+
+@expect_known_issue("a disk without the marker looks like an outage")
+def test_shard_that_is_drained_with_its_marker_is_reported(tmp_path):
+    check_expectation(list_paths_after_deletion(tmp_path, is_marked=False) == [], "the earlier listing was repeated")

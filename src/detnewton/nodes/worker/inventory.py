@@ -99,7 +99,9 @@ class Storage:
             item = self._list_snapshot(name, digests)
             # An outage does not withdraw the files that were listed for the same retrain: they may be in memory.
             is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
-            return previous.snapshots[name] if is_outage and not item.holding.is_marked else item
+            # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
+            is_emptied = item.holding.is_marked and age == 0 and not digests
+            return previous.snapshots[name] if is_outage and not is_emptied else item
 
         ages = range(len(assignment.snapshots))
         items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
