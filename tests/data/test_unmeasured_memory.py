@@ -43,7 +43,7 @@ def test_compressed_batch_above_the_limit_is_refused_in_a_remote_file(tmp_path, 
 
 @expect_known_issue("only the first page of a chunk is measured")
 def test_page_above_the_limit_is_refused_after_a_small_page(tmp_path):
-    """Both files have one page of 120 MB and one of 0.6 MB."""
+    """Both files have one page of 250 MB and one of 1.3 MB."""
 
     def write_pages(name, texts):
         table = pa.table({"text": pa.chunked_array([pa.repeat(text, row_count) for text in texts])})
@@ -51,7 +51,7 @@ def test_page_above_the_limit_is_refused_after_a_small_page(tmp_path):
         pq.write_table(table, tmp_path / name, compression="zstd", **options)
         return build_source(tmp_path / name)
 
-    row_count, texts = 120_000, ["a" * 1000, "a"]
+    row_count, texts = 250_000, ["a" * 1000, "a"]
     with pytest.raises(InputError, match="the pages of its categorical columns need"):
         check_batch_bytes(write_pages("first.parquet", texts), MEMORY_LIMIT, ["text"])
     check_refusal(write_pages("last.parquet", texts[::-1]), ["text"])
