@@ -65,3 +65,6 @@ That model also judged two scripts that were written against 0.3.0.
 | A checker of client histories: a revert to a renewal is no copy of its source | The checker is too narrow. It requires `source_version` to be the requested number, which neither manual promises. The value did [change](revert-to-renewal-keeps-overridden-baseline.md) from 0.3.0 | In all three reported reverts of one record, the new model equals the requested one in every key but `version` |
 | The same: a model of hours 16, 15 and 13 is 1.3e-3 from its optimum | The checker is wrong: it takes the ages from the indices. The manual of 0.3.0 says "every 6 snapshots of age", and today's adds "skipped ones included" | With the ages 0, 1 and 3, the checker's own solver gives the reported loss, 0.379736533463, to 5e-14. The settings were found among the checker's 32 combinations |
 | A script that pauses a starting replica: its revert without `revision` gets a 409 | The script's set-up is outdated. The manual of 0.3.0 gave a 409 to any write that could be a delayed copy, and the changelog has the upgrade step for a first revert | With only `revision` added, it passes with and without the pause, and still shows the lost version on 0.3.0 |
+
+Not yet checked: the later changes to `test_offsets.py`, to the page sizes in `test_long_texts.py` and `test_unmeasured_memory.py`, and to the fault
+harness's upgrade path.

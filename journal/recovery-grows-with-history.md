@@ -52,3 +52,6 @@ all entries. Without it, a replica would take a finished retrain for a new one a
 answer every read, and would still be unready. Copying `outcomes/` first also grows with the history.
 
 `test_work_before_an_emptied_replica_is_ready_does_not_grow_with_the_history` in `tests/history/test_known_issues.py` is an expected failure.
+
+`long_run --seed 71304 --clusters 2` ran on `2461764`, with all 8 clusters at once and a load average of up to 94 on 32 cores. One cluster of five
+replicas missed the limit of 60 s: after a restart of all with two empty disks, copying 4,237 versions took 59 s, and the others had to wait for those reports.
