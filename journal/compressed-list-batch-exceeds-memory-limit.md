@@ -16,7 +16,7 @@ to 1,972 MB under a limit of 400 MB. Long texts did the same in Arrow and Parque
   are reserved or refused, like batches.
 - Categories are factorized in parts of at most 16 MiB, and the encoder does not cache cells above 256 characters.
 
-**Tests.** `tests/data/test_long_texts.py`, and the last two tests of `tests/data/test_memory_limit.py`.
+**Tests.** `tests/data/test_long_texts.py`, and the last test of `tests/data/test_memory_limit.py`.
 
 **Result**, one run each with a limit of 400 MB and 2 threads: the list file is refused at 161 MB. Files with texts
 of 10 to 250 KB or lists peaked at 771 MB or less, and both wide CSV files at 720 MB. Seven of these inputs also ran under
@@ -32,6 +32,4 @@ A compressed Arrow file that used to exceed the limit may now be refused, even i
 64 MiB under any limit made wide CSV files 6% slower, and spans of 128 MiB exceeded a small limit. Reading a chunk's size with
 Arrow's accessor aborted the process on corrupt statistics, which the bit flips showed.
 
-**Limits.** Each length in a remote Arrow file takes a request, so only its two batches that are stored largest, or a stream's first 8
-messages, are measured, and only above 20 MiB. A Parquet footer states no page sizes, so a chunk's first page and its average cell
-stand for the rest. A list column with nulls is read to find its length.
+**A later fix** covers [remote files, later pages and lists with nulls](unmeasured-batches-exceed-memory-limit.md).

@@ -32,7 +32,7 @@ with mimalloc.
 With a full cache, only one or two vector chunks have room to load at once. Setting aside up to a third of the limit for
 their buffers took a streamed round from 10.4 to 8.6 s (one run each), but doubled its CPU time, so I did not keep it.
 
-A row group above half the limit is still read once for each of its chunks, though only the needed pages are decoded.
+A row group above a third of the limit is still read once for each of its chunks, though only the needed pages are decoded.
 
 ## Rounding errors
 

@@ -42,7 +42,12 @@ def find_length(column: pa.Array | pa.ChunkedArray) -> int | None:
     vector = column.drop_null()[0].as_py()
     if not isinstance(vector, dict):
         return len(vector)
-    return (vector["size"] or 0) if vector["type"] == _SPARK_SPARSE_TYPE else len(vector["values"] or [])
+    return get_vector_length(vector["type"], vector["size"], len(vector["values"] or []))
+
+
+def get_vector_length(spark_type: int | None, size: int | None, value_count: int) -> int:
+    """The arguments describe the fields `type`, `size` and `values` of a Spark vector."""
+    return (size or 0) if spark_type == _SPARK_SPARSE_TYPE else value_count
 
 
 @dataclass(frozen=True)

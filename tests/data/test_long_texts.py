@@ -23,14 +23,10 @@ from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import Encoding, InputColumn
-from tests.data.test_memory_limit import (
-    DOCUMENTED_OVERHEAD_BYTES,
-    MEMORY_LIMIT,
-    build_source,
-    scan_sources,
-    write_batches,
-)
+from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 
+MEMORY_LIMIT = 50 * 10**6
+DOCUMENTED_OVERHEAD_BYTES = 400 * 10**6
 ROW_COUNT = 1000
 TEXTS = [f"{index:04}" * 250 for index in range(ROW_COUNT)]
 LISTS = np.zeros((ROW_COUNT, 125)).tolist()
@@ -53,7 +49,7 @@ WRITERS = pytest.mark.parametrize("create_writer", [pa.ipc.new_file, pa.ipc.new_
 
 def measure_peak_bytes(path):
     with pa.OSFile(str(path)) as source:
-        return measure_batch_bytes(source, None).peak_byte_count
+        return measure_batch_bytes(source).peak_byte_count
 
 
 def list_spans(path, names):

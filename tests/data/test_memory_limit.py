@@ -1,8 +1,5 @@
 """Long row groups, large Arrow batches and the windows of several models, under a memory limit."""
 
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
-
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -21,8 +18,6 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from tests.support.shards import build_columns, write_columns
 
-MEMORY_LIMIT = 50 * 10**6
-DOCUMENTED_OVERHEAD_BYTES = 400 * 10**6
 LONG_ROW_COUNT = 6 * 2**20 + 5
 COLUMNS = ColumnKey(DataSettings(features=("x0", "x1")), ("x0", "x1"))
 
@@ -92,7 +87,7 @@ def test_long_row_group_has_the_same_content_under_any_limit(long_source):
 def test_batches_are_measured_from_their_metadata(tmp_path, create_writer, compression, batch_row_count, expected):
     path = write_batches(tmp_path / "a.arrow", {"x": np.zeros(100_000)}, batch_row_count, create_writer, compression)
     with pa.OSFile(str(path)) as source:
-        assert measure_batch_bytes(source, None).peak_byte_count == pytest.approx(expected, rel=0.01)
+        assert measure_batch_bytes(source).peak_byte_count == pytest.approx(expected, rel=0.01)
 
 
 def test_batch_above_the_limit_is_refused_before_it_is_read(tmp_path, monkeypatch):
@@ -142,33 +137,4 @@ def test_rows_stay_cached_until_they_leave_every_models_window(tmp_path, monkeyp
 def test_compressed_batch_of_lists_is_measured_with_its_elements(tmp_path):
     columns = {"x": pa.ListArray.from_arrays(np.arange(1001, dtype=np.int32) * 200, np.zeros(200_000, np.float32))}
     with pa.OSFile(str(write_batches(tmp_path / "a.arrow", columns, 1000, compression="zstd"))) as source:
-        assert measure_batch_bytes(source, None).peak_byte_count >= 800_000
-
-
-def measure_peak_bytes(path):
-    """Return the peak of Arrow's allocations in this process, after it has read or refused the file.
-
-    Loading decodes only the selected columns of a Parquet file, so its texts are profiled, which takes no limit.
-    """
-    source = build_source(path)
-    if path.suffix == ".parquet":
-        profile_split(source.files[0], source.split, DataSettings(categorical=("text",)), ["text"])
-    else:
-        scan_sources(SplitPipeline(MEMORY_LIMIT, 1, lambda: None), [source])
-    return pa.default_memory_pool().max_memory()
-
-
-@pytest.mark.parametrize("name", ["texts.arrow", "texts.parquet"])
-def test_long_texts_stay_within_the_memory_limit(tmp_path, name):
-    """The texts have 500 MB in all."""
-    row_count, path = 50_000, tmp_path / name
-    columns = dict.fromkeys(["x0", "x1", "label"], np.arange(row_count) % 2)
-    columns["text"] = pa.repeat("a" * 10_000, row_count)
-    if path.suffix == ".parquet":
-        pq.write_table(pa.table(columns), path, compression="zstd", use_dictionary=False)
-    else:
-        write_batches(path, columns, row_count, compression="zstd")
-    del columns
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        peak_bytes = executor.submit(measure_peak_bytes, path).result()
-    assert peak_bytes <= MEMORY_LIMIT + DOCUMENTED_OVERHEAD_BYTES
+        assert measure_batch_bytes(source).peak_byte_count >= 800_000

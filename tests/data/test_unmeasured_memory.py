@@ -1,77 +1,132 @@
-"""Open bugs of the memory limit: batches and pages that are decoded although they do not fit in it."""
-
-from contextlib import suppress
-from unittest.mock import patch
+"""Batches and pages whose size neither the file's size nor its first bytes show are measured before they are read."""
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from msgspec.structs import replace
 
 from detnewton.data import tables
 from detnewton.data.loading import check_batch_bytes, read_feature_names
-from detnewton.data.pipeline import SplitSource
+from detnewton.data.pipeline import SplitPipeline, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
-from tests.data.test_memory_limit import build_source, write_batches
+from detnewton.vectors import find_length
+from tests.data.test_long_texts import COLUMNS as NESTED_COLUMNS
+from tests.data.test_long_texts import WRITERS
+from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.shards import build_columns
 
 MEMORY_LIMIT = 10**8
 
 
-def check_refusal(source, categorical_names):
-    with suppress(InputError):
-        reserved_byte_count = check_batch_bytes(source, MEMORY_LIMIT, categorical_names)
-        check_expectation(False, f"accepted with a reservation of {reserved_byte_count} bytes")
+def upload_source(remote_bucket, path):
+    remote_bucket.put_objects({path.name: path.read_bytes()})
+    (file,) = find_files(remote_bucket.uri)
+    remote_bucket.proxy.pop_requests()
+    return SplitSource(
+        Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable)), (file,), "hour", 0, False
+    )
 
 
-@expect_known_issue("the batches of a remote file below 20 MiB are not measured")
-def test_compressed_batch_above_the_limit_is_refused_in_a_remote_file(tmp_path, bucket):  # noqa: F811
-    columns = dict.fromkeys(["x0", "x1", "label"], np.zeros(2**23))
-    path = write_batches(tmp_path / "a.arrow", columns, 2**23, compression="zstd")
-    with pytest.raises(InputError, match="its record batches need 201 MB"):
-        check_batch_bytes(build_source(path), MEMORY_LIMIT, [])
-
-    bucket.put_objects({path.name: path.read_bytes()})
-    (file,) = find_files(bucket.uri)
-    split = Split(FileEntry(0, "shard", path.name, file.size, file.is_splittable))
-    check_refusal(SplitSource(split, (file,), "hour", 0, False), [])
-
-
-@expect_known_issue("only the first page of a chunk is measured")
-def test_page_above_the_limit_is_refused_after_a_small_page(tmp_path):
-    """Both files have one page of 250 MB and one of 1.3 MB."""
-
-    def write_pages(name, texts):
-        table = pa.table({"text": pa.chunked_array([pa.repeat(text, row_count) for text in texts])})
-        options = {"data_page_size": 2**28, "max_rows_per_page": row_count, "use_dictionary": False}
-        pq.write_table(table, tmp_path / name, compression="zstd", **options)
-        return build_source(tmp_path / name)
-
-    row_count, texts = 250_000, ["a" * 1000, "a"]
-    with pytest.raises(InputError, match="the pages of its categorical columns need"):
-        check_batch_bytes(write_pages("first.parquet", texts), MEMORY_LIMIT, ["text"])
-    check_refusal(write_pages("last.parquet", texts[::-1]), ["text"])
+@WRITERS
+@pytest.mark.parametrize("small_batch_count", [0, 12])
+def test_compressed_batch_above_the_limit_is_refused_in_a_remote_file(
+    tmp_path,
+    bucket,  # noqa: F811
+    create_writer,
+    small_batch_count,
+):
+    """The small batches come first, and are stored larger."""
+    names, path = ["x0", "x1", "label"], tmp_path / "a.arrow"
+    small = pa.record_batch(dict.fromkeys(names, np.random.default_rng(0).random(2000)))
+    with create_writer(path, small.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
+        for batch in *[small] * small_batch_count, pa.record_batch(dict.fromkeys(names, np.zeros(2**23))):
+            writer.write_batch(batch)
+    for source in build_source(path), upload_source(bucket, path):
+        with pytest.raises(InputError, match="its record batches need 201 MB"):
+            check_batch_bytes(source, MEMORY_LIMIT, [])
 
 
-@expect_known_issue("with nulls, the metadata does not show the length of a list")
-def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tmp_path):
-    """`read_feature_names` reserves no memory. The batch has 200 MB."""
+@WRITERS
+@pytest.mark.parametrize("compression", [None, "lz4"])
+def test_many_small_remote_batches_are_measured_with_few_requests(tmp_path, bucket, create_writer, compression):  # noqa: F811
+    path = write_batches(tmp_path / "a.arrow", build_columns(200_000, 2), 200, create_writer, compression)
+    source = upload_source(bucket, path)
 
-    def count_read_batches(null_count):
-        lengths = np.r_[0, np.full(100_000, 250), np.zeros(null_count)]
-        offsets, mask = lengths.cumsum().astype(np.int32), pa.array(lengths[1:] == 0)
-        lists = pa.ListArray.from_arrays(offsets, np.zeros(offsets[-1]), mask=mask)
-        columns = {"v": lists, "label": np.zeros(len(lists))}
-        path = write_batches(tmp_path / f"{null_count}.arrow", columns, len(lists), compression="zstd")
-        with patch.object(tables, "validate_batch", wraps=tables.validate_batch) as validate_batch:
-            names, _ = read_feature_names(build_source(path).files[0], DataSettings(missing="indicator"))
-        assert len(names) == 250
-        return validate_batch.call_count
+    assert check_batch_bytes(source, MEMORY_LIMIT, []) == check_batch_bytes(build_source(path), MEMORY_LIMIT, [])
+    assert len(bucket.proxy.pop_requests()) <= 20  # For 1,000 batches.
+    assert scan_sources(SplitPipeline(MEMORY_LIMIT, 2, lambda: None), [source]) == 200_000
 
-    assert count_read_batches(null_count=0) == 0
-    batch_count = count_read_batches(null_count=1)
-    check_expectation(batch_count == 0, batch_count)
+
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("lengths", [(1000, 1), (1, 1000), (1, 1, 1000, 1)], ids=["first", "last", "middle"])
+def test_page_above_the_limit_is_refused_at_any_position(tmp_path, bucket, monkeypatch, version, lengths):  # noqa: F811
+    """The page with texts of 1,000 characters has 250 MB, and a header above the first read. The others have 1.3 MB."""
+    monkeypatch.setattr("detnewton.data.parquet_pages._PAGE_HEADER_BYTES", (500, 2**24))
+    row_count, path = 250_000, tmp_path / "a.parquet"
+    pages = [pa.repeat("a" * length, row_count) for length in lengths]
+    options = {"data_page_size": 2**28, "max_rows_per_page": row_count, "data_page_version": version}
+    pq.write_table(
+        pa.table({"text": pa.chunked_array(pages)}), path, compression="zstd", use_dictionary=False, **options
+    )
+    for source in build_source(path), upload_source(bucket, path):
+        with pytest.raises(InputError, match=r"the pages of its categorical columns need 25[12] MB"):
+            check_batch_bytes(source, MEMORY_LIMIT, ["text"])
+
+
+def test_large_page_counts_for_its_split_although_another_chunk_is_larger(tmp_path):
+    path, schema = tmp_path / "a.parquet", pa.schema({"text": pa.string()})
+    options = {"data_page_size": 2**28, "max_rows_per_page": 50_000, "use_dictionary": False}
+    with pq.ParquetWriter(path, schema, compression="zstd", **options) as writer:
+        writer.write_table(pa.table([pa.repeat("a" * 60, 10**6)], schema))
+        writer.write_table(pa.table([pa.chunked_array([pa.repeat("a" * 800, 50_000), pa.repeat("", 950_000)])], schema))
+    whole = build_source(path)
+    first, second = (whole._replace(split=replace(whole.split, part=part, part_count=2)) for part in range(2))
+
+    assert check_batch_bytes(first, MEMORY_LIMIT, ["text"]) == 0
+    for source in second, whole:
+        assert check_batch_bytes(source, MEMORY_LIMIT, ["text"]) == pytest.approx(40e6, rel=0.02)
+
+
+SPARSE_VECTOR = {"type": 0, "size": 7, "indices": [2], "values": [1.0]}
+DENSE_VECTOR = {"type": 1, "size": None, "indices": None, "values": [1.0] * 7}
+VECTORS = {
+    "nulls": pa.array([[0.0] * 7, None, None, [1.0] * 7]),
+    "leading nulls": pa.array([None] * 70 + [[0.0] * 7]),
+    "large list": pa.array([None] * 9 + [[0] * 7], pa.large_list(pa.int8())),
+    "null with elements": pa.ListArray.from_arrays([0, 21, 28], np.zeros(28), mask=pa.array([True, False])),
+    "other lengths": pa.array([[0.0] * 7, [0.0] * 3]),
+    "sparse": pa.array([None] * 40 + [SPARSE_VECTOR, DENSE_VECTOR]),
+    "dense": pa.array([None, DENSE_VECTOR, SPARSE_VECTOR]),
+    "only dense": pa.array([DENSE_VECTOR]),
+    "no vector": pa.nulls(50, pa.list_(pa.float64())),
+}
+
+
+@WRITERS
+@pytest.mark.parametrize("compression", [None, "lz4", "zstd"])
+@pytest.mark.parametrize("name", VECTORS)
+def test_vector_length_is_found_without_reading_a_batch(tmp_path, monkeypatch, create_writer, compression, name):
+    """`read_feature_names` reserves no memory, so it must not read a batch of any size."""
+    vectors = VECTORS[name]
+    columns = {key: column.slice(0, len(vectors)) for key, column in NESTED_COLUMNS.items()} | {"v": vectors}
+    path = write_batches(tmp_path / "a.arrow", columns, 32, create_writer, compression)
+    monkeypatch.setattr(tables, "validate_batch", lambda *_: pytest.fail("a batch was read"))
+    lengths = tables.open_table(build_source(path).files[0], DataSettings()).vector_lengths
+    assert lengths.get("v") == find_length(vectors) == (None if name == "no vector" else 7)
+
+
+def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tmp_path, bucket, monkeypatch):  # noqa: F811
+    """The batch has 200 MB, and its offsets fill several blocks before the first vector."""
+    lengths = np.r_[0, np.zeros(600_001), np.full(100_000, 250)]
+    offsets, mask = lengths.cumsum().astype(np.int32), pa.array(lengths[1:] == 0)
+    lists = pa.ListArray.from_arrays(offsets, np.zeros(offsets[-1]), mask=mask)
+    columns = {"v": lists, "label": np.zeros(len(lists))}
+    path = write_batches(tmp_path / "a.arrow", columns, len(lists), compression="zstd")
+    monkeypatch.setattr(tables, "validate_batch", lambda *_: pytest.fail("a batch was read"))
+    for source in build_source(path), upload_source(bucket, path):
+        assert len(read_feature_names(source.files[0], DataSettings(missing="indicator"))[0]) == 250

@@ -172,26 +172,15 @@ def test_buffers_of_hung_files_do_not_block_the_other_profiles(
 
 
 @pytest.mark.parametrize("is_profiled", [False, True], ids=["loads", "profiles"])
-@pytest.mark.parametrize(
-    ("suffix", "options"),
-    [
-        ("arrow", {}),
-        ("csv", {}),
-        pytest.param(
-            "parquet",
-            {"timeout_seconds": 3},
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its first byte is probed"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("suffix", ["arrow", "csv", "parquet"])
 def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
-    tmp_path, monkeypatch, reads, is_profiled, suffix, options
+    tmp_path, monkeypatch, reads, is_profiled, suffix
 ):
-    """Whoever reads the last byte of one of the first six files blocks, with or without a parser."""
+    """Whoever reads the byte at 10% of one of the first six files blocks, with or without a parser."""
     read_blocks = DataFile.read_blocks
 
     def read_controlled_blocks(file, start, stop):
-        if stop == file.size:
+        if start <= file.size // 10 < stop:
             reads.intercept_read(Path(file.path).stem)
         return read_blocks(file, start, stop)
 
@@ -224,7 +213,7 @@ def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
                 executor.submit(profiler.create_part(0, list(sources), False))
             else:
                 pipeline.allocate_splits(sources, COLUMNS, ["hour"])
-            wait_until(lambda: list_finished_splits() == [6, 7], **options)
+            wait_until(lambda: list_finished_splits() == [6, 7])
         finally:
             for gate in gates:
                 gate.set()

@@ -1,8 +1,9 @@
 """The record batches of an Arrow IPC file or stream, checked so that none is lost and none is unsafe to read."""
 
 import heapq
+import itertools
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from operator import itemgetter
 from typing import NamedTuple
@@ -12,6 +13,8 @@ import pyarrow as pa
 from detnewton.errors import InputError
 
 FILE_MAGIC = b"ARROW1"
+CORRUPTION_ERRORS = struct.error, IndexError
+"""Raised by `read_batch_metadata` and `BatchMetadata` for corrupt metadata."""
 _BLOCK = struct.Struct("<qi4xq")
 """A batch's offset, metadata size and body size."""
 _BUFFER = struct.Struct("<qq")
@@ -26,9 +29,11 @@ _LENGTH_SLOT, _NODES_SLOT, _BUFFERS_SLOT, _COMPRESSION_SLOT, _VIEW_COUNTS_SLOT =
 """Of `RecordBatch`."""
 _DICTIONARY_ID_SLOT, _DICTIONARY_DATA_SLOT, _IS_DELTA_SLOT = 4, 6, 8
 """Of `DictionaryBatch`."""
+_CODEC_SLOT = 4
+"""Of `BodyCompression`."""
+_CODECS = "lz4", "zstd"
 _DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
-_PROBED_MESSAGE_COUNT = 8
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -86,31 +91,60 @@ def _read_long_field(buffer: bytes, table: int, slot: int) -> int:
     return field and _read_integer(buffer, "q", field)
 
 
+def _read_byte_field(buffer: bytes, table: int, slot: int) -> int:
+    field = _find_field(buffer, table, slot)
+    return field and buffer[field]
+
+
 class BatchSizes(NamedTuple):
     peak_byte_count: int = 0
     """Of the two largest batches and versions of each dictionary: one is read while the previous one is referenced."""
     total_byte_count: int = 0
-    """Of all record batches."""
+    """Of all record batches, if they are compressed."""
 
 
-class _MessageSize(NamedTuple):
-    byte_count: int
-    """What Arrow allocates for the message."""
-    next_offset: int
-    dictionary_id: int | None = None
-    is_delta: bool = False
-    nodes: bytes = b""
+class BatchMetadata(NamedTuple):
+    """Of a record batch or a dictionary batch."""
+
+    body_start: int
+    body_size: int
+    row_count: int
+    nodes: bytes
     """A `_NODE` for each array, in pre-order."""
+    buffers: bytes
+    """A `_BUFFER` for each buffer of those arrays."""
+    view_buffer_counts: bytes
+    codec: str | None
+    dictionary_id: int | None
+    is_delta: bool
+
+    def locate_array(self, preceding_types: list[pa.DataType]) -> tuple[int, int]:
+        """Return the indexes of the node and of the first buffer that follow those of arrays of `preceding_types`."""
+        buffer_counts = _BatchLayout(preceding_types).list_buffer_counts(self.view_buffer_counts)
+        return sum(map(_count_nodes, preceding_types)), sum(count for count, _ in buffer_counts)
+
+    def get_node(self, index: int) -> tuple[int, ...]:
+        """Return an array's length and null count."""
+        return _NODE.unpack_from(self.nodes, _NODE.size * index)
+
+    def open_buffer(self, source: pa.NativeFile, index: int) -> pa.NativeFile:
+        """Return a stream that decompresses only as much of a buffer as is read."""
+        start, size = _BUFFER.unpack_from(self.buffers, _BUFFER.size * index)
+        if not 0 <= start <= start + size <= self.body_size:
+            raise IndexError(f"buffer {index} is outside its message")
+        stream = source.get_stream(self.body_start + start, size)
+        is_compressed = self.codec and _read_integer(stream.read(8), "q", 0) != -1
+        return pa.CompressedInputStream(stream, self.codec) if is_compressed else stream
 
 
 class _BatchLayout:
     """Which buffers of a record batch have a size that follows from its row count."""
 
-    def __init__(self, schema: pa.Schema) -> None:
+    def __init__(self, types: Iterable[pa.DataType]) -> None:
         self.row_byte_count = 0.0
         self._runs: list[tuple[int | None, bool]] = []
         """Consecutive buffers: their count, or None for a view's data buffers, and whether their sizes are unknown."""
-        for data_type in schema.types:
+        for data_type in types:
             self._add_type(data_type, 1)
 
     def _add_type(self, data_type: pa.DataType, cell_count: int) -> None:
@@ -128,92 +162,110 @@ class _BatchLayout:
         for index in range(data_type.num_fields):
             self._add_type(data_type.field(index).type, cell_count * getattr(data_type, "list_size", 0))
 
-    def select_variable_buffers(self, buffers: bytes, view_buffer_counts: bytes) -> bytes:
-        """The arguments are `RecordBatch.buffers` and `RecordBatch.variadicBufferCounts`."""
-        start, selected, counts = 0, [], struct.iter_unpack("<q", view_buffer_counts)
-        for count, is_variable in self._runs:
-            stop = start + _BUFFER.size * (next(counts, (0,))[0] if count is None else count)
+    def list_buffer_counts(self, view_buffer_counts: bytes) -> list[tuple[int, bool]]:
+        """Return `_runs` for a batch with this `RecordBatch.variadicBufferCounts`."""
+        counts = struct.iter_unpack("<q", view_buffer_counts)
+        return [(next(counts, (0,))[0] if count is None else count, is_variable) for count, is_variable in self._runs]
+
+    def select_variable_buffers(self, batch: BatchMetadata) -> bytes:
+        start, selected = 0, []
+        for count, is_variable in self.list_buffer_counts(batch.view_buffer_counts):
+            stop = start + _BUFFER.size * count
             if is_variable:
-                selected.append(buffers[start:stop])
+                selected.append(batch.buffers[start:stop])
             start = stop
         return b"".join(selected)
 
 
-def _measure_message(source: pa.NativeFile, offset: int, layout: _BatchLayout) -> _MessageSize:
+def _read_message(source: pa.NativeFile, offset: int, file_size: int) -> tuple[BatchMetadata | None, int]:
+    """Return the metadata of the message at `offset` if it is a whole batch, and the offset of the next message.
+
+    `file_size` is an argument because `source.size()` seeks, which discards a remote file's buffer.
+    """
     prefix = source.read_at(8, offset)
     prefix_size = 8 if prefix.startswith(_CONTINUATION_MARKER) else 4
     metadata_size, offset = _read_integer(prefix, "I", prefix_size - 4), offset + prefix_size
-    if not metadata_size or offset + metadata_size > source.size():
-        return _MessageSize(0, offset + metadata_size)
+    if not metadata_size or offset + metadata_size > file_size:
+        return None, offset + metadata_size
     metadata, body_start = source.read_at(metadata_size, offset), offset + metadata_size
     message = _follow_offset(metadata, 0)
-    byte_count = body_size = max(_read_long_field(metadata, message, _BODY_LENGTH_SLOT), 0)
+    body_size = max(_read_long_field(metadata, message, _BODY_LENGTH_SLOT), 0)
     header_type, next_offset = metadata[_find_field(metadata, message, _HEADER_TYPE_SLOT)], body_start + body_size
-    if next_offset > source.size() or header_type not in (_DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE):
-        return _MessageSize(0, next_offset)
+    if next_offset > file_size or header_type not in (_DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE):
+        return None, next_offset
     batch = _follow_offset(metadata, _find_field(metadata, message, _HEADER_SLOT))
-    dictionary_id, is_delta = None, False
+    dictionary_id, is_delta, codec = None, False, None
     if header_type == _DICTIONARY_BATCH_TYPE:
         dictionary_id = _read_long_field(metadata, batch, _DICTIONARY_ID_SLOT)
-        is_delta = bool((field := _find_field(metadata, batch, _IS_DELTA_SLOT)) and metadata[field])
+        is_delta = bool(_read_byte_field(metadata, batch, _IS_DELTA_SLOT))
         batch = _follow_offset(metadata, _find_field(metadata, batch, _DICTIONARY_DATA_SLOT))
-    if _find_field(metadata, batch, _COMPRESSION_SLOT):
-        buffers = _read_vector(metadata, batch, _BUFFERS_SLOT, _BUFFER.size)
-        if dictionary_id is None:
-            byte_count += round(layout.row_byte_count * _read_long_field(metadata, batch, _LENGTH_SLOT))
-            buffers = layout.select_variable_buffers(buffers, _read_vector(metadata, batch, _VIEW_COUNTS_SLOT, 8))
-        # A compressed buffer starts with its uncompressed length, or with -1 if it is stored as it is.
-        starts = [start for start, size in _BUFFER.iter_unpack(buffers) if size > 8 and 0 <= start <= body_size - 8]
-        byte_count += sum(max(_read_integer(source.read_at(8, body_start + start), "q", 0), 0) for start in starts)
-    return _MessageSize(
-        byte_count, next_offset, dictionary_id, is_delta, _read_vector(metadata, batch, _NODES_SLOT, _NODE.size)
-    )
+    if field := _find_field(metadata, batch, _COMPRESSION_SLOT):
+        codec = _CODECS[_read_byte_field(metadata, _follow_offset(metadata, field), _CODEC_SLOT)]
+    return BatchMetadata(
+        body_start=body_start,
+        body_size=body_size,
+        row_count=_read_long_field(metadata, batch, _LENGTH_SLOT),
+        nodes=_read_vector(metadata, batch, _NODES_SLOT, _NODE.size),
+        buffers=_read_vector(metadata, batch, _BUFFERS_SLOT, _BUFFER.size),
+        view_buffer_counts=_read_vector(metadata, batch, _VIEW_COUNTS_SLOT, 8),
+        codec=codec,
+        dictionary_id=dictionary_id,
+        is_delta=is_delta,
+    ), next_offset
 
 
-def _measure_messages(source: pa.NativeFile, max_message_count: int | None) -> Iterator[_MessageSize]:
-    layout = _BatchLayout(open_batches(source)[0])
-    with suppress(struct.error, IndexError):
-        if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
-            blocks = sorted(_read_footer_blocks(source)[0], key=itemgetter(2), reverse=True)
-            blocks = blocks[: None if max_message_count is None else 2]
-            for offset, *_ in *blocks, *_read_footer_blocks(source, _DICTIONARIES_SLOT)[0][:max_message_count]:
-                if 0 <= offset < source.size():
-                    yield _measure_message(source, offset, layout)
-        else:
-            offset = count = 0
-            while offset < source.size() and count != max_message_count:
-                yield (size := _measure_message(source, offset, layout))
-                offset, count = size.next_offset, count + 1
+def _read_blocks(source: pa.NativeFile, blocks: Iterable[tuple[int, ...]]) -> Iterator[BatchMetadata]:
+    size = source.size()
+    return filter(None, (_read_message(source, offset, size)[0] for offset, *_ in blocks if 0 <= offset < size))
 
 
-def measure_batch_bytes(source: pa.NativeFile, max_message_count: int | None) -> BatchSizes:
-    """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report.
+def read_batch_metadata(source: pa.NativeFile) -> Iterator[BatchMetadata]:
+    """Yield that of each record batch in order, and of each dictionary. See `CORRUPTION_ERRORS`."""
+    if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
+        for slot in _BATCHES_SLOT, _DICTIONARIES_SLOT:
+            yield from _read_blocks(source, _read_footer_blocks(source, slot)[0])
+        return
+    offset, size = 0, source.size()
+    while offset < size:
+        batch, offset = _read_message(source, offset, size)
+        if batch:
+            yield batch
 
-    If `max_message_count` is set, only a stream's first messages are examined, or a file's first dictionaries and the
-    two batches that are stored largest.
-    """
+
+def _select_measured_batches(source: pa.NativeFile) -> Iterable[BatchMetadata]:
+    """A writer compresses all batches or none, so the footer of an uncompressed file identifies its largest two."""
+    if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
+        largest = list(_read_blocks(source, heapq.nlargest(2, _read_footer_blocks(source)[0], key=itemgetter(2))))
+        if not any(batch.codec for batch in largest):
+            return itertools.chain(largest, _read_blocks(source, _read_footer_blocks(source, _DICTIONARIES_SLOT)[0]))
+    return read_batch_metadata(source)
+
+
+def _measure_batch(source: pa.NativeFile, batch: BatchMetadata, layout: _BatchLayout) -> int:
+    """Return what Arrow allocates for the batch."""
+    byte_count, buffers = batch.body_size, batch.buffers
+    if batch.codec is None:
+        return byte_count
+    if batch.dictionary_id is None:
+        byte_count += round(layout.row_byte_count * batch.row_count)
+        buffers = layout.select_variable_buffers(batch)
+    # A compressed buffer starts with its uncompressed length, or with -1 if it is stored as it is.
+    starts = [start for start, size in _BUFFER.iter_unpack(buffers) if size > 8 and 0 <= start <= batch.body_size - 8]
+    lengths = (_read_integer(source.read_at(8, batch.body_start + start), "q", 0) for start in starts)
+    return byte_count + sum(max(length, 0) for length in lengths)
+
+
+def measure_batch_bytes(source: pa.NativeFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
+    """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report."""
+    layout = _BatchLayout(open_batches(source)[0].types)
     byte_counts: dict[int | None, list[int]] = {}
-    for size in _measure_messages(source, max_message_count):
-        counts = byte_counts.setdefault(size.dictionary_id, [0])
-        counts.append(size.byte_count + size.is_delta * counts[-1])
+    with suppress(*CORRUPTION_ERRORS):
+        for batch in _select_measured_batches(source):
+            counts = byte_counts.setdefault(batch.dictionary_id, [0])
+            counts.append(_measure_batch(source, batch, layout) + batch.is_delta * counts[-1])
+            report_progress()
     peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
     return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())))
-
-
-def find_list_length(source: pa.NativeFile, name: str, min_byte_count: int) -> int | None:
-    """Return the length of the lists in column `name` if the metadata of a batch above `min_byte_count` shows it."""
-    schema = open_batches(source)[0]
-    index = schema.get_field_index(name)
-    if index < 0 or not isinstance(schema.types[index], pa.ListType | pa.LargeListType):
-        return None
-    start = _NODE.size * sum(map(_count_nodes, schema.types[:index]))
-    for size in _measure_messages(source, _PROBED_MESSAGE_COUNT):
-        nodes = size.nodes[start : start + 2 * _NODE.size]
-        if size.dictionary_id is None and size.byte_count > min_byte_count and len(nodes) == 2 * _NODE.size:
-            (row_count, null_count), (element_count, _) = _NODE.iter_unpack(nodes)
-            if row_count > 0 and not null_count and element_count % row_count == 0:
-                return int(element_count // row_count)
-    return None
 
 
 def _count_nodes(data_type: pa.DataType) -> int:

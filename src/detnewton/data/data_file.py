@@ -98,6 +98,10 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
             return pa.OSFile(self.path)
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
 
+    def open_metadata_input(self) -> pa.NativeFile:
+        """Return an input for small reads at scattered offsets. Nothing is prefetched."""
+        return self.open_input() if self.is_local else ReadAhead(self, [], self.head, self.tail).open_buffered_input()
+
     def open_stream(self) -> pa.NativeFile:
         """Return the content, decompressed if the name ends in a codec's suffix."""
         return pa.input_stream(self.open_input(), compression=get_codec(self.path))

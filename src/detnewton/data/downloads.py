@@ -7,7 +7,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Protocol
+from typing import Any, Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -30,6 +30,7 @@ _SMALL_GAP_BYTES = 2**16
 _MAX_POOLED_BYTES = 2**23
 """Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
 _PROGRESS_BYTES = 2**23
+_METADATA_REQUEST_BYTES = 2**20
 _receivers = ThreadPoolExecutor(128, "download")
 
 
@@ -100,12 +101,12 @@ def download_range(file: RemoteFile, start: int, stop: int) -> bytes:
     return content
 
 
-def plan_requests(ranges: Sequence[ByteRange]) -> list[ByteRange]:
+def plan_requests(ranges: Sequence[ByteRange], gap_share: float = _GAP_SHARE) -> list[ByteRange]:
     """Return sorted requests that cover the sorted, disjoint `ranges` and the smallest gaps between them."""
     if not ranges:
         return []
     gaps = sorted((right[0] - left[1], left[1], right[0]) for left, right in itertools.pairwise(ranges))
-    spare_byte_count = _GAP_SHARE * sum(stop - start for start, stop in ranges)
+    spare_byte_count = gap_share * sum(stop - start for start, stop in ranges)
     bounds = [ranges[0][0], ranges[-1][1]]
     for byte_count, start, stop in gaps:
         spare_byte_count -= byte_count
@@ -163,6 +164,10 @@ class ReadAhead:
         """Return a file for one thread. The ranges before `start` are no longer expected to be read."""
         self._skip_requests(start)
         return pa.PythonFile(_Input(self), "r")
+
+    def open_buffered_input(self) -> pa.NativeFile:
+        """Return a file for one thread, in which small reads that closely follow one another share a request."""
+        return pa.PythonFile(io.BufferedReader(_Input(self), _METADATA_REQUEST_BYTES), "r")
 
     def read_prefix(self, start: int, stop: int) -> memoryview:
         """Return a non-empty prefix of the range."""
@@ -232,6 +237,14 @@ class _Input(io.RawIOBase):
 
     def readable(self) -> bool:
         return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        content = self.read_buffer(len(buffer))
+        buffer[: len(content)] = content
+        return len(content)
 
     def tell(self) -> int:
         return self._position

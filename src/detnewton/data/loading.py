@@ -19,7 +19,7 @@ from detnewton.data.arrow_batches import BatchSizes, measure_batch_bytes
 from detnewton.data.chunks import Chunk, ChunkLoader, ChunkSummary, ColumnPlan, Segment
 from detnewton.data.columns import check_columns, format_names, get_role_columns, match_columns, select_features
 from detnewton.data.direct_io import bypass_page_cache
-from detnewton.data.downloads import READ_AHEAD_BYTES, ReadAhead
+from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.encoded_columns import encode_span
 from detnewton.data.encoding_advice import explain_error
 from detnewton.data.errors import translate_read_errors
@@ -66,10 +66,6 @@ _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
-_MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
-"""`estimate_parser_bytes` covers the batches of a smaller one."""
-_REMOTE_MESSAGE_COUNT = 8
-"""Measured of a remote Arrow stream, where each takes two requests."""
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
 _FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
 _PLAN_LOCK = threading.Lock()
@@ -130,14 +126,21 @@ def estimate_profile_bytes(source: SplitSource, column_count: int) -> int:
     return max(estimate_parser_bytes(source, column_count), min(round(8 * source.split.byte_count), _PARSER_BYTES))
 
 
-def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names: Sequence[str]) -> int:
+def check_batch_bytes(
+    source: SplitSource,
+    memory_limit: int,
+    categorical_names: Sequence[str],
+    report_progress: Callable[[], None] = lambda: None,
+) -> int:
     """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large."""
-    sizes = []
-    for file in source.files:
-        sizes.append(
-            _measure_file_pages(file, categorical_names) if file.is_splittable else _measure_file_batches(file)
-        )
-        byte_count = sizes[-1].peak_byte_count
+
+    def measure_file(file: DataFile) -> BatchSizes:
+        if file.is_splittable:
+            return _measure_file_pages(file, source.split, categorical_names, report_progress)
+        return _measure_file_batches(file, report_progress)
+
+    sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
+    for file, (byte_count, _) in zip(source.files, sizes, strict=True):
         # Parquet needs no parser, so a page may also take that part of the process's overhead.
         required_memory_limit = math.ceil((byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
         if byte_count > _PARSER_BYTES and required_memory_limit > memory_limit:
@@ -158,25 +161,31 @@ def check_batch_bytes(source: SplitSource, memory_limit: int, categorical_names:
     return min(byte_count, int(_MAX_BATCH_SHARE * memory_limit))
 
 
-def _measure_file_pages(file: DataFile, names: Sequence[str]) -> BatchSizes:
+def _choose_file_thread_count(source: SplitSource) -> int:
+    return 1 if source.files[0].is_local else min(len(source.files), _REMOTE_FILE_COUNT)
+
+
+def _measure_file_pages(
+    file: DataFile, split: Split, names: Sequence[str], report_progress: Callable[[], None]
+) -> BatchSizes:
     """The columns `names` are decoded one at a time. Return zeros for invalid content."""
+    byte_count = 0
     if names:
         with suppress(InputError), translate_read_errors(f"file {file.path}"):
             table = open_stored_table(file, DETECTED_DIALECT)
             stored_names = set(map(table.resolve_name, names)).intersection(table.schema.names)
-            return BatchSizes(max(map(table.measure_page_bytes, stored_names), default=0))
-    return BatchSizes()
+            for pages in filter(None, (span.pages for span in read_split_spans(table, [], split))):
+                for row_group, name in itertools.product(pages.row_groups, stored_names):
+                    byte_count = max(byte_count, pages.layout.measure_page_bytes(row_group, name))
+                    report_progress()
+    return BatchSizes(byte_count)
 
 
-def _measure_file_batches(file: DataFile) -> BatchSizes:
+def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
     """Return zeros for invalid content, whose cause the reader reports."""
-    if file.format is FileFormat.ARROW and (file.is_local or file.size > _MEASURED_REMOTE_FILE_BYTES):
-        with (
-            suppress(InputError),
-            translate_read_errors(f"file {file.path}"),
-            file.open_input() if file.is_local else ReadAhead(file, []).open_input() as stream,
-        ):
-            return measure_batch_bytes(stream, None if file.is_local else _REMOTE_MESSAGE_COUNT)
+    if file.format is FileFormat.ARROW:
+        with suppress(InputError), translate_read_errors(f"file {file.path}"), file.open_metadata_input() as stream:
+            return measure_batch_bytes(stream, report_progress)
     return BatchSizes()
 
 
@@ -258,7 +267,7 @@ class SplitReader:
 
     def _read_segments(self, max_byte_count: int) -> Iterator[Segment]:
         split, row_count, byte_count = self.source.split, 0, 0
-        thread_count = 1 if self.source.files[0].is_local else min(len(split.files), _REMOTE_FILE_COUNT)
+        thread_count = _choose_file_thread_count(self.source)
         files = map_in_threads(_fetch_schema, self.source.files, thread_count)
         has_vectors = any(name.endswith("]") for name in self._feature_names)  # Their lengths take another request.
         open_file = partial(self._open_table, choose_span_bytes(max_byte_count))

@@ -12,6 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.data.data_file import DataFile
+from detnewton.data.downloads import ByteRange
 from detnewton.numerics.buffers import allocate_buffer
 from detnewton.numerics.native import call_kernel
 from detnewton.numerics.parquet.fields import ABSENT, STACK_SHAPE, Codec, Job, encode_path
@@ -20,8 +21,8 @@ _SCHEMA_ELEMENT, _SCHEMA_FIELDS = (2,), [(1,), (3,), (5,)]
 """Thrift field ids: `type`, `repetition_type` and `num_children`."""
 _CHUNK_METADATA, _CHUNK_FIELDS = (4, 1, 3), [(1,), (4,), (5,), (6,), (7,), (9,), (11,), (12, 3)]
 """`type`, `codec`, `num_values`, both total sizes, the data and dictionary page offsets, and `null_count`."""
-_PAGE_FIELDS = [(1,), (2,), (3,)]
-"""Of a page header: `type`, `uncompressed_page_size` and `compressed_page_size`."""
+_PAGE_FIELDS = [(1,), (2,), (3,), (5, 1), (8, 1)]
+"""Of a page header: `type`, both sizes, and `num_values` of either version of a data page."""
 _DICTIONARY_PAGE = 2
 _OPTIONAL = 1
 _TRAILER_BYTES = 8
@@ -33,7 +34,8 @@ _TEXT_BATCH_ROW_COUNT = 1024
 _TEXT_BATCH_BYTES = 4 * 2**20
 _TEXT_BATCH_GROWTH = 8
 _LARGE_CHUNK_BYTES = 16 * 2**20
-_PAGE_HEADER_BYTES = 2**14
+_PAGE_HEADER_BYTES = 2**14, 2**24
+"""What is read first, and Arrow's limit. A header is long if its statistics have long cells."""
 _PAGE_COPY_COUNT = 4
 """Of a page that is decoded whole: as it is stored and decompressed, and its values, whose buffer grows by doubling."""
 
@@ -64,26 +66,40 @@ class ParquetLayout:
         sizes = 0 * row_counts if self._uncompressed_sizes is None else self._uncompressed_sizes[row_groups, leaf]
         return np.maximum(row_counts, 0), np.maximum(sizes, 0.0)
 
-    def measure_page_bytes(self, name: str) -> int:
-        """Return the memory for decoding a page of the column `name`, or 0 if its pages are small.
+    def list_chunk_ranges(self, row_groups: list[int], names: list[str]) -> list[ByteRange]:
+        """Return the ranges that Arrow reads for the columns `names` of `row_groups`, in sorted order."""
+        if not (leaves := [index for name in names for index in self.leaf_indexes.get(name, [])]):
+            return []
+        jobs = self.get_jobs()[row_groups][:, leaves]
+        starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
+        return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))
 
-        The footer states no page sizes. The largest chunk's first page, which is its dictionary if it has one, and its
-        average cell stand for the others. A data page of many cells is decoded in batches, which copy little of it.
+    def measure_page_bytes(self, row_group: int, name: str) -> int:
+        """Return the memory for decoding the pages of a column chunk, or 0 if they are small.
+
+        The footer states no page sizes, so the page headers are read until the rest of the chunk is small. A data page
+        of many cells is decoded in batches, which copy little of it. The dictionary is held meanwhile.
         """
         leaf = self.leaf_indexes[name][0]
-        row_counts, sizes = self.get_chunk_sizes(range(self.metadata.num_row_groups), leaf)
-        if sizes.max(initial=0) <= _LARGE_CHUNK_BYTES:
+        (row_count,), (chunk_size,) = self.get_chunk_sizes([row_group], leaf)
+        if chunk_size <= _LARGE_CHUNK_BYTES:
             return 0
-        batch_bytes = (sizes * _TEXT_BATCH_ROW_COUNT / np.maximum(row_counts, _TEXT_BATCH_ROW_COUNT)).max()
-        byte_counts = [_PAGE_COPY_COUNT * batch_bytes] if batch_bytes > _TEXT_BATCH_BYTES else []
-        job = self.get_jobs()[sizes.argmax(), leaf]
-        if 0 < (start := int(job[Job.SOURCE_ADDRESS])) < self.file.size:
-            header = b"".join(self.file.read_blocks(start, min(start + _PAGE_HEADER_BYTES, self.file.size)))
-            for page_type, size, stored_size in _read_records(np.frombuffer(header, np.uint8), (), _PAGE_FIELDS, 1):
-                if (size := min(size, sizes.max())) > _TEXT_BATCH_BYTES:
-                    stored_size = 0 if job[Job.CODEC] == Codec.UNCOMPRESSED else np.clip(stored_size, 0, size)
-                    byte_counts.append(_PAGE_COPY_COUNT * size if page_type == _DICTIONARY_PAGE else size + stored_size)
-        return int(max(byte_counts, default=0))
+        job, remaining_size = self.get_jobs()[row_group, leaf], chunk_size
+        page_byte_count, dictionary_size = _count_batch_bytes(chunk_size, row_count), 0
+        start = int(job[Job.SOURCE_ADDRESS])
+        with self.file.open_metadata_input() as source:
+            headers = _read_page_headers(source, start, min(start + int(job[Job.BYTE_COUNT]), self.file.size))
+            for page_type, size, stored_size, *value_counts in headers:
+                size = min(size, remaining_size)
+                if page_type == _DICTIONARY_PAGE:
+                    dictionary_size = size * (size > _TEXT_BATCH_BYTES)
+                elif size > _TEXT_BATCH_BYTES:
+                    stored_size = 0 if job[Job.CODEC] == Codec.UNCOMPRESSED else min(stored_size, size)
+                    batch_byte_count = _count_batch_bytes(size, max(value_counts))
+                    page_byte_count = max(page_byte_count, size + stored_size, batch_byte_count)
+                if (remaining_size := remaining_size - size) <= _LARGE_CHUNK_BYTES:
+                    break
+        return int(max(_PAGE_COPY_COUNT * dictionary_size, dictionary_size + page_byte_count))
 
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""
@@ -117,6 +133,11 @@ class SpanPages:
     row_groups: list[int]
     first_row: int
     open_input: Callable[[], pa.NativeFile]
+    names: list[str]
+    """The stored columns that may be read."""
+
+    def list_chunk_ranges(self) -> list[ByteRange]:
+        return self.layout.list_chunk_ranges(self.row_groups, self.names)
 
     def plan_jobs(self, names: Sequence[str | None], rows: range) -> np.ndarray:
         """Return the jobs that decode `rows`, by row group and by name. The name None has `IS_DECODED` 0."""
@@ -205,6 +226,26 @@ class SpanPages:
         return buffer
 
 
+def _count_batch_bytes(size: float, cell_count: float) -> float:
+    """Return the memory for decoding one batch of `cell_count` texts that have `size` bytes, or 0 if it is small."""
+    batch_size = size * _TEXT_BATCH_ROW_COUNT / max(cell_count, _TEXT_BATCH_ROW_COUNT)
+    return _PAGE_COPY_COUNT * batch_size if batch_size > _TEXT_BATCH_BYTES else 0
+
+
+def _read_page_headers(source: pa.NativeFile, start: int, stop: int) -> Iterator[list[int]]:
+    """Yield `_PAGE_FIELDS` of each page in `range(start, stop)`. An invalid header is left for Arrow to report."""
+    while 0 < start < stop:
+        for max_byte_count in _PAGE_HEADER_BYTES:
+            content = np.frombuffer(source.read_at(min(max_byte_count, stop - start), start), np.uint8)
+            headers, header_size = _read_struct(content, (), _PAGE_FIELDS, 1)
+            if len(headers):
+                break
+        if not len(headers) or headers[0, 1:3].min() < 0:
+            return
+        yield headers[0].tolist()
+        start += header_size + int(headers[0, 2])
+
+
 def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
     """Yield the offset and the byte count of each chunk of the column `name`, in any ASCII case.
 
@@ -221,7 +262,14 @@ def find_chunk_ranges(footer: bytes, name: str) -> Iterator[tuple[int, int]]:
 def _read_records(
     footer: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
 ) -> np.ndarray:
+    return _read_struct(footer, record, fields, max_count)[0]
+
+
+def _read_struct(
+    content: np.ndarray, record: tuple[int, ...], fields: Sequence[tuple[int, ...]], max_count: int
+) -> tuple[np.ndarray, int]:
+    """Return the records of the Thrift struct at the start of `content`, and its size in bytes."""
     paths = np.array([encode_path(*record, *field) for field in fields])
-    records, count = np.empty((max_count, len(fields)), np.int64), np.empty(1, np.int64)
-    call_kernel("read_footer", footer, encode_path(*record), paths, np.empty(STACK_SHAPE, np.int64), records, count)
-    return records[: max(count[0], 0)]
+    records, count = np.empty((max_count, len(fields)), np.int64), np.empty(2, np.int64)
+    call_kernel("read_footer", content, encode_path(*record), paths, np.empty(STACK_SHAPE, np.int64), records, count)
+    return records[: max(count[0], 0)], int(count[1])

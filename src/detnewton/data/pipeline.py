@@ -10,7 +10,7 @@ import math
 import threading
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -21,12 +21,20 @@ from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summ
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
+from detnewton.data.probes import (
+    MAX_STALLED_READ_COUNT,
+    MAX_STALLED_READER_COUNT,
+    probe_first_reads,
+    probe_pages,
+    probe_split,
+)
 from detnewton.data.scans import LoadFailure, PipelineSplit, Scan, ScanAbortedError, SplitState
 from detnewton.data.system_memory import is_memory_scarce
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import SplitSize
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import choose_page_size
+from detnewton.objective.encoding import group_feature_names
 
 __all__ = ["ColumnKey", "LoadFailure", "Scan", "ScanAbortedError", "SplitPipeline", "SplitSource", "SplitState"]
 
@@ -41,8 +49,6 @@ _IO_THREAD_COUNT = 256
 """Arrow starts them on demand. With its default of 8, a few stalled reads would block all others."""
 _DEADLOCK_TIMEOUT_SECONDS = 1.0
 _STALL_TIMEOUT_SECONDS = 5.0
-_MAX_STALLED_LOAD_COUNT = 32
-"""This many stalled loads may run beyond the usual number, so that hung files do not block the others."""
 _HEADROOM_SHARE = 0.5
 """Of the allocated rows. In a virtual machine, a split takes up to five times as long to load into new pages."""
 _RESERVE_SHARE = 1 / 16
@@ -69,15 +75,6 @@ def needs_full_probe(byte_count: int, reads: Iterable[tuple[int, bool]], memory_
     return byte_count + sum(count for count, is_stalled in reads if is_stalled) > PARSER_SHARE * memory_limit
 
 
-def probe_files(source: SplitSource, is_full: bool, report_progress: Callable[[], None]) -> None:
-    """Block until each local file has returned its first byte, or all if `is_full`. The parser reports errors."""
-    for file in source.files:
-        if file.is_local and file.size:
-            with suppress(OSError):
-                for _ in file.read_blocks(0, file.size if is_full and not file.is_splittable else 1):
-                    report_progress()
-
-
 class _LoadCancelledError(Exception):
     """The load ends without a failure, and starts again if its split still needs it."""
 
@@ -94,6 +91,8 @@ class _Load:
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
+    unprobed_byte_count: int = 0
+    """What that chunk reserves, if it reads local Parquet pages that were not probed."""
     needs_memory: bool = False
     progress_time: float = field(default_factory=time.monotonic)
 
@@ -317,8 +316,8 @@ class SplitPipeline:
         for split in sorted(self._splits.values(), key=lambda split: split.priority):
             if split.cached in self._loads or not split.needs_load():
                 continue
-            loads = [load for load in self._loads.values() if load.owner and load.owner.priority <= split.priority]
-            stalled_count = min(sum(load.is_stalled for load in loads), _MAX_STALLED_LOAD_COUNT)
+            loads = self._list_competing_loads(split)
+            stalled_count = min(sum(load.is_stalled for load in loads), MAX_STALLED_READ_COUNT)
             if len(loads) - stalled_count >= self._choose_load_count(split.source):
                 return
             parser_bytes = estimate_parser_bytes(split.source, len(split.cached.key.columns.feature_names))
@@ -335,6 +334,9 @@ class SplitPipeline:
             self._cache.evict_to_fit(parser_bytes)
             self._cache.reserve_bytes(0, parser_bytes)
             threading.Thread(target=self._run_load, args=(load, split.source), daemon=True).start()
+
+    def _list_competing_loads(self, split: PipelineSplit) -> list[_Load]:
+        return [load for load in self._loads.values() if load.owner and load.owner.priority <= split.priority]
 
     def _choose_load_count(self, source: SplitSource) -> int:
         """Small remote loads overlap their latency, as far as their responses fit beside the rows."""
@@ -392,29 +394,37 @@ class SplitPipeline:
         """Measure the batches and probe the files. `byte_count` is the load's reservation before any stall."""
         cached = load.cached
         report_progress = partial(self._record_progress, load, 0, 0.0)
-        if cached.batch_byte_count is None:
-            if byte_count:
-                probe_files(source, False, report_progress)
-            categorical_names = encoding.list_categorical_names() if (encoding := cached.key.columns.encoding) else ()
-            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit, categorical_names)
+        settings, feature_names, encoding = cached.key.columns
         with self._condition:
-            reads = _list_reads(other for other in self._loads.values() if other.has_passed_checks)
-            reads.append((self._other_buffer_byte_count, True))
-        if needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):
-            probe_files(source, True, report_progress)
+            has_many_stalls = sum(other.is_stalled for other in self._loads.values()) >= MAX_STALLED_READER_COUNT
+        if has_many_stalls or (byte_count and cached.batch_byte_count is None):
+            probe_first_reads(source, report_progress)
+        if cached.batch_byte_count is None:
+            categorical_names = encoding.list_categorical_names() if encoding else ()
+            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit, categorical_names, report_progress)
+        with self._condition:
+            reads = self._list_unprobed_reads()
+        if has_many_stalls or needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):
+            probe_split(source, settings, list(group_feature_names(feature_names, encoding)), report_progress)
         with self._condition:
             if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
                 load.get_owner().has_passed_checks = True
                 raise _LoadCancelledError  # `_start_loads` reserves the buffers and the batches.
             load.has_passed_checks = True
 
+    def _list_unprobed_reads(self) -> list[tuple[int, bool]]:
+        """Return the reads for `needs_full_probe`. Chunks count as stalled, because they can fill the whole limit."""
+        reads = _list_reads(load for load in self._loads.values() if load.has_passed_checks)
+        chunk_byte_count = sum(load.unprobed_byte_count for load in self._loads.values())
+        return [*reads, (self._other_buffer_byte_count + chunk_byte_count, True)]
+
     def _load_split(self, load: _Load, reader: SplitReader) -> None:
         cached, chunk_count = load.cached, 0
         reader.has_large_pages = bool(cached.batch_byte_count) and reader.source.files[0].is_splittable
         with self._condition:
-            # Half of the memory leaves room to load one chunk while another is evaluated.
+            # One chunk is loaded while another is evaluated, beside the parsers or the stalled reads.
             batch_share = (cached.batch_byte_count or 0) / self._row_capacity
-            share = (1 - max(PARSER_SHARE * bool(load.parser_byte_count), batch_share)) / 2
+            share = (1 - max(PARSER_SHARE, batch_share)) / 2
             cached.max_chunk_bytes = cached.max_chunk_bytes or int(share * self._count_usable_bytes(load.get_owner()))
             cached.max_chunk_bytes -= cached.max_chunk_bytes % choose_page_size(cached.max_chunk_bytes)
             if load.parser_byte_count:
@@ -449,6 +459,12 @@ class SplitPipeline:
             response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)
             byte_count += chunk.peak_byte_count + max(response_bytes - load.parser_byte_count, 0)
             byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
+            pages = [item.span.pages for item in chunk.segments if item.span.pages and reader.source.files[0].is_local]
+            needs_probe = needs_full_probe(byte_count, self._list_unprobed_reads(), self._row_capacity)
+            load.unprobed_byte_count = byte_count if pages and not needs_probe else 0
+        for span_pages in pages if needs_probe else ():
+            probe_pages(span_pages, partial(self._record_progress, load, 0, 0.0))
+        with self._condition:
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
             self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
             load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
@@ -460,7 +476,7 @@ class SplitPipeline:
             if chunk.peak_byte_count > row_bytes or not all(segment.span.pages for segment in chunk.segments):
                 _trim_heap()
             with self._condition:
-                load.reserved_byte_count, load.cached.decoded_row_count = 0, 0.0
+                load.reserved_byte_count, load.unprobed_byte_count, load.cached.decoded_row_count = 0, 0, 0.0
                 self._cache.release_bytes(byte_count)
                 if result is not None:
                     self._publish_chunk(load.get_owner(), index, *result)
@@ -545,7 +561,8 @@ class SplitPipeline:
         raise _LoadCancelledError
 
     def _has_unfinished_chunk(self, split: PipelineSplit) -> bool:
-        is_decoding = split.cached in self._loads and self._loads[split.cached].reserved_byte_count > 0
+        load = self._loads.get(split.cached)
+        is_decoding = load is not None and load.reserved_byte_count > 0 and not load.is_stalled
         return split.scan is not None and (is_decoding or not split.cached.chunks.keys() <= split.finished_chunks)
 
     def _is_deadlocked(self) -> bool:
@@ -563,7 +580,12 @@ class SplitPipeline:
 
     def _record_progress(self, load: _Load, row_count: int, share: float) -> None:
         with self._condition:
-            load.get_owner().cached.decoded_row_count += share * row_count
+            split = load.get_owner()
+            if load.is_stalled:
+                active_count = sum(not other.is_stalled for other in self._list_competing_loads(split))
+                if active_count >= self._choose_load_count(split.source) + MAX_STALLED_READER_COUNT:
+                    raise _LoadCancelledError  # Many loads have resumed at once, so this one waits for its turn.
+            split.cached.decoded_row_count += share * row_count
             load.progress_time = time.monotonic()
 
     def _publish_chunk(self, split: PipelineSplit, index: int, rows: SplitRows, summary: ChunkSummary) -> None:

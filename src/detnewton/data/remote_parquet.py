@@ -11,9 +11,8 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from detnewton.data.data_file import DataFile
-from detnewton.data.downloads import ByteRange, ReadAhead, download_range
+from detnewton.data.downloads import ReadAhead, download_range
 from detnewton.data.parquet_pages import ParquetLayout
-from detnewton.numerics.parquet.fields import Job
 from detnewton.numerics.tile_memory import TileMemory
 
 _TRAILER_BYTES = 8
@@ -66,8 +65,7 @@ def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list
         return [SpanInput(file.open_input)] * len(spans)
     if len(tail) == file.size:
         return [SpanInput(partial(pa.BufferReader, tail), file.size)] * len(spans)
-    columns = [index for name in names for index in layout.leaf_indexes.get(name, [])]
-    span_ranges = [_list_chunk_ranges(layout, row_groups, columns) if columns else [(0, 0)] for row_groups in spans]
+    span_ranges = [layout.list_chunk_ranges(row_groups, names) or [(0, 0)] for row_groups in spans]
     read_ahead = ReadAhead(file, list(itertools.chain(*span_ranges)), tail=tail)
     return [
         SpanInput(
@@ -77,10 +75,3 @@ def plan_inputs(layout: ParquetLayout, spans: Collection[list[int]], names: list
         )
         for start, stop in ((ranges[0][0], ranges[-1][1]) for ranges in span_ranges)
     ]
-
-
-def _list_chunk_ranges(layout: ParquetLayout, row_groups: list[int], columns: list[int]) -> list[ByteRange]:
-    """Return the ranges that Arrow reads for the leaf `columns` of `row_groups`, in sorted order."""
-    jobs = layout.get_jobs()[row_groups][:, columns]
-    starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
-    return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))

@@ -79,8 +79,6 @@ class TableFile:
     vector_lengths: dict[str, int] = field(default_factory=dict)
     select_rows: Callable[[range], "TableFile"] | None = None
     """Returns a table that may omit the spans outside these rows, and then does not prefetch them."""
-    measure_page_bytes: Callable[[str], int] = lambda _name: 0
-    """`ParquetLayout.measure_page_bytes`."""
 
     def resolve_name(self, name: str) -> str:
         """Return `name`, or if no column has it, the only name that differs from it in case or Unicode form alone."""

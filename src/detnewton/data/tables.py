@@ -12,7 +12,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.cell_text import fold_name
-from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, find_list_length, open_batches, validate_batch
+from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, open_batches, validate_batch
+from detnewton.data.arrow_vectors import find_vector_length
 from detnewton.data.concatenation import check_single_file, check_single_parquet_file
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.csv_table import open_csv, read_text_format, restore_text_table
@@ -25,7 +26,6 @@ from detnewton.data.snapshots import DataFile, list_directory_files
 from detnewton.data.table_file import (
     BATCH_ROW_COUNT,
     MAX_SPAN_BYTES,
-    SPAN_BYTES,
     SPAN_ROW_COUNT,
     RowSpan,
     TableFile,
@@ -35,7 +35,7 @@ from detnewton.data.table_file import (
 from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
-from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
+from detnewton.formats.settings import MAX_FEATURE_COUNT, CsvDialect, DataSettings
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -192,22 +192,17 @@ def _read_sibling_length(file: DataFile, field: pa.Field) -> int | None:
 def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
     """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
     with suppress(pa.ArrowInvalid, KeyError):
-        if file.format is FileFormat.ARROW and file.is_local:  # Reading a schema reserves no memory for a batch.
-            with file.open_input() as source:
-                if length := find_list_length(source, field.name, SPAN_BYTES):
-                    return length
+        if file.format is FileFormat.ARROW:
+            with file.open_metadata_input() as source:
+                return find_vector_length(source, field.name)
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
                 return length
     return None
 
 
-def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
-    """Yield a column so that its first rows cost one Parquet page, not a row group."""
-    if file.format is not FileFormat.PARQUET:
-        for span in open_stored_table(file, DETECTED_DIALECT).read_spans([name]):
-            yield from span.read_columns([name])
-        return
+def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array]:
+    """Yield a Parquet column so that its first rows cost one page, not a row group."""
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
         reader = _open_parquet_reader(
@@ -271,15 +266,13 @@ def _open_parquet(file: DataFile, count_bytes: Callable[[int], object]) -> Table
         inputs = plan_inputs(layout, spans.values(), names)
         for (span, row_groups), (open_input, byte_count, receive) in zip(spans.items(), inputs, strict=True):
             read = partial(read_columns, open_input, row_groups, len(span))
-            pages = SpanPages(layout, row_groups, span.start, open_input)
+            pages = SpanPages(layout, row_groups, span.start, open_input, names)
             yield RowSpan(span.start, len(span), read, pages=pages, buffer_byte_count=byte_count, receive_bytes=receive)
 
     def select_rows(rows: range) -> TableFile:
         return TableFile(file.path, schema, partial(read_spans, rows))
 
-    return replace(
-        select_rows(range(sys.maxsize)), select_rows=select_rows, measure_page_bytes=layout.measure_page_bytes
-    )
+    return replace(select_rows(range(sys.maxsize)), select_rows=select_rows)
 
 
 def _merge_row_groups(metadata: pq.FileMetaData) -> Iterator[tuple[range, list[int]]]:

@@ -19,8 +19,8 @@ from detnewton.data.pipeline import (
     SplitSource,
     has_parser_memory,
     needs_full_probe,
-    probe_files,
 )
+from detnewton.data.probes import MAX_STALLED_READ_COUNT, MAX_STALLED_READER_COUNT, probe_first_reads, probe_split
 from detnewton.data.profiling import profile_split
 from detnewton.data.snapshots import DataFile
 from detnewton.errors import DetnewtonError, InputError
@@ -36,8 +36,6 @@ from detnewton.scheduler.messages import SplitFailure
 MAX_PROFILE_BYTES = 16 << 20
 """Of one split. A part takes no further profile once it has this size, which keeps it below the message limit."""
 _STALL_TIMEOUT_SECONDS = 5.0
-_MAX_STALLED_COUNT = 32
-"""This many stalled jobs may run beyond the thread count, so that hung files do not block the others."""
 _POLL_SECONDS = 0.2
 _MAX_UNFINISHED_SHARE = 0.999
 
@@ -94,7 +92,7 @@ class Profiler:
         pending, running = deque(jobs), list[int]()
         with self._job_condition:
             while pending or running:
-                stalled_count = min(sum(jobs[index].is_stalled for index in running), _MAX_STALLED_COUNT)
+                stalled_count = min(sum(jobs[index].is_stalled for index in running), MAX_STALLED_READ_COUNT)
                 while pending and len(running) - stalled_count < self._pipeline.thread_count:
                     job = jobs[index := pending.popleft()]
                     if index in needed and not (job.profile or job.failure):
@@ -113,6 +111,8 @@ class Profiler:
             with self._reserve_memory(job):
                 max_span_bytes = choose_span_bytes(int(PARSER_SHARE * self._pipeline.memory_limit))
                 job.read_profile(self._settings, self._column_names, max_span_bytes)
+        except ScanAbortedError:
+            pass
         except Exception as error:
             job.failure = describe_failure(error, SplitSize())
         finally:
@@ -125,14 +125,15 @@ class Profiler:
         """Wait until the split's buffers fit beside those of the splits that are being profiled."""
         limit, reserved = self._pipeline.memory_limit, self._reserved_byte_counts
         job.record_progress()
-        probe_files(job.source, False, job.record_progress)
+        report_progress = partial(self._record_check_progress, job)
+        probe_first_reads(job.source, report_progress)
         byte_count = min(estimate_profile_bytes(job.source, len(self._column_names)), int(PARSER_SHARE * limit))
-        byte_count = max(
-            byte_count, check_batch_bytes(job.source, limit, select_categorical(self._column_names, self._settings))
-        )
-        if not self._wait_for_buffers(job, byte_count, is_probed=False):
+        categorical_names = select_categorical(self._column_names, self._settings)
+        byte_count = max(byte_count, check_batch_bytes(job.source, limit, categorical_names, report_progress))
+        has_many_stalls = self._count_running_jobs(is_stalled=True) >= MAX_STALLED_READER_COUNT
+        if has_many_stalls or not self._wait_for_buffers(job, byte_count, is_probed=False):
             job.record_progress()
-            probe_files(job.source, True, job.record_progress)
+            probe_split(job.source, self._settings, self._column_names, report_progress)
             self._wait_for_buffers(job, byte_count, is_probed=True)
         try:
             with self._pipeline.reserve_buffers(byte_count):
@@ -141,6 +142,17 @@ class Profiler:
             with self._memory_condition:
                 del reserved[job]
                 self._memory_condition.notify_all()
+
+    def _count_running_jobs(self, *, is_stalled: bool) -> int:
+        return sum(job.is_running and job.is_stalled == is_stalled for job in self._jobs.values())
+
+    def _record_check_progress(self, job: "_ProfileJob") -> None:
+        """Raise `ScanAbortedError` if many jobs have resumed at once. `_run_jobs` starts this one again."""
+        with self._job_condition:
+            max_count = self._pipeline.thread_count + MAX_STALLED_READER_COUNT
+            if job.is_stalled and self._count_running_jobs(is_stalled=False) >= max_count:
+                raise ScanAbortedError
+            job.record_progress()
 
     def _wait_for_buffers(self, job: "_ProfileJob", byte_count: int, *, is_probed: bool) -> bool:
         """Reserve `byte_count` and return True, or return False as soon as the job's files need a full probe."""

@@ -15,8 +15,10 @@ _PATH, _FIELD_ID, _ELEMENT_TYPE, _ELEMENT_COUNT = range(4)
 def read_footer(
     footer: np.ndarray, record_path: int, paths: np.ndarray, stack: np.ndarray, records: np.ndarray, count: np.ndarray
 ) -> None:
+    """`count` receives the number of records, and the number of bytes of the input's struct."""
     start = np.int64(footer.ctypes.data)
-    count[0] = read_records(start, start + len(footer), record_path, paths, stack, records)[0]  # type: ignore[arg-type]
+    count[0], stop = read_records(start, start + len(footer), record_path, paths, stack, records)  # type: ignore[arg-type]
+    count[1] = stop - start
 
 
 @compile_kernel()

@@ -1,0 +1,21 @@
+# Parquet files that hung midway blocked their worker's other files
+
+**Found by** a model that reviewed the fix for [CSV files that hang midway](hung-sector-blocks-healthy-csv-files.md).
+
+**Cause.** A Parquet file is read after memory has been reserved for its chunk or its profile, and a blocked read keeps that memory.
+Two hung chunks could hold the whole limit. A hung chunk also counted as about to finish, so other splits' rows were not evicted.
+
+**Fix.** Parquet reads that were not probed may hold a quarter of the limit. A chunk or a profile beyond that first reads its
+column chunks in blocks of 256 KiB, and reserves memory afterwards. The probe covers only the split's row groups and columns, so a bad
+sector elsewhere in the file costs no rows. Chunks take at most 3/8 of the memory for rows instead of half, so two fit beside
+that quarter.
+
+**Tests.** `tests/worker/test_hung_reads.py`, and the Parquet cases of `tests/worker/test_bad_files.py`.
+
+**Cost.** Where the chunks that are being loaded exceed a quarter of the limit, they are read twice, the second time usually from the
+page cache. A row group of 35 to 47% of the limit now takes two chunks.
+
+**Rejected.** Probing the whole file, as for CSV, would read it once for each of its splits. Letting other loads exceed the limit
+would trade a delay for an out-of-memory kill when the reads resume.
+
+**Limits.** A file that passes its probe and hangs in the next read still keeps its memory.

@@ -1,0 +1,28 @@
+# Remote Arrow batches, later Parquet pages and lists with nulls exceeded the memory limit
+
+**Found by** a model that reviewed the fix for [long texts and lists](compressed-list-batch-exceeds-memory-limit.md). Each case
+decoded 200 to 250 MB under a limit of 100 MB, without a reservation.
+
+**Cause.** Three measurements took a sample for the whole.
+
+- A remote Arrow file was measured only above 20 MiB, and only in its two batches that are stored largest, or its first 8 messages.
+- The first page of a column's largest chunk stood for all its pages.
+- A vector's length came from the metadata only for a local list column without nulls. Otherwise, reading the schema read a batch.
+
+**Fix.**
+
+- Every batch of every Arrow file is measured. Only an uncompressed file's footer already identifies the largest two. Remote
+  metadata is read in requests of 1 MiB, so small batches share one.
+- Every page header of a categorical column is read, in each of the split's chunks above 16 MiB, until 16 MiB remain.
+- A vector's length comes from the validity bitmap and the offsets of its first row that is not null, for lists and for Spark's vectors.
+  Arrow decompresses them as streams. The reader still checks every row against that length.
+
+pyarrow exposes neither page headers nor a part of a batch, so this extends the existing readers of Thrift and FlatBuffers metadata.
+
+**Tests.** `tests/data/test_unmeasured_memory.py`. The bit flips of `tests/data/test_corruption.py` cover the new code.
+
+**Cost.** A remote Arrow stream or compressed file takes up to one more request for each MiB, and with batches below 1 MiB is received
+twice. So is a remote categorical chunk above 16 MiB. That happens once for a split's profile and once for its loads. 1,000 small batches
+took 14 requests. The time on a real object store was not measured.
+
+**Failed attempt.** Asking a buffered file for its size seeks to its end, which took two requests for each batch.
