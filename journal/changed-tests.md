@@ -56,15 +56,38 @@ that were added in between.
 | The other expected failures that were removed | Each passes with the same kind of input and an assertion as strict | |
 | The rest | The repairs of the first table, new cases, or new signatures | |
 
+## After 7c1563f
+
+A third such model read `git diff --diff-filter=MD 7c1563f 85a44dc -- tests`, and ran the former tests of offsets and pages on the new source.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `test_offsets.py`, `start_trainer` | Weaker: it publishes two models instead of one. After one, all 14 wrong offsets were rejected, and now none is. That is [a fix's cost](gate-skips-offset-check-in-second-hour.md), but its reason does not cover a first window of three hours that agree | The 14 cases are expected failures in `test_first_offset_levels.py` |
+| The same, a wrong offset after an upgrade | Weaker: the last hour had the first one's shift, and now has the opposite one | Both former cases are expected failures in that file |
+| The same, drift and constant offsets | As strict: without the added hour, the check would not run | |
+| The same, a shifted first hour | Stricter: its expected failure passes | |
+| Page sizes in `test_long_texts.py` and `test_unmeasured_memory.py` | Removed behaviour: the manual admits pages of that size now. But nothing showed that they fit | `test_admitted_pages.py` measures Arrow's peak for the former sizes |
+| The fault harness's upgrade path | A repair: with the former protocol version, it recognized no worker's connection | |
+| `test_emptied_shard.py`, `test_cache.py` and the rest | The same assertions or stricter ones, and new cases | |
+
+It also ran the tests of consensus, of the scheduler's copies and readers, and of the worker's inventory that were added after 1497da8. Each ran
+on the source before its fix, or with one rule removed. All failed that way, with these exceptions.
+
+| Test | Finding | Repair |
+|---|---|---|
+| `test_cluster_restarts_with_one_replica_behind_the_log`, moved disks | It passes without `restore_link`, because the start rule then accepts the copies | `test_moved_disk_keeps_its_own_database` |
+| `test_running_member_does_not_confirm_the_unverified_database_that_it_receives` | Both cases fail on 1497da8, but only one without the store's check after each request, by racing the supervisor's probe | `test_store_confirms_no_request_while_its_database_is_a_copy` |
+| `test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead` | It failed in resuming a process, before its last assertion | It asserts that the copy's member still runs |
+| The tests of mixed memory limits in `tests/retrain/test_bad_files.py` | They pass without the wait for a late inventory | `test_file_above_one_memory_limit_waits_for_a_worker_whose_limit_is_unknown` |
+| `test_shard_that_loses_all_files_is_not_read_from_a_copy`, moved files | This case passes without its fix. The other one fails | None yet |
+| `test_continuous_member_behind_the_snapshot_does_not_resume_to_confirm_a_database`, no continuous majority | This case is of an earlier fix | None needed |
+
 ## Two outside scripts
 
-That model also judged two scripts that were written against 0.3.0.
+The second model also judged two scripts that were written against 0.3.0.
 
 | Report | Verdict | Evidence |
 |---|---|---|
 | A checker of client histories: a revert to a renewal is no copy of its source | The checker is too narrow. It requires `source_version` to be the requested number, which neither manual promises. The value did [change](revert-to-renewal-keeps-overridden-baseline.md) from 0.3.0 | In all three reported reverts of one record, the new model equals the requested one in every key but `version` |
 | The same: a model of hours 16, 15 and 13 is 1.3e-3 from its optimum | The checker is wrong: it takes the ages from the indices. The manual of 0.3.0 says "every 6 snapshots of age", and today's adds "skipped ones included" | With the ages 0, 1 and 3, the checker's own solver gives the reported loss, 0.379736533463, to 5e-14. The settings were found among the checker's 32 combinations |
 | A script that pauses a starting replica: its revert without `revision` gets a 409 | The script's set-up is outdated. The manual of 0.3.0 gave a 409 to any write that could be a delayed copy, and the changelog has the upgrade step for a first revert | With only `revision` added, it passes with and without the pause, and still shows the lost version on 0.3.0 |
-
-Not yet checked: the later changes to `test_offsets.py`, to the page sizes in `test_long_texts.py` and `test_unmeasured_memory.py`, and to the fault
-harness's upgrade path.

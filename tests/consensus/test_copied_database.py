@@ -16,11 +16,12 @@ from detnewton.config.consensus import ConsensusTimeouts
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparison
 from detnewton.storage.consensus.etcd.origin import DatabaseOrigin
-from detnewton.storage.consensus.etcd.store import open_etcd_store
+from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, open_etcd_store
 from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery import runner
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Resume, Wait, plan_start
+from detnewton.storage.consensus.store import Put, StoreUnavailableError, UnknownOutcomeError
 from tests.consensus.replica_set import RequestError
 from tests.consensus.test_damaged_database import (
     CURRENT_VALUE,
@@ -148,6 +149,7 @@ def test_copy_waits_for_its_paused_witness_while_the_third_replica_is_dead(start
 
     supervisor_c.resume()
     assert collect_values(replicas, "c", 2.5 * replicas.timeouts.unresponsive_member) == set()
+    assert replicas.get_members("c") == [member_c]
     for process in witness_processes:
         process.resume()
 
@@ -172,6 +174,34 @@ def test_cluster_restarts_with_one_replica_behind_the_log(start_replica_set, dis
     replicas.start_replicas("abc")
 
     check_setting(replicas, "abc")
+
+
+def test_moved_disk_keeps_its_own_database(start_replica_set):
+    """A move turns the hard link into an equal file. Without a quorum, no comparison can adopt the database."""
+    replicas = start_replica_set()
+    replicas.kill_replicas("abc")
+    replicas.replace_disk("a", shutil.copytree(replicas.get_member_directory("a"), replicas.directory / "a.moved"))
+    origin = DatabaseOrigin(replicas.get_member_directory("a"))
+    assert origin.is_copy()
+
+    replicas.start_replicas("a")
+    replicas.wait_for_problem("a", "no quorum")
+
+    assert origin.is_own()
+
+
+async def test_store_confirms_no_request_while_its_database_is_a_copy(start_replica_set):
+    """A copy can arrive between two probes of the supervisor, so this store has no problem set."""
+    replicas, timeouts = start_replica_set(), ConsensusTimeouts(raft_election=5, read=30, write=30)
+    async with open_etcd_store(replicas.directory / "a" / "consensus", timeouts) as store:
+        store.has_copied_database = lambda: True
+        for allow_stale in False, True:
+            with pytest.raises(StoreUnavailableError, match=COPY_PROBLEM):
+                await store.get("setting", allow_stale=allow_stale)
+            with pytest.raises(StoreUnavailableError, match=COPY_PROBLEM):
+                await store.get_range("setting", allow_stale=allow_stale)
+        with pytest.raises(UnknownOutcomeError, match=COPY_PROBLEM):
+            await store.transact([], [Put("setting", b"value")])
 
 
 def build_report(name, last_index, phase=Phase.WAITING, **disk_fields):

@@ -186,13 +186,14 @@ def test_encoded_retrain_ends_after_random_faults_and_the_next_hour_is_complete(
     assert {"x0=missing", "x1=missing"} <= set(result.model.feature_names)
 
 
-def run_with_large_batches(step, large_worker_count, settings):
-    """Every file at a multiple of `step` needs a limit of 2 GB, and 40 workers have 1 GB."""
+def run_with_large_batches(step, large_worker_count, settings, inventory_delay_seconds=0.0):
+    """Every file at a multiple of `step` needs a limit of 2 GB, and 40 workers have 1 GB. The others answer late."""
     files, small_names = generate_files(24, 10_000_000), [f"small-{index}" for index in range(40)]
     workers = [WorkerSpec(name, memory_limit=10**9) for name in small_names]
     workers += [WorkerSpec(f"unique-large-{index}", memory_limit=2 * 10**9) for index in range(large_worker_count)]
     failure = SplitFailure(message="raise the limit", is_input_error=True, required_memory_limit=2 * 10**9)
     faults = LoadFailures(list(files)[::step], failure, small_names)
+    faults.is_reachable = lambda worker, now: worker in small_names or now >= inventory_delay_seconds
     return files, Simulation().run_retrain(files, workers=workers, faults=faults, timeout=60, **settings)
 
 
@@ -200,6 +201,14 @@ def run_with_large_batches(step, large_worker_count, settings):
 @pytest.mark.parametrize("step", [24, 3, 1])
 def test_file_above_one_memory_limit_goes_to_a_worker_with_a_higher_one(settings, step):
     files, result = run_with_large_batches(step, 1, settings)
+    assert_published_without(result, files, [])
+    assert not result.outcome.shard_errors
+
+
+@ENCODINGS
+@pytest.mark.parametrize("step", [24, 1])
+def test_file_above_one_memory_limit_waits_for_a_worker_whose_limit_is_unknown(settings, step):
+    files, result = run_with_large_batches(step, 1, settings, inventory_delay_seconds=5.0)
     assert_published_without(result, files, [])
     assert not result.outcome.shard_errors
 
