@@ -42,7 +42,7 @@ The [manual](../README.md#documentation) describes the present product.
 ## Snapshots and files
 
 - [Catalogs, and the check before publication](catalogs.md)
-- [Comparing the copies of a file](copies.md)
+- [Verifying the copies of a file](copies.md)
 - [Databricks' commit markers](commit-markers.md)
 - [The S3 client, and listings](object-store-client.md)
 - [Reading files from an object store](object-store-reads.md)
@@ -83,7 +83,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The rule for starting without a quorum](start-rule.md)
 - [The audit: telling a missing file from a lagging replica](audit.md)
 - [Keeping release 0.1.0's records auditable](frozen-version-1.md)
-- [Format version 3: what release 0.2.0 must refuse](format-version-3.md)
+- [Format version 3](format-version-3.md)
 - [Replicas with different releases](mixed-releases.md)
 
 ## Transport
@@ -126,14 +126,17 @@ The [manual](../README.md#documentation) describes the present product.
 
 ## Bugs
 
+"Open" bugs are among the [known issues](../README.md#known-issues). For a "partly open" one, some inputs are fixed, and the rest is a known issue.
+
 ### Consensus and recovery
 
+- [Suspected faults of the archive, tried on processes](archive-leads.md)
 - [An unconfirmed copy of etcd's database kept an intact cluster unavailable](copied-database-blocks-restart.md)
 - [A database on which etcd hangs kept every replica at 503](corrupt-database-hangs-start-and-blocks-all.md)
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
 - [A member that applied no entries was never replaced](corrupt-etcd-index-keeps-two-replicas-unready.md)
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
-- [One flipped bit in etcd's database elected two leaders](diverged-etcd-revision-elects-two-leaders.md)
+- [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
@@ -142,8 +145,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size](nearly-full-disks-fail-ordinary-retrain.md)
+- [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
-- [An emptied replica's recovery grew with the history](recovery-grows-with-history.md)
+- [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
@@ -152,6 +156,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
+- [A retrain that waits for disk space fills the disk that has room (open)](waiting-retrain-fills-healthy-disk.md)
 
 ### Backups, restores and the audit
 
@@ -161,17 +166,19 @@ The [manual](../README.md#documentation) describes the present product.
 - [A backup that overlapped an expiry could not be restored](backup-during-expiry-cannot-be-restored.md)
 - [A backup held a finished due time without its publication](backup-has-firing-without-its-publication.md)
 - [A backup of candidates refused the minimum version](backup-of-candidates-refuses-minimum-version.md)
-- [A backup of a stopped or cut-off replica succeeded without the newer versions](backup-of-stale-replica-succeeds.md)
+- [A backup of a stopped or cut-off replica succeeded without the newer versions (partly open)](backup-of-stale-replica-succeeds.md)
 - [A backup without records passed, and disabled the gate](backup-omits-records-and-disables-gate.md)
 - [A backup without the list of replicas gave no notice](backup-without-replica-list-skips-staleness-check.md)
 - [One corrupt record blocked the rebuild of every model](corrupt-record-blocks-rebuild.md)
 - [A running replica never repaired its `state` file](corrupt-state-is-never-repaired.md)
+- [One damaged entry on the last disk blocked the rebuild of every model](damaged-entry-blocks-rebuild.md)
+- [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
 - [A restore into one running replica stopped the others](restore-into-running-deployment.md)
 - [After a restore, another model's label became a feature](restore-makes-label-a-feature.md)
 - [`restore --skip-damaged` on only one replica gave it another history](restore-of-one-damaged-copy-diverges.md)
-- [After a restore, the schedule published an hour whose retrain had been cancelled](restore-repeats-cancelled-scheduled-retrain.md)
+- [After a restore, the schedule published an hour whose retrain had been cancelled (partly open)](restore-repeats-cancelled-scheduled-retrain.md)
 - [A restore resumed a paused schedule](restore-resumes-paused-schedule.md)
 - [A restore resumed a schedule that release 0.1.0 had paused](restore-resumes-schedule-paused-by-0-1.md)
 - [After a restore, a lost version's number named another model](restore-serves-other-model-under-lost-version.md)
@@ -190,8 +197,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [A copy with the root's times was taken for the root](copy-with-preserved-times.md)
 - [A deleted file stayed in the cached table](deleted-file-stays-in-cached-table.md)
 - [Files that were deleted during a retrain left its denominator](deletion-during-retrain-shrinks-denominator.md)
+- [Rows that left an emptied or an exactly counted shard counted twice (partly open)](emptied-shard-counts-rows-twice.md)
 - [Two equal stale copies were trained on](equal-stale-copies.md)
-- [Files that an outdated manifest lacked were dropped](file-outside-manifest-is-dropped.md)
+- [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
+- [Files that an outdated manifest lacked were dropped (partly open)](file-outside-manifest-is-dropped.md)
 - [One hour with a cross-site copy disabled a site's checks in later hours](former-copy-holder-disables-site-checks.md)
 - [A growing copy of a 1% shard restarted the retrain](growing-copy-restarts-retrain.md)
 - [A half-written first snapshot was published (partly open)](half-written-first-snapshot-is-published.md)
@@ -216,76 +225,42 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Reading files
 
-- [A CSV file that pandas and Spark write for different cells was read as pandas'](ambiguous-backslash-escapes.md)
-- [A `[[relays]]` table could not be added to the file that `init` writes](appended-relay-table-invalidates-configuration.md)
-- [Suspected faults of the archive, tried on processes](archive-leads.md)
+- [A CSV file that pandas and Spark write for different cells was read as pandas' (partly open)](ambiguous-backslash-escapes.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
-- [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
-- [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
-- [A categorical column of ids neither finished nor was refused](categorical-column-of-ids-never-finishes.md)
+- [A categorical column of ids neither finishes nor is refused (open)](categorical-column-of-ids-never-finishes.md)
 - [A categorical element of a vector merged large identifiers](categorical-element-merges-large-identifiers.md)
-- [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
-- [Long texts and compressed lists exceeded the memory limit](compressed-list-batch-exceeds-memory-limit.md)
+- [Long texts and compressed lists exceeded the memory limit (partly open)](compressed-list-batch-exceeds-memory-limit.md)
 - [Only the first of concatenated Arrow streams was read](concatenated-arrow-streams-lose-rows.md)
 - [Concatenated files were read as empty if the last one was](concatenation-ending-in-empty-file-loses-rows.md)
 - [A configured marker was read as data](configured-marker-is-read-as-data.md)
 - [One flipped bit in an Arrow file ended every worker](corrupt-arrow-file-crashes-pool.md)
 - [A corrupt file made a healthy one invalid](corrupt-sibling-fails-healthy-file.md)
-- [A CSV part that was cut at the end of a line, or emptied in an object store, lost rows](csv-part-cut-at-line-end.md)
-- [One damaged entry on the last disk blocked the rebuild of every model](damaged-entry-blocks-rebuild.md)
+- [A CSV part that was cut at the end of a line, or emptied in an object store, lost rows (partly open)](csv-part-cut-at-line-end.md)
 - [The shard `base_20270101` was taken for Hive's](dated-base-directory-is-refused-as-hive.md)
 - [The shard `delta_2027_01` was taken for Hive's](dated-delta-directory-is-refused-as-hive.md)
 - [One column was read with two decimal separators](decimal-separator-differs-within-column.md)
-- [Forced `determinantal` on unlike shards: still open](determinantal-on-unlike-shards.md)
-- [Rows that left an emptied or an exactly counted shard counted twice](emptied-shard-counts-rows-twice.md)
 - [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
 - [An escaped line break in the last column was refused](escaped-line-break-in-last-column-is-refused.md)
 - [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
 - [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
-- [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
-- [A moved file counted twice if the leader had not seen its arrival](file-moved-to-late-shard-counts-twice.md)
-- [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
-- [Open: one invalid file in the first hour gets healthy hours rejected](invalid-first-file-blocks-healthy-hours.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
-- [Clicks that are lost during a sale pass the gate](lost-clicks-during-sale.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
-- [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
-- [The next due time replaces a promoted model with an older hour (open)](next-due-time-replaces-promotion.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
-- [A snapshot with another form of name erased the sampling rates](other-name-form-erases-sampling-rates.md)
-- [An outage of the data root repeats a cancelled retrain of a constant name (open)](outage-repeats-cancelled-constant-name.md)
-- [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
-- [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
-- [The scoring round that measures pairs of columns takes most of a wide retrain (open)](pair-round-dominates-wide-retrain.md)
-- [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
-- [After a partial first hour, every complete hour was rejected](partial-first-hour-gets-complete-hours-rejected.md)
-- [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
-- [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
-- [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
-- [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
-- [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
-- [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
-- [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
-- [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
 - [Several Arrow files of one large batch exceeded the memory limit](several-arrow-files-exceed-memory-limit.md)
-- [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
-- [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
-- [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
-- [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
@@ -293,8 +268,6 @@ The [manual](../README.md#documentation) describes the present product.
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
 - [The categories `1.1` and `1.10` merged if they were in different files](version-strings-merge.md)
-- [A retrain that waits for disk space fills the disk that has room (open)](waiting-retrain-fills-healthy-disk.md)
-- [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [The number of workers decided whether `1.1` and `1.10` merged](worker-count-merges-categories-of-one-file.md)
 
 ### Scoring and exports
@@ -303,10 +276,11 @@ The [manual](../README.md#documentation) describes the present product.
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
-- [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
+- [The exports scored an unlisted spelling of a category as unseen (partly open)](exports-score-unlisted-spelling-as-unseen.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
+- [`Model` merged distinct cells of a long pandas column](pandas-merges-cells-of-long-frame.md)
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
 - [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
 - [`predict` mixed two versions of a replaced file](predict-mixes-versions-of-replaced-file.md)
@@ -323,6 +297,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
+- [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
+- [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
@@ -338,20 +314,27 @@ The [manual](../README.md#documentation) describes the present product.
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
-- [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [A request for hour-23 failed the scheduled hour-00 that waited (partly open)](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [The next due time replaces a promoted model with an older hour (open)](next-due-time-replaces-promotion.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
+- [An outage of the data root repeats a cancelled retrain of a constant name (open)](outage-repeats-cancelled-constant-name.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
+- [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
 - [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)
-- [A repeated request undid a revert after a lost entry](repeated-request-undoes-revert-after-lost-entry.md)
+- [A repeated request undid a revert after a lost entry (partly open)](repeated-request-undoes-revert-after-lost-entry.md)
 - [Another model's label changed a retrain's id](repeated-request-undoes-revert-after-new-model.md)
 - [A repetition under another id undid a revert once its record was gone](repeated-request-undoes-revert-after-restore.md)
 - [After the upgrade, a repeated request undid a revert](repeated-request-undoes-revert-after-upgrade.md)
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
+- [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
+- [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
+- [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
+- [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
 - [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
@@ -364,33 +347,35 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### The release gate and windows
 
-- [Closing a site delayed every window](closed-site-delays-windows.md)
+- [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
+- [Closing a site delayed every window (partly open)](closed-site-delays-windows.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
+- [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
-- [The gate ignored the offset's units](gate-ignores-offset-units.md)
+- [The gate ignored the offset's units (partly open)](gate-ignores-offset-units.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [The gate published the exclusion of a column whose mean had moved](gate-publishes-exclusion-of-shifted-column.md)
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
-- [The gate published an overfitted hour](gate-publishes-overfitted-small-hour.md)
+- [The gate published an overfitted hour (partly open)](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
-- [Open: a rescaled offset is published if the features explain most of it](gate-publishes-rescaled-offset-of-upstream-model.md)
+- [A rescaled offset is published if the features explain most of it (open)](gate-publishes-rescaled-offset-of-upstream-model.md)
 - [The gate published a small hour after a revert to an expired version](gate-publishes-small-hour-after-revert-to-expired-version.md)
 - [The gate published a small hour whose categories had become rare](gate-publishes-small-hour-with-categories.md)
 - [The gate published a small hour with sparse, heavy-tailed columns](gate-publishes-small-hour-with-sparse-columns.md)
 - [An absent column's mean hid an overfitted hour](gate-publishes-small-hour-without-column.md)
 - [The gate rejected a better model with new categories](gate-rejects-better-model-with-new-categories.md)
 - [Rounding lowered the limit for a constant offset](gate-rejects-constant-offset-below-limit.md)
-- [The gate blamed a correct offset for the drift of the features](gate-rejects-correct-offset-under-drift.md)
+- [The gate blamed a correct offset for the drift of the features (partly open)](gate-rejects-correct-offset-under-drift.md)
 - [The gate rejected a model without a useless column in a less predictable hour](gate-rejects-dropped-noise-column-under-drift.md)
 - [The gate rejected an equal model whose feature had become the offset](gate-rejects-feature-moved-to-offset.md)
 - [Sampling weights got healthy hours rejected](gate-rejects-healthy-hours-with-sampling-weights.md)
@@ -399,16 +384,19 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate rejected an equally good replacement of a feature](gate-rejects-replaced-feature.md)
 - [The gate's sample followed the order of the rows](gate-sample-aliases-with-row-order.md)
 - [The model in service was scored without excluded features](gate-scores-model-in-service-without-its-features.md)
-- [Open: the offset is not checked in a model's second hour](gate-skips-offset-check-in-second-hour.md)
-- [The substitute for the model in service](gate-substitute.md)
+- [The offset is not checked in a model's second hour (open)](gate-skips-offset-check-in-second-hour.md)
+- [The substitute for the model in service (partly open)](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
 - [A holdout without clicks disabled the loss check](holdout-without-clicks-disables-loss-check.md)
 - [The range of large integers was read from another site's files](integer-range-reads-another-site.md)
+- [One invalid file in the first hour gets healthy hours rejected (open)](invalid-first-file-blocks-healthy-hours.md)
 - [A late older hour made a retired site required again](late-older-hour-undoes-site-retirement.md)
 - [The rows of a late site entered windows without a verdict](late-site-enters-window-without-verdict.md)
+- [Clicks that are lost during a sale pass the gate (open)](lost-clicks-during-sale.md)
 - [A new model applied the present sampling rate to hours of another rate](new-model-applies-new-sampling-rate-to-old-hours.md)
 - [A new model did not see the sampling rates of a model with long settings](new-model-applies-new-sampling-rate-with-long-settings.md)
+- [A new model forgot the sampling rates of other models with their records](new-model-forgets-expired-sampling-rates.md)
 - [One row without a partition disabled all site checks](null-partition-row-disables-site-checks.md)
 - [One extreme cell made every window fail](one-extreme-cell-fails-every-window.md)
 - [One sentinel cell got every window rejected](one-outlier-gets-every-window-rejected.md)
@@ -416,26 +404,34 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a restore, another model's mistaken sampling rate overrode the model's own](other-model-overrides-own-rate-after-restore.md)
 - [Another model's sampling rate made a window skip healthy hours](other-model-rate-empties-window.md)
 - [One experiment's sampling rate shortens another model's long window (open)](other-model-rate-shortens-long-window.md)
+- [A snapshot with another form of name erased the sampling rates](other-name-form-erases-sampling-rates.md)
 - [An outage of a small site got a healthy hour rejected](outage-of-small-site-gets-healthy-hour-rejected.md)
 - [A retrain that an override restarted was still rejected](override-during-retrain-is-ignored.md)
-- [After a partial first hour, wrong units were published and adopted](provisional-units-accept-bad-hour.md)
+- [After a partial first hour, every complete hour was rejected](partial-first-hour-gets-complete-hours-rejected.md)
+- [A wrong sampling rate outlasted its promotion's or its revert's correction](promoted-sampling-rate-is-overridden.md)
+- [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
+- [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
+- [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
-- [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
+- [Retention let a repetition undo a revert if it kept an unfit hour (partly open)](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
+- [A shifted first hour of a new offset column blocked all healthy hours](shifted-new-offset-blocks-healthy-hours.md)
 - [Losing a site and the leader got every later hour rejected](site-loss-during-retrain-rejects-later-hours.md)
 - [A verdict on a part of a snapshot outlasted an outage](site-outage-leaves-permanent-units-verdict.md)
 - [A site that had lost nearly all of its rows passed the gate](site-with-three-rows-passes-gate.md)
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
+- [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
 - [A change of units passed on two-valued and sparse columns](units-check-misses-two-valued-and-sparse-columns.md)
 - [After an upgrade, a window dropped accepted hours](upgrade-drops-accepted-hours-from-window.md)
 - [After an upgrade, an hour without a site passed](upgrade-lets-gate-pass-missing-site.md)
 - [After an upgrade, new files under a reused name were refused as a repetition](upgrade-refuses-new-files-under-reused-name.md)
 - [After an upgrade, a change of the label was rejected](upgrade-rejects-label-change.md)
+- [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [A window applied a new sampling rate to its older hours](window-applies-new-sampling-rate-to-old-hours.md)
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
@@ -444,14 +440,17 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### The optimizer
 
+- [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
+- [The scoring round that measures pairs of columns takes most of a wide retrain (open)](pair-round-dominates-wide-retrain.md)
 - [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
+- [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
 - [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
-- [A reader's rounding of large terms](timestamp-pair-no-convergence.md)
+- [A reader's rounding of large terms (partly open)](timestamp-pair-no-convergence.md)
 - [One cell of 0 stopped publication](zero-in-positive-column-stops-publication.md)
-- [Ordinary columns beside timestamps ended unconverged](zero-inflated-columns-prevent-convergence.md)
+- [Ordinary columns beside timestamps ended unconverged (partly open)](zero-inflated-columns-prevent-convergence.md)
 
 ### Waits, listings and workers
 
@@ -461,13 +460,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
 - [A hung file kept a round open past every timeout](hung-file-keeps-round-open-past-deadline.md)
 - [A hung listing blocked every model's retrains](hung-listing-blocks-queue-as-committing.md)
-- [CSV files that hung midway blocked their worker's other files](hung-sector-blocks-healthy-csv-files.md)
+- [CSV files that hung midway blocked their worker's other files (partly open)](hung-sector-blocks-healthy-csv-files.md)
 - [Invalid files starved the profile round's queue](invalid-files-starve-profile-queue.md)
 - [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
 - [A late file with a null was refused](late-file-with-null-blocks-coverage.md)
 - [Slow steps on contended cores](leader-blas-threads.md)
 - [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)
-- [32 hung files cost all of a worker's copies](many-hung-files-disable-healthy-copies.md)
+- [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
@@ -479,7 +478,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [A reset in the body of an S3 listing was not retried](s3-listing-is-not-retried.md)
 - [An endpoint with a default port or capitals failed every listing](s3-listing-signs-another-host-header.md)
 - [A second model evicted a window far below the memory limit](second-model-evicts-window-below-memory-limit.md)
-- [A standby's stale copy was trained on while the primary was still listing its disk](slow-listing-lets-stale-standby-train.md)
+- [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
+- [A standby's stale copy was trained on while the primary was still listing its disk (partly open)](slow-listing-lets-stale-standby-train.md)
+- [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
 - [One model's stalled listing delayed the others](stalled-listing-blocks-other-models.md)
 - [A pause of a worker's disk cost its rows after 15 s](storage-pause-on-own-disk-drops-rows.md)
 - [`train` reported S3 throttling as bad input](train-reports-s3-throttling-as-bad-input.md)
@@ -488,6 +489,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Security and clients
 
+- [A `[[relays]]` table could not be added to the file that `init` writes](appended-relay-table-invalidates-configuration.md)
 - [`Client` could not pause the schedule](client-lacks-schedule-and-preload-requests.md)
 - [A compressed body without a token stalled a replica](compressed-body-without-token-stalls-replica.md)
 - [Four mistakes with credentials had no clear error](credential-mistakes-pass-silently.md)

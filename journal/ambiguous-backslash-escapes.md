@@ -1,4 +1,4 @@
-# A CSV file that pandas and Spark write for different cells was read as pandas'
+# A CSV file that pandas and Spark write for different cells was read as pandas' (partly open)
 
 **Found by.** It was the stated cost of [an earlier fix](escaped-unquoted-category-keeps-backslashes.md).
 

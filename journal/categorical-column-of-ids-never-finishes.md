@@ -1,4 +1,4 @@
-# A categorical column of ids neither finished nor was refused
+# A categorical column of ids neither finishes nor is refused (open)
 
 **Found by** a model that wrote none of the code, trying other inputs for the memory fixes.
 

@@ -1,4 +1,4 @@
-# Closing a site delayed every window
+# Closing a site delayed every window (partly open)
 
 A model that wrote none of the code suspected it from reading. On a cluster with `site_partition`, a site with 46% of the rows stopped
 writing, and its worker was shut down. The next retrain stayed `delayed` at a coverage of 63%.

@@ -1,4 +1,4 @@
-# A CSV part that was cut at the end of a line, or emptied in an object store, lost rows
+# A CSV part that was cut at the end of a line, or emptied in an object store, lost rows (partly open)
 
 **Found by.** These were the open parts of [two](truncated-csv-part-is-skipped.md) [earlier](empty-spark-partition-on-s3-is-refused.md) bugs.
 

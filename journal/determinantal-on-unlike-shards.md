@@ -1,4 +1,4 @@
-# Forced `determinantal` on unlike shards: still open
+# Forced `determinantal` does not converge on unlike shards (open)
 
 **Found by** the fault tests, and reproduced by a model that wrote none of the optimizer.
 

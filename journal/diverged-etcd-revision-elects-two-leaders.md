@@ -1,4 +1,4 @@
-# One flipped bit in etcd's database elected two leaders
+# One flipped bit in etcd's database elected two leaders (partly open)
 
 **Found by** a model that wrote none of the code, testing replicas on real processes.
 

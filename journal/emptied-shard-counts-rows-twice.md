@@ -1,4 +1,4 @@
-# Rows that left an emptied or an exactly counted shard counted twice
+# Rows that left an emptied or an exactly counted shard counted twice (partly open)
 
 **Found by** a model that wrote none of the code, testing [the rule for deleted files](file-moved-to-late-shard-counts-twice.md). Release 0.3.0 has the first two.
 

@@ -1,4 +1,4 @@
-# The exports scored an unlisted spelling of a category as unseen
+# The exports scored an unlisted spelling of a category as unseen (partly open)
 
 **Found by.** It was the open part of [an earlier bug](exports-score-training-categories-as-unseen.md).
 

@@ -1,4 +1,4 @@
-# Files that an outdated manifest lacked were dropped
+# Files that an outdated manifest lacked were dropped (partly open)
 
 **Found by** a model that wrote none of the code, testing the fix for [stale copies with other names](stale-copy-with-other-names-passes-manifest.md),
 which caused it. Late files arrived on a worker's disk after `manifest --write`, and 20,000 of 35,000 rows were published with coverage 1.

@@ -1,4 +1,4 @@
-# The gate ignored the offset's units
+# The gate ignored the offset's units (partly open)
 
 A model that wrote none of the code found it, testing the release gate. An hour whose offset column was 10 times too large was
 published 106% worse, and the next healthy hour trained on it again. Probabilities in place of logits passed too.

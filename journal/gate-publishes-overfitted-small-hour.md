@@ -1,4 +1,4 @@
-# The gate published an overfitted hour
+# The gate published an overfitted hour (partly open)
 
 A model that wrote none of the code found it, testing models and the release gate. An hour of 4,000 rows and 400 features was published with 24 times the log-loss of the model in service.
 

@@ -1,4 +1,4 @@
-# Open: a rescaled offset is published if the features explain most of it
+# A rescaled offset is published if the features explain most of it (open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate.
 The features explained 95% of the offset's variance. With `window = 1`, an hour with a tripled spread was published 54% worse.

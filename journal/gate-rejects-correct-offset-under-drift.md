@@ -1,4 +1,4 @@
-# The gate blamed a correct offset for the drift of the features
+# The gate blamed a correct offset for the drift of the features (partly open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate. The offset's standard deviation rose from 0.3
 to 0.8 while all campaigns were replaced. Every later hour was rejected, though each was 10% better.

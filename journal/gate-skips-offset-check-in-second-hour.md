@@ -1,4 +1,4 @@
-# Open: the offset is not checked in a model's second hour
+# The offset is not checked in a model's second hour (open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate.
 An offset that was 4 too high in the second hour was published 81% worse.

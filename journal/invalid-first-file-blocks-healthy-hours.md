@@ -1,4 +1,4 @@
-# Open: one invalid file in the first hour gets healthy hours rejected
+# One invalid file in the first hour gets healthy hours rejected (open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate.
 Without sites, one of 20 files had prices in another currency. One NaN excluded it from a model's first hour, and all four later

@@ -1,4 +1,4 @@
-# Clicks that are lost during a sale pass the gate
+# Clicks that are lost during a sale pass the gate (open)
 
 This is open, and no check of the snapshots can close it. A sale doubles the click rate, and a fault then drops half of the clicks.
 The gate accepts the hour, since it has accepted that rate before.

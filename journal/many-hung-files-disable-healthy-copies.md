@@ -1,4 +1,4 @@
-# 32 hung files cost all of a worker's copies
+# 32 hung files cost all of a worker's copies (partly open)
 
 A model that wrote none of the code found it, testing storage faults. Reads of 40 of a worker's 300 files hung, with 4.4% of
 all rows. The retrain stayed at 66.7% coverage.

@@ -7,6 +7,6 @@ With the pattern `hour-%H`, `retrain OLDER --allow-older` left the older hour in
 
 **Fix.** Only a scheduled retrain supersedes by the order of requests.
 
-**Test.** `test_request_for_an_older_snapshot_keeps_the_waiting_scheduled_retrain`.
+**Test.** `test_request_for_an_earlier_hour_keeps_the_waiting_scheduled_retrain` in `tests/coordinator/test_wrapping_names.py`.
 
 **Cost.** None. The order across a wraparound [was fixed later](manual-hour-supersedes-scheduled-after-wraparound.md).

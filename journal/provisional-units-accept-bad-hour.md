@@ -1,4 +1,4 @@
-# After a partial first hour, wrong units were published and adopted
+# After a partial first hour, wrong units were published and adopted (partly open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate. One NaN excluded one file of the first
 hour. In the second, a quarter of the prices were 1,000 times too large. It was published 17% worse, and the next hours were rejected.

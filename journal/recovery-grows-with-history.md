@@ -1,4 +1,4 @@
-# An emptied replica's recovery grew with the history
+# An emptied replica's recovery grew with the history (partly open)
 
 Found by the long fault run, in which replicas needed more than its limit of 60 s to become ready after the loss of a disk.
 

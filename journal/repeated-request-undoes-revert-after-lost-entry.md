@@ -1,4 +1,4 @@
-# A repeated request undid a revert after a lost entry
+# A repeated request undid a revert after a lost entry (partly open)
 
 **Found by** a model that wrote none of the code, testing the fixes of backups and full disks. The entry of a reverted publication was
 damaged. After `backup --skip-damaged` and a restore, repeating that retrain's request published its snapshot again.

@@ -1,4 +1,4 @@
-# A standby's stale copy was trained on while the primary was still listing its disk
+# A standby's stale copy was trained on while the primary was still listing its disk (partly open)
 
 **Found by** a model that wrote none of the code, testing the verification of copies. Without a root or a manifest, a primary whose listing
 took over 10 s was not compared with its standby, and the standby's other rows were published.

@@ -1,4 +1,4 @@
-# A reader's rounding of large terms
+# A reader's rounding of large terms (partly open)
 
 **Found by** a review of release 0.3.0 and its tests, and by the differential tests. A model that wrote none of the code confirmed the
 first symptom with its own solver.

@@ -1,4 +1,4 @@
-# Ordinary columns beside timestamps ended unconverged
+# Ordinary columns beside timestamps ended unconverged (partly open)
 
 **Found by** a model that wrote none of the code, testing the fix for [a reader's rounding](timestamp-pair-no-convergence.md).
 
