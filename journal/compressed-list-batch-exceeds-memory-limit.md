@@ -1,4 +1,4 @@
-# Long texts and compressed lists exceeded the memory limit (partly open)
+# Long texts and compressed lists exceeded the memory limit
 
 **Found by** a model that wrote none of the code, testing the memory fixes. One zstd Arrow batch with a list column took a worker
 to 1,972 MB under a limit of 400 MB. Long texts did the same in Arrow and Parquet. While fixing it, a CSV file of 400 columns took

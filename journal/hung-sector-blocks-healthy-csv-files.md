@@ -1,4 +1,4 @@
-# CSV files that hung midway blocked their worker's other files (partly open)
+# CSV files that hung midway blocked their worker's other files
 
 **Found by** a model that wrote none of the code, testing the fixes for hung files. Four of a sole worker's 48 files hung at 60% of their length.
 The retrain stayed at 54% coverage, although 92% was readable. Release 0.3.0 has the same fault.
