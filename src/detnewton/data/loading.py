@@ -131,8 +131,12 @@ def check_batch_bytes(
     memory_limit: int,
     categorical_names: Sequence[str],
     report_progress: Callable[[], None] = lambda: None,
+    matrix_byte_count: int = 0,
 ) -> int:
-    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large."""
+    """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large.
+
+    `matrix_byte_count` of `memory_limit` is not available to them.
+    """
 
     def measure_file(file: DataFile) -> BatchSizes:
         if file.is_splittable:
@@ -143,6 +147,7 @@ def check_batch_bytes(
     for file, (byte_count, _) in zip(source.files, sizes, strict=True):
         # Parquet needs no parser, so a page may also take that part of the process's overhead.
         required_memory_limit = math.ceil((byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
+        required_memory_limit += matrix_byte_count
         if byte_count > _PARSER_BYTES and required_memory_limit > memory_limit:
             source.verify_files()
             unit = "pages" if file.is_splittable else "batches"
@@ -153,6 +158,7 @@ def check_batch_bytes(
                 f"{math.ceil(required_memory_limit / 1e6)}MB",
                 required_memory_limit,
             )
+    memory_limit -= matrix_byte_count
     # The first batch of a packed file is read while the last one of the previous file is referenced.
     byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
     total_byte_count = sum(size.total_byte_count for size in sizes)

@@ -21,6 +21,7 @@ from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summ
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
+from detnewton.data.matrix_memory import MAX_MATRIX_SHARE, check_matrix_bytes, estimate_matrix_bytes
 from detnewton.data.probes import (
     MAX_STALLED_READ_COUNT,
     MAX_STALLED_READER_COUNT,
@@ -117,8 +118,6 @@ class SplitPipeline:
         self.memory_limit = memory_limit
         self.thread_count = thread_count
         self.read_byte_count = 0
-        self._reserve_byte_count = min(round(_RESERVE_SHARE * memory_limit), _MAX_RESERVE_BYTES)
-        self._row_capacity = memory_limit - self._reserve_byte_count
         self._on_change = on_change
         self._decode_semaphore = threading.Semaphore(thread_count)
         self._cache = SplitCache(memory_limit)
@@ -131,6 +130,14 @@ class SplitPipeline:
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._memory_ratio = _DEFAULT_MEMORY_RATIO
         self._rows_per_byte: float | None = None
+        self._reserve_matrices(0)
+
+    def _reserve_matrices(self, byte_count: int) -> None:
+        """Leave the rest of the limit to the cache."""
+        limit = self.memory_limit - min(byte_count, int(MAX_MATRIX_SHARE * self.memory_limit))
+        self._cache.memory_limit = limit
+        self._reserve_byte_count = min(round(_RESERVE_SHARE * limit), _MAX_RESERVE_BYTES)
+        self._row_capacity = limit - self._reserve_byte_count
 
     def allocate_splits(
         self, sources: Mapping[int, SplitSource], columns: ColumnKey, snapshots: Collection[str], model: str = ""
@@ -152,6 +159,7 @@ class SplitPipeline:
                 self._leave_scan(split)
             for split in self._splits.values():
                 split.is_deferred &= not previous
+            self._reserve_matrices(estimate_matrix_bytes(columns, self.thread_count))
             self._apply_allocation()
 
     def get_states(self) -> dict[int, SplitState]:
@@ -281,6 +289,8 @@ class SplitPipeline:
     def _apply_allocation(self) -> None:
         owners = {split.cached: split for split in sorted(self._splits.values(), key=lambda s: -s.source.age)}
         self._cache.set_allocated(owners, self._snapshots)
+        self._cache.evict_to_fit(0)  # The matrices may have lowered the cache's limit.
+        self._cache.reserve_bytes(0, 0)
         for load in self._loads.values():
             load.owner = owners.get(load.cached)
         self._start_loads()
@@ -325,9 +335,9 @@ class SplitPipeline:
             parser_bytes = max(parser_bytes, split.cached.batch_byte_count or 0)
             # Buffers above the share leave no memory for a second set, whatever the priorities.
             max_byte_count = max([parser_bytes, *(load.parser_byte_count for load in self._loads.values())])
-            is_exclusive = parser_bytes and max_byte_count > PARSER_SHARE * self.memory_limit
+            is_exclusive = parser_bytes and max_byte_count > PARSER_SHARE * self._cache.memory_limit
             reads = _list_reads(self._loads.values() if is_exclusive else loads)
-            if not has_parser_memory(parser_bytes, reads, self.memory_limit):
+            if not has_parser_memory(parser_bytes, reads, self._cache.memory_limit):
                 return
             self._loads[split.cached] = load = _Load(split.cached, split, parser_bytes, split.has_passed_checks)
             split.has_passed_checks = False
@@ -345,7 +355,7 @@ class SplitPipeline:
             return local_count
         byte_count = self._memory_ratio * source.split.byte_count + source.response_byte_count
         fitting_count = max(
-            int((self.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
+            int((self._cache.memory_limit - self._count_allocated_bytes()) / byte_count), 1 + _SPARE_LOAD_COUNT
         )
         useful_count = min(2 * local_count * READ_AHEAD_BYTES // source.response_byte_count, _REMOTE_LOAD_COUNT)
         return min(fitting_count, max(min(useful_count, _REMOTE_FILE_COUNT // len(source.files)), local_count))
@@ -363,6 +373,7 @@ class SplitPipeline:
         )
         is_verified = False
         try:
+            check_matrix_bytes(cached.key.columns, self.memory_limit)
             source.verify_files()
             if not load.has_passed_checks:
                 self._check_files(load, source, parser_byte_count)
@@ -401,10 +412,18 @@ class SplitPipeline:
             probe_first_reads(source, report_progress)
         if cached.batch_byte_count is None:
             categorical_names = encoding.list_categorical_names() if encoding else ()
-            cached.batch_byte_count = check_batch_bytes(source, self.memory_limit, categorical_names, report_progress)
+            cached.batch_byte_count = check_batch_bytes(
+                source,
+                self.memory_limit,
+                categorical_names,
+                report_progress,
+                self.memory_limit - self._cache.memory_limit,
+            )
         with self._condition:
             reads = self._list_unprobed_reads()
-        if has_many_stalls or needs_full_probe(max(byte_count, cached.batch_byte_count), reads, self.memory_limit):
+        if has_many_stalls or needs_full_probe(
+            max(byte_count, cached.batch_byte_count), reads, self._cache.memory_limit
+        ):
             probe_split(source, settings, list(group_feature_names(feature_names, encoding)), report_progress)
         with self._condition:
             if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
@@ -496,7 +515,7 @@ class SplitPipeline:
         """Whole splits side by side are fastest, so a load gets more threads only if the others leave them idle."""
         loading = [load.owner.source.split.byte_count for load in self._loads.values() if load.owner]
         byte_share = split.source.split.byte_count / (sum(loading) or 1.0)
-        fitting_count = max(self.memory_limit // chunk_byte_count - 1, 1)
+        fitting_count = max(self._cache.memory_limit // chunk_byte_count - 1, 1)
         thread_count = max(round(self.thread_count * byte_share), math.ceil(self.thread_count / fitting_count))
         # A sole load needs a thread that waits for storage while the others decode.
         thread_count += len(loading) == 1 or fitting_count == 1
@@ -519,7 +538,7 @@ class SplitPipeline:
         split, splits = load.get_owner(), self._splits.values()
         is_backup = split.source.is_backup
         parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
-        capacity = min(self._row_capacity, self.memory_limit - buffer_bytes - parser_bytes)
+        capacity = min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
         excess: float = self._count_allocated_bytes(includes_backups=is_backup) + row_bytes - capacity
         if excess > 0 and not split.scan:
             for other in splits:
