@@ -19,14 +19,30 @@ and the tests after it.
 **Cost.** A retrain whose shard was drained waits for that shard, as a new one would. With a manifest that omits a shard, a lost file fails the retrain
 on its row count although another worker has it.
 
-## Still open
+## Listings that are repeated, and disks with only the marker
 
-That tester also found these, each of which has an expected failure in the same files. Release 0.3.0 has the first two.
+That tester also found these. Release 0.3.0 has both.
 
-| Symptom | Why it is not fixed yet |
-|---|---|
-| A shard that is drained together with its marker counts twice | The worker cannot tell that from a lost mount, through which it must keep its loaded rows |
-| A standby's copy counts twice if the primary was drained before the retrain | The primary's listing equals that of the next row |
-| A replaced disk with only the marker disables the standby for the running retrain | The cost of the first fix |
+| Symptom | Cause | Fix |
+|---|---|---|
+| A shard that was drained together with its marker, or in an older snapshot, counted twice | The worker cannot tell that from a lost mount or from retention, so it repeats its earlier listing. The leader took that for a current one | The worker says that it repeats a listing. The leader accepts it only beside the listings of the retrain's first table: once a shard is listed late or gains a file, its files count as deleted |
+| A standby's copy counted twice if the primary was drained before the retrain | A marked disk that had never listed a file had no say | It contradicts the other copies, unless the worker with the shard's name has files |
 
-Untried idea for all three: refuse a file whose fingerprint is also listed in another shard, if its own shard's marked disk lacks it.
+Neither rule applies if the root, a manifest's files or exact row counts would show the move.
+
+**Rejected.** Refusing a file whose fingerprint is also listed in another shard misses a compaction, and Spark's empty parts have equal
+fingerprints in every shard. Comparing the order in which the leader received the listings is unsound, because each worker lists
+only every 5 s. A symmetric rule for disks with only the marker would let a standby block its primary while `rsync` fills it, since `_SUCCESS`
+sorts before `shard=0`.
+
+**Test.** `tests/coordinator/test_repeated_listings.py`, and `test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read`. The tester's four
+variants on real processes now wait, and name the cause. Its script for retention still publishes.
+
+**Cost.** Without a root or a manifest, loaded rows no longer outlast a lost mount or retention if another shard of that snapshot was late. A standby
+does not replace a primary that has only the marker, until the marker is deleted before a retrain or the files arrive. `Inventory` has a new field.
+
+## No fix is possible for the standby
+
+A primary whose replaced disk has only the marker sends the same listing as one that was drained into a shard that compacted the files. The standby
+and the other shard send the same in both cases too. The first needs the standby's rows and the second must not have them, so the retrain waits.
+`test_standby_replaces_a_primary_whose_new_disk_has_only_the_marker` stays an expected failure. A manifest settles it.

@@ -23,7 +23,7 @@ FIRST = {"s/new-0": "100:a"}
 class Retrain:
     """A state machine for the shard `s` with `fields`, and the shard `large` with 99% of the rows."""
 
-    def __init__(self, large_files=None, is_large_exact=True, **fields):
+    def __init__(self, large_files=None, is_large_exact=True, has_large_files=True, **fields):
         shards = [
             ShardExpectation(age=0, shard="large", size=SplitSize(990, 990.0), is_upper_bound=not is_large_exact),
             ShardExpectation(age=0, shard="s", size=SplitSize(10, 10.0), **fields),
@@ -33,9 +33,10 @@ class Retrain:
         start = RetrainStart(retrain_id="id", spec=spec, window=window, epoch=1)
         self.machine, self.now = RetrainMachine(start, TIMING, Planner(), 2, 0.0), 0.0
         self.members = self.machine.members
-        self.set_files("large", large_files or {"large/0": "9900:e"})
+        if has_large_files:
+            self.set_files("large", large_files or {"large/0": "9900:e"})
 
-    def set_files(self, name, fingerprints, is_marked=True, is_reported=True, shard_fingerprint=""):
+    def set_files(self, name, fingerprints, is_marked=True, is_reported=True, shard_fingerprint="", **fields):
         shard = next(iter(fingerprints), "s").partition("/")[0]
         if name not in self.members.workers:
             self.members.connect_worker(WorkerIdentity(name, "site", shard), self.now)
@@ -43,7 +44,7 @@ class Retrain:
             FileEntry(0, shard, path, int(item.partition(":")[0]), False, "1") for path, item in fingerprints.items()
         ]
         holdings, number = [Holding(files, is_marked, str(files))], self.machine.assignment.number
-        inventory = Inventory(retrain_id="id", assignment_number=number, worker=name, holdings=holdings)
+        inventory = Inventory(retrain_id="id", assignment_number=number, worker=name, holdings=holdings, **fields)
         self.members.handle_message(inventory, self.now)
         if is_reported:
             shards = {shard: ShardFingerprints(fingerprints, shard_fingerprint, len(files) * bool(shard_fingerprint))}
@@ -278,12 +279,14 @@ def test_shard_that_loses_all_files_is_not_read_from_a_copy(has_moved):
     assert retrain.get_readers() == ({} if has_moved else {"s/new-0": [], "s/new-1": []})
 
 
-@expect_known_issue("a marked disk that never listed a file of its shard has no say")
-def test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read():
+@pytest.mark.parametrize("drained_worker", ["a", "s"])
+def test_copy_of_a_shard_that_was_drained_before_the_retrain_is_not_read(drained_worker):
     retrain = Retrain(large_files={"large/0": "9900:e", "large/new-0": "100:a", "large/new-1": "100:b"})
-    retrain.set_files("a", {})
+    retrain.set_files(drained_worker, {})
     retrain.set_files("b", CURRENT)
-    check_expectation(not any((readers := retrain.get_readers()).values()), readers)
+    assert retrain.get_readers() == {"s/new-0": [], "s/new-1": []}
+    retrain.set_files(drained_worker, CURRENT)
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, sorted([drained_worker, "b"]))
 
 
 @expect_known_issue("a replaced disk with only the marker looks like a drained one")
@@ -298,9 +301,9 @@ def test_standby_replaces_a_primary_whose_new_disk_has_only_the_marker():
 
 def test_standby_with_only_the_marker_does_not_contradict_the_primary():
     retrain = Retrain()
-    retrain.set_files("a", CURRENT)
+    retrain.set_files("s", CURRENT)
     retrain.set_files("b", {})
-    assert retrain.get_readers() == {"s/new-0": ["a"], "s/new-1": ["a"]}
+    assert retrain.get_readers() == {"s/new-0": ["s"], "s/new-1": ["s"]}
     assert not retrain.members.supervisor.exclusion.split_errors
 
 

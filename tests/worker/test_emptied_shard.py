@@ -9,11 +9,10 @@ from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.worker.inventory import Listing, Storage
 from detnewton.retrain.messages import WorkerIdentity
 from tests.coordinator.test_authority import write_snapshot
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
 
 
-def list_paths_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_digests=()):
+def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_digests=()):
     (path,) = write_snapshot(tmp_path, {"part/0.parquet": build_columns()})
     location = create_location(SnapshotSettings(root=str(tmp_path)))
     storage = Storage(location, WorkerIdentity("worker", "site", "part"), "_SUCCESS", is_private=True)
@@ -22,13 +21,13 @@ def list_paths_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), cha
     path.unlink()
     if not is_marked:
         (tmp_path / "hour/_SUCCESS").unlink()
-    holding = storage.list_window(assignment, first).snapshots["hour"].holding
-    assert holding.is_marked
-    return [file.path for file in holding.files]
+    listing = storage.list_window(assignment, first)
+    assert (holding := listing.snapshots["hour"].holding).is_marked
+    return [file.path for file in holding.files], listing.repeated_listings
 
 
 def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
-    assert list_paths_after_deletion(tmp_path) == []
+    assert list_after_deletion(tmp_path) == ([], {})
 
 
 @pytest.mark.parametrize(
@@ -37,9 +36,5 @@ def test_emptied_shard_of_the_newest_snapshot_is_reported(tmp_path):
     ids=["outage", "retention", "root"],
 )
 def test_other_listing_without_files_does_not_withdraw_loaded_rows(tmp_path, options):
-    assert list_paths_after_deletion(tmp_path, **options) == ["part/0.parquet"]
-
-
-@expect_known_issue("a disk without the marker looks like an outage")
-def test_shard_that_is_drained_with_its_marker_is_reported(tmp_path):
-    check_expectation(list_paths_after_deletion(tmp_path, is_marked=False) == [], "the earlier listing was repeated")
+    expected = ["part/0.parquet"], {"hour": options.get("is_marked", True)}
+    assert list_after_deletion(tmp_path, **options) == expected

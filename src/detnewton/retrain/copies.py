@@ -55,9 +55,10 @@ class CopyCheck:
 
     def add_inventory(self, worker: Worker) -> list[str]:
         """Return the snapshots that it has found in the root's path, but whose files are not those of the root."""
-        snapshots = []
+        snapshots, repeated_listings = [], worker.inventory.repeated_listings if worker.inventory else {}
         for comparison, holding in zip(self.comparisons, worker.holdings, strict=True):
             comparison.set_holding(worker, holding)
+            comparison.set_repetition(worker, repeated_listings.get(comparison.catalog.snapshot))
             if holding.is_root_path and worker in comparison.holdings:
                 snapshots.append(comparison.catalog.snapshot)
         known, names = self._known_reports.get(worker.name, {}), [item.catalog.snapshot for item in self.comparisons]
@@ -183,6 +184,7 @@ class CopyCheck:
 
     def check_row_counts(self, table: SplitTable) -> None:
         for comparison, item in zip(self.comparisons, table.tables, strict=True):
+            comparison.is_planned = True
             comparison.check_row_counts(item)
 
     def find_split_errors(self, table: SplitTable) -> dict[int, str]:

@@ -102,6 +102,14 @@ class SnapshotComparison:
         """Those whose complete listing has another row count than the manifest, so that other holders' files count."""
         self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
         """Otherwise no row count would show that a file which a complete listing lacks has moved to another shard."""
+        self.is_planned = False
+        """Whether the retrain has had a table."""
+        self.outdated_workers: dict[Worker, bool] = {}
+        """Those of `_repeating_workers` whose rows may meanwhile be listed in another shard."""
+        self._repeating_workers: dict[Worker, bool] = {}
+        """Those that repeat an earlier listing, with the values of `Inventory.repeated_listings`."""
+        self._has_late_listing = False
+        """Whether a shard had its first complete listing only after the first table."""
         self._shards_with_unused_files: set[str] = set()
         self._resumed_verdicts: dict[str, ShardVerdict] = {}
         self._shards = {shard.shard: shard for shard in catalog.shards}
@@ -132,8 +140,16 @@ class SnapshotComparison:
                 self.grown_shards.add(name)
         self.revisit_worker(worker)
 
+    def set_repetition(self, worker: Worker, has_marker: bool | None) -> None:
+        """`has_marker` is the value in `Inventory.repeated_listings`, or None if the worker's listing is current."""
+        if has_marker is None:
+            self._repeating_workers.pop(worker, None)
+        else:
+            self._repeating_workers[worker] = has_marker
+
     def adopt_listings(self, table: SnapshotTable) -> None:
         """Keep the complete listings of a `table` that this retrain has stored before."""
+        self.is_planned = True
         for name, files in list_table_files(table).items():
             if lister := table.shards[table.shard_indices[name]].lister:
                 self._resumed_verdicts[name] = ShardVerdict(files=files, listings={lister: files})
@@ -159,6 +175,7 @@ class SnapshotComparison:
 
     def update_verdicts(self) -> set[Worker] | None:
         """Return the workers whose verdicts have changed, or None if no shard was compared."""
+        self._update_outdated_workers()
         names, self._changed_shards, workers = self._changed_shards & self._shards.keys(), set(), set()
         for name in names:
             old = self.verdicts.get(name) or self._resumed_verdicts.get(name) or ShardVerdict()
@@ -166,6 +183,7 @@ class SnapshotComparison:
             (self._shards_with_unused_files.add if new.has_unused_files else self._shards_with_unused_files.discard)(
                 name
             )
+            self._has_late_listing |= self.is_planned and bool(new.lister) and not old.listings
             for worker in self._copies[name]:
                 has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)
                 if has_other_paths or old.rejections.get(worker) != new.rejections.get(worker):
@@ -177,7 +195,18 @@ class SnapshotComparison:
             self.moved_paths.update(file.path for file in moved_files)
             self._changed_shards.update(file.shard for file in moved_files)
             workers |= self.update_verdicts() or set()
+        if self._update_outdated_workers():
+            workers |= self.update_verdicts() or set()
         return workers if names else None
+
+    def _update_outdated_workers(self) -> bool:
+        """A repeated listing holds only beside the listings of the first table. Return whether the result changed."""
+        old, may_have_moved = self.outdated_workers, self._has_late_listing or self.has_new_files or not self.is_planned
+        new = {worker: value for worker, value in self._repeating_workers.items() if may_have_moved or worker in old}
+        for worker, _ in old.items() ^ new.items():
+            self.revisit_worker(worker)
+        self.outdated_workers = new
+        return new != old
 
     def check_row_counts(self, table: SnapshotTable) -> None:
         """Compare the shards again whose row counts in `table` may be wrong only because they omit a holder's files."""
@@ -321,15 +350,21 @@ class _ShardComparison:
 
     def compare(self, holders: dict[Worker, list[FileEntry]]) -> ShardVerdict:
         shard, verdict, copies, listings = self._shard, self._verdict, defaultdict(list), {}
-        ordered = sorted(holders.items(), key=lambda item: item[0].name)
-        holders = {worker: files for worker, files in ordered if files or worker.name in self._previous.listings}
-        expected_paths, manifest_conflict = self._find_expected_paths(holders), ""
+        holders, conflict = dict(sorted(holders.items(), key=lambda item: item[0].name)), ""
+        # Otherwise an authority, or a row count, would show that files have moved to another shard.
+        if not (self._root_files or self._manifest or shard.fingerprint or self._snapshot.has_exact_sizes):
+            holders = self._withdraw_outdated_listings(holders)
+            conflict = self._describe_empty_disk(holders)
+        holders = {
+            worker: files for worker, files in holders.items() if files or worker.name in self._previous.listings
+        }
+        expected_paths = self._find_expected_paths(holders)
         partial_listings = []
         file_count = len(expected_paths or {file.path for files in holders.values() for file in files})
         for worker, held_files in holders.items():
             report, is_marked = self._get_report(worker), self._snapshot.holdings[worker].is_marked
             files = {file.path: file for file in held_files if not expected_paths or file.path in expected_paths}
-            is_complete = is_marked and worker.shard is not None and not self._root_files
+            is_complete = self._is_complete_holder(worker)
             has_whole_shard = report.file_count >= (len(held_files) if is_complete else file_count)
             is_comparable = shard.fingerprint and not self._manifest and has_whole_shard
             is_other_shard = is_comparable and report.fingerprint != shard.fingerprint
@@ -339,7 +374,7 @@ class _ShardComparison:
                 cause = f"worker {worker.name!r} has the file {path}, which the manifest does not list"
                 verdict.rejections[worker] = dict.fromkeys(files.values(), cause)
                 if is_complete and len(files) == len(expected_paths):  # The other holders may be the outdated ones.
-                    manifest_conflict = cause
+                    conflict = cause
                 continue
             stalled_paths = set(report.stalled_paths)
             for file in files.values():
@@ -374,14 +409,38 @@ class _ShardComparison:
         for path in () if self._root_files else sorted(self._manifest.keys() - verdict.files.keys()):
             verdict.files[path] = FileEntry(0, shard.shard, path, 0, False)
         for path, items in copies.items():
-            if not manifest_conflict:
+            if not conflict:
                 self._verify_copies(path, items)
-            for copy in items if manifest_conflict else ():
-                verdict.rejections[copy.worker][copy.file] = manifest_conflict
+            for copy in items if conflict else ():
+                verdict.rejections[copy.worker][copy.file] = conflict
         for path, file in verdict.files.items():
             verdict.files[path] = self._describe_file(file, copies[path])
         self._compare_listings(listings)
         return verdict
+
+    def _is_complete_holder(self, worker: Worker) -> bool:
+        return self._snapshot.holdings[worker].is_marked and worker.shard is not None and not self._root_files
+
+    def _withdraw_outdated_listings(self, holders: dict[Worker, list[FileEntry]]) -> dict[Worker, list[FileEntry]]:
+        """Their files count as deleted, unless the disk has lost the marker too and a standby has a current listing."""
+        outdated, current_holders = self._snapshot.outdated_workers, dict(holders)
+        has_standby = any(files and w not in outdated and self._is_complete_holder(w) for w, files in holders.items())
+        for worker in filter(self._is_complete_holder, holders.keys() & outdated.keys()):
+            cause = f"worker {worker.name!r} can no longer list its files, and another shard may have received them"
+            self._verdict.rejections[worker] = dict.fromkeys(holders[worker], cause)
+            if has_standby and not outdated[worker]:
+                del current_holders[worker]
+            else:
+                current_holders[worker] = []
+        return current_holders
+
+    def _describe_empty_disk(self, holders: dict[Worker, list[FileEntry]]) -> str:
+        """A marker without files says that the shard is empty. Only the worker with the shard's name overrules that."""
+        if any(files and worker.name == worker.shard for worker, files in holders.items()):
+            return ""
+        workers = (worker for worker, files in holders.items() if not files and self._is_complete_holder(worker))
+        names = (worker.name for worker in workers if self._snapshot.outdated_workers.get(worker, True))
+        return next((f"shard {self._shard.shard!r}: worker {name!r} has the marker but no file" for name in names), "")
 
     def _get_report(self, worker: Worker) -> ShardFingerprints:
         reports = self._snapshot.reports.get(worker)

@@ -49,6 +49,8 @@ class Listing:
     """As in `Inventory`."""
     row_group_byte_count: int = 0
     schema_error: DetnewtonError | None = None
+    repeated_listings: dict[str, bool] = field(default_factory=dict)
+    """As in `Inventory`."""
 
     @property
     def is_complete(self) -> bool:
@@ -90,6 +92,7 @@ class Storage:
         After a failed read, the same path on this machine is no longer assumed to be the leader's directory.
         """
         is_shared = not (self.is_private or self.identity.shard or (has_failures and self.location.is_local))
+        repeated_listings: dict[str, bool] = {}
 
         def list_snapshot(age: int) -> SnapshotListing:
             name = assignment.snapshots[age]
@@ -101,11 +104,17 @@ class Storage:
             is_outage = isinstance(item.error, DataUnavailableError) and name in previous.snapshots
             # Emptied files may have moved to another shard. A root would show that, and retention empties older ones.
             is_emptied = item.holding.is_marked and age == 0 and not digests
-            return previous.snapshots[name] if is_outage and not is_emptied else item
+            if not is_outage or is_emptied:
+                return item
+            if previous.snapshots[name].holding.files:
+                repeated_listings[name] = item.holding.is_marked
+            return previous.snapshots[name]
 
         ages = range(len(assignment.snapshots))
         items = map_in_threads(list_snapshot, ages, 1 if self.location.is_local else _LISTING_THREAD_COUNT)
-        listing = Listing(self.location, dict(zip(assignment.snapshots, items, strict=True)))
+        listing = Listing(
+            self.location, dict(zip(assignment.snapshots, items, strict=True)), repeated_listings=repeated_listings
+        )
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
             listing.schema_paths = previous.schema_paths

@@ -173,6 +173,7 @@ class WorkerService:
                 assignment_number=session.assignment.number,
                 worker=self._storage.identity.name,
                 holdings=[item.holding for item in listing.snapshots.values()],
+                repeated_listings=listing.repeated_listings,
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
                 schema_paths=listing.schema_paths,

@@ -1,0 +1,69 @@
+"""A worker that can no longer list its files repeats its earlier listing, although the rows may have moved."""
+
+import pytest
+
+from tests.coordinator.test_shard_files import CURRENT, Retrain
+
+COMPACTED = {"large/0": "9900:e", "large/compacted": "190:f"}
+
+
+def start_retrain(**options):
+    retrain = Retrain(**options)
+    retrain.set_files("s", CURRENT)
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+    return retrain
+
+
+def has_reader(retrain):
+    return any(retrain.get_readers().values())
+
+
+@pytest.mark.parametrize("has_marker", [False, True])
+@pytest.mark.parametrize("is_repetition_first", [False, True])
+def test_repeated_listing_is_withdrawn_once_another_shard_has_new_files(has_marker, is_repetition_first):
+    retrain = start_retrain()
+    retrain.set_files("copy", CURRENT, is_marked=False)
+    steps = [("large", COMPACTED, {}), ("s", CURRENT, {"hour": has_marker})]
+    for name, files, repeated_listings in reversed(steps) if is_repetition_first else steps:
+        retrain.set_files(name, files, repeated_listings=repeated_listings)
+        retrain.advance_time()
+    assert not has_reader(retrain)
+
+
+def test_repeated_listing_is_withdrawn_once_a_late_shard_is_listed():
+    retrain = start_retrain(has_large_files=False)
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
+    assert has_reader(retrain)
+    retrain.set_files("large", COMPACTED)
+    assert not has_reader(retrain)
+    retrain.set_files("s", CURRENT)
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+
+
+def test_listing_that_is_repeated_before_the_first_table_is_withdrawn():
+    retrain = Retrain(large_files=COMPACTED)
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
+    assert not has_reader(retrain)
+
+
+def test_outage_alone_keeps_the_loaded_rows():
+    retrain = start_retrain()
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+
+
+@pytest.mark.parametrize("options", [{"file_fingerprints": CURRENT}, {"is_upper_bound": False}])
+def test_manifest_keeps_the_loaded_rows_beside_a_late_shard(options):
+    retrain = start_retrain(has_large_files=False, **options)
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
+    retrain.set_files("large", {"large/0": "9900:e"})
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+
+
+@pytest.mark.parametrize(("has_marker", "expected_readers"), [(False, ["standby"]), (True, [])])
+def test_standby_replaces_a_lost_disk_but_not_an_emptied_one(has_marker, expected_readers):
+    retrain = start_retrain(has_large_files=False)
+    retrain.set_files("standby", CURRENT)
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": has_marker})
+    retrain.set_files("large", COMPACTED)
+    assert retrain.get_readers() == dict.fromkeys(CURRENT, expected_readers)
