@@ -5,12 +5,13 @@ import pytest
 from tests.coordinator.test_shard_files import CURRENT, Retrain
 
 COMPACTED = {"large/0": "9900:e", "large/compacted": "190:f"}
+OWN_READERS = {path: ["s"] for path in CURRENT}
 
 
 def start_retrain(**options):
     retrain = Retrain(**options)
     retrain.set_files("s", CURRENT)
-    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+    assert retrain.get_readers() == OWN_READERS
     return retrain
 
 
@@ -37,7 +38,7 @@ def test_repeated_listing_is_withdrawn_once_a_late_shard_is_listed():
     retrain.set_files("large", COMPACTED)
     assert not has_reader(retrain)
     retrain.set_files("s", CURRENT)
-    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+    assert retrain.get_readers() == OWN_READERS
 
 
 def test_listing_that_is_repeated_before_the_first_table_is_withdrawn():
@@ -49,7 +50,7 @@ def test_listing_that_is_repeated_before_the_first_table_is_withdrawn():
 def test_outage_alone_keeps_the_loaded_rows():
     retrain = start_retrain()
     retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
-    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+    assert retrain.get_readers() == OWN_READERS
 
 
 @pytest.mark.parametrize("options", [{"file_fingerprints": CURRENT}, {"is_upper_bound": False}])
@@ -57,7 +58,7 @@ def test_manifest_keeps_the_loaded_rows_beside_a_late_shard(options):
     retrain = start_retrain(has_large_files=False, **options)
     retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
     retrain.set_files("large", {"large/0": "9900:e"})
-    assert retrain.get_readers() == dict.fromkeys(CURRENT, ["s"])
+    assert retrain.get_readers() == OWN_READERS
 
 
 @pytest.mark.parametrize(("has_marker", "expected_readers"), [(False, ["standby"]), (True, [])])

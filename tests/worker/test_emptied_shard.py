@@ -22,7 +22,8 @@ def list_after_deletion(tmp_path, is_marked=True, snapshots=("hour",), change_di
     if not is_marked:
         (tmp_path / "hour/_SUCCESS").unlink()
     listing = storage.list_window(assignment, first)
-    assert (holding := listing.snapshots["hour"].holding).is_marked
+    holding = listing.snapshots["hour"].holding
+    assert holding.is_marked
     return [file.path for file in holding.files], listing.repeated_listings
 
 

@@ -33,7 +33,7 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     holdings: list[Holding | str]
     """By age. Text is the digest of a holding in the worker's previous inventory."""
     repeated_listings: dict[str, bool] = {}
-    """By snapshot, if its files can no longer be listed and its holding is an earlier one: whether the marker remains."""
+    """For each snapshot whose holding is an earlier one, because its files are gone: whether the marker remains."""
     cached_keys: list[Annotated[int, msgspec.Meta(ge=0)]] = []
     """Of the splits that it has in memory, or is loading."""
     feature_names: list[str] | None = None
