@@ -130,6 +130,27 @@ def test_disk_of_a_former_member_is_not_used(start_replica_set):
     check_version(replicas, "cba", 10)
 
 
+@pytest.mark.parametrize(("replica_count", "emptied_names"), [(3, "c"), (5, "de")])
+def test_emptied_replicas_that_are_still_copying_do_not_delay_a_restart(
+    start_replica_set, replica_count, emptied_names
+):
+    replicas = start_replica_set(replica_count)
+    replicas.kill_replicas(replicas.names)
+    for name in emptied_names:
+        replicas.replace_disk(name)
+        (replicas.directory / f"{name}.repairing").touch()
+    replicas.start_replicas(replicas.names)
+
+    replicas.wait_until_ready([name for name in replicas.names if name not in emptied_names])
+    assert replicas.read_version("a") == 1
+    replicas.write_version("a", 2)
+    for name in emptied_names:
+        assert "repairing the archive" in replicas.get_problem(name)
+        (replicas.directory / f"{name}.repairing").unlink()
+    replicas.wait_until_ready(replicas.names)
+    assert {replicas.read_version(name) for name in replicas.names} == {2}
+
+
 def test_member_does_not_start_before_the_archive_is_repaired(start_replica_set):
     replicas = start_replica_set()
     replicas.kill_replicas("b")

@@ -3,10 +3,11 @@
 import logging
 import shutil
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -26,6 +27,8 @@ from detnewton.storage.archive.replica_list import ReplicaList
 from detnewton.storage.archive.schedules import ScheduleCopy
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 HISTORY_DIRECTORY_NAME = "history"
 _WRITE_THREAD_COUNT = 16
@@ -152,9 +155,8 @@ class VersionIndex:
                 return
             for encoded in new_entries:
                 state = self._extend_state(state, encoded)
-                self.record_outcome(encoded.entry)
-            with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as executor:
-                list((executor.map if len(new_entries) > 1 else map)(self._write_entry, new_entries))
+            self.record_outcomes([encoded.entry for encoded in new_entries])
+            _write_concurrently(self._write_entry, new_entries)
             sync_path(self.versions_path)
             self._write_state(state)
         for encoded in new_entries:
@@ -197,18 +199,23 @@ class VersionIndex:
                     self.write_replica_list(self._replica_list)
 
     def repair_entry(self, encoded: EncodedEntry) -> None:
-        self.record_outcome(encoded.entry)
+        self.record_outcomes([encoded.entry])
         self._write_entry(encoded)
         sync_path(self.versions_path)
 
-    def record_outcome(self, entry: Entry) -> None:
-        """Make `read_final_version` and `read_republished_version` cover `entry`."""
-        source_version = entry.source_version
+    def record_outcomes(self, entries: Sequence[Entry]) -> None:
+        """Make `read_final_version` and `read_republished_version` cover `entries`, which are in ascending order."""
+        versions: dict[Path, int] = {}
         with self._lock:
-            if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
-                self._write_version_file(self.get_outcome_path(entry.retrain_id), entry.version)
-            if source_version is not None and not 0 < self.read_republished_version(source_version) <= entry.version:
-                self._write_version_file(self.get_republication_path(source_version), entry.version)
+            for entry in entries:
+                source = entry.source_version
+                if entry.outcome is not None and self.read_final_version(entry.retrain_id) < entry.version:
+                    versions[self.get_outcome_path(entry.retrain_id)] = entry.version
+                if source is not None and not 0 < self.read_republished_version(source) <= entry.version:
+                    versions.setdefault(self.get_republication_path(source), entry.version)
+            if versions:
+                _write_concurrently(lambda path: self._write_version_file(path, versions[path]), list(versions))
+                sync_path(self._outcomes_path)
 
     def mark_complete(self, version: int) -> None:
         with self._lock:
@@ -253,7 +260,6 @@ class VersionIndex:
 
     def _write_version_file(self, path: Path, version: int) -> None:
         write_checksummed_file(path, str(version).encode(), self._temporary_directory)
-        sync_path(self._outcomes_path)
 
     def _write_entry(self, encoded: EncodedEntry) -> None:
         write_checksummed_file(self.get_entry_path(encoded.entry.version), encoded.data, self._temporary_directory)
@@ -262,6 +268,11 @@ class VersionIndex:
         write_checksummed_file(self.state_path, msgspec.json.encode(state), self._temporary_directory)
         sync_path(self.path)
         self.state = state
+
+
+def _write_concurrently(write_item: Callable[[T], None], items: Sequence[T]) -> None:
+    with ThreadPoolExecutor(_WRITE_THREAD_COUNT) as executor:
+        list((executor.map if len(items) > 1 else map)(write_item, items))
 
 
 def _read_version_file(path: Path) -> int:

@@ -61,7 +61,7 @@ class Repairer:
         corrupt_versions = set()
         for version in versions:
             try:
-                self._index.record_outcome(self._index.read_entry(version).entry)
+                self._index.record_outcomes([self._index.read_entry(version).entry])
             except CorruptFileError:
                 corrupt_versions.add(version)
         return corrupt_versions

@@ -10,7 +10,7 @@ from detnewton.storage.consensus.etcd.wal import LogState
 
 class Phase(StrEnum):
     PREPARING = "preparing"
-    """The member is stopped, and its disk has not been inspected."""
+    """The member is stopped, and the replica inspects its disk and repairs its other data."""
     WAITING = "waiting"
     """The member is stopped, and `Report.disk` describes its disk."""
     STARTING = "starting"
@@ -44,7 +44,7 @@ class Report(msgspec.Struct, frozen=True):
     """Random, and replaced whenever the member stops. An incarnation starts its member at most once."""
     phase: Phase
     disk: Disk | None = None
-    """Set in the phases WAITING and STARTING, as read after the request for this report arrived."""
+    """Set in the phases WAITING and STARTING, as read after the request arrived. In PREPARING, if it has no log."""
     has_quorum: bool = False
     is_unconfirmed: bool = False
     """The member has a quorum, but too few of the running members have its database, so more members must start."""

@@ -89,6 +89,8 @@ class MemberSupervisor:
         await asyncio.to_thread(self._member.database_origin.restore_link)
         disk = await asyncio.to_thread(self._inspect_disk)
         cluster_version = await asyncio.to_thread(read_cluster_version, self._member.data_directory)
+        if disk.log is None:  # This member cannot start, so the others need not wait for the repair.
+            self.state.update_report(disk=disk)
         if not disk.is_continuous:
             await self._repair_other_data()
         start_time = time.monotonic()
