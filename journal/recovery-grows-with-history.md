@@ -53,5 +53,22 @@ answer every read, and would still be unready. Copying `outcomes/` first also gr
 
 `test_work_before_an_emptied_replica_is_ready_does_not_grow_with_the_history` in `tests/history/test_known_issues.py` is an expected failure.
 
-`long_run --seed 71304 --clusters 2` ran on `2461764`, with all 8 clusters at once and a load average of up to 94 on 32 cores. One cluster of five
-replicas missed the limit of 60 s: after a restart of all with two empty disks, copying 4,237 versions took 59 s, and the others had to wait for those reports.
+## An emptied replica delayed the others' restart
+
+`long_run --seed 71304 --clusters 2` ran on `2461764`, with all 8 clusters at once and a load average of up to 94 on 32 cores. Two clusters of five
+replicas missed the limit of 60 s after a restart of all with empty disks. In one, copying 4,237 versions took 59 s, and the others waited all that time.
+
+**Cause.** A restart needs every replica's report of its disk, and a replica reported only after its copy. The copy also fsynced each retrain's
+outcome file and its directory in turn.
+
+**Fix.** A replica without an etcd log reports that before it copies. The report is the one that it would give later, and its member cannot start, so
+the start rule is unchanged. The others copy from all peers before they vote, so they have whatever the emptied disk had acknowledged. The outcomes
+of a page are written concurrently, with one sync of the directory, and still before their entries.
+
+**Rejected.** Reporting an old disk early too, as one that cannot start. The start rule would count it as faulty, and could then accept a copied
+database although this disk has an intact one.
+
+**Test.** `test_emptied_replicas_that_are_still_copying_do_not_delay_a_restart` in `tests/consensus/test_recovery.py`, with 3 and 5 replicas.
+
+**Cost.** None measured. The catch-up of 1,500 published versions took 3.8, 5.7 and 5.7 s, against 9.0, 11.8 and 6.0 s before (three replicas in one
+process, both commits at the same time, load average 30).
