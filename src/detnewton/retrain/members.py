@@ -22,7 +22,7 @@ from detnewton.retrain.supervisor import Supervisor
 from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
 from detnewton.scheduler.planning import Planner
-from detnewton.scheduler.readers import list_shard_names
+from detnewton.scheduler.readers import Readers, list_shard_names
 from detnewton.scheduler.workers import Worker
 
 
@@ -48,6 +48,7 @@ class Members:
         self.has_started = False
         self._assignment = assignment
         self._planner = planner
+        self._timing = timing
         self._replies: list[Acknowledgement | Rejection] = []
 
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
@@ -89,12 +90,19 @@ class Members:
         """A late verdict acts like a late inventory."""
         if self.supervisor:
             self.copies.check_row_counts(self.supervisor.table)
+            self._update_awaited_memory_limit(self.supervisor.scheduler.readers, now)
         for worker in self.copies.update_verdicts(now):
             self._update_worker(worker, now)
         if self.copies.has_new_verdicts and (supervisor := self.supervisor):
             self.copies.has_new_verdicts = False
             self.needs_plan |= self.copies.contradicts_table(supervisor.table)
             supervisor.exclusion.split_errors |= self.copies.find_split_errors(supervisor.table)
+
+    def _update_awaited_memory_limit(self, readers: Readers, now: float) -> None:
+        if any(failures.required_memory_limit for failures in readers.failures.values()):
+            readers.awaited_memory_limit = self._planner.highest_memory_limit.find_awaited_limit(
+                self.workers.values(), self._timing.straggler_timeout_seconds, now
+            )
 
     def _update_worker(self, worker: Worker, now: float) -> None:
         if self.supervisor is None or self.supervisor.collector is None:
@@ -111,6 +119,7 @@ class Members:
         if names and any(item.files is None or any(f.shard not in names for f in item.files) for item in holdings):
             return RejectionReason.UNAUTHORIZED
         worker.set_inventory(inventory, holdings)
+        self._planner.highest_memory_limit.record_worker(worker)
         for snapshot in self.copies.add_inventory(worker):
             self._replies.append(
                 Rejection(reason=RejectionReason.UNVERIFIED_COPIES, worker=worker.name, detail=snapshot)

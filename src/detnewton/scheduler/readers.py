@@ -35,6 +35,8 @@ class ReadFailures:
     causes: dict[Worker, SplitFailure] = field(default_factory=dict)
     counts: Counter[Worker] = field(default_factory=Counter)
     last_time: float = 0.0
+    required_memory_limit: int = 0
+    """The highest of `causes`."""
 
 
 class Readers:
@@ -45,6 +47,8 @@ class Readers:
         self.failures: dict[int, ReadFailures] = {}
         self.partly_held_splits: set[int] = set()
         """Packed splits of which a worker has only some files, as when they were planned in its absence."""
+        self.awaited_memory_limit = 0
+        """That of a pool's worker which is absent, and may return."""
         self._workers = workers
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""
@@ -92,7 +96,7 @@ class Readers:
         ]
         volumes = (v for v in self.get_volumes(index) if not any(worker in v.workers for worker in refusing))
         readers = (worker for volume in volumes for worker in volume.workers if worker.is_usable)
-        if required_limit := max((cause.required_memory_limit for cause in causes.values()), default=0):
+        if required_limit := self.failures[index].required_memory_limit if causes else 0:
             return (
                 worker for worker in readers if worker.inventory and worker.inventory.memory_limit >= required_limit
             )
@@ -105,6 +109,7 @@ class Readers:
         failures = self.failures.setdefault(index, ReadFailures())
         failures.causes[worker], failures.last_time = failure, now
         failures.counts[worker] += 1
+        failures.required_memory_limit = max(cause.required_memory_limit for cause in failures.causes.values())
 
     def clear_failures(self, index: int) -> None:
         """The split has been read. A copy that is invalid stays so."""
@@ -128,9 +133,10 @@ class Readers:
             record, volumes = self.table.records[index], self.get_volumes(index)
             # Another copy was valid when it was loaded, and its worker may return.
             has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
-            may_fit_elsewhere = any(cause.required_memory_limit for cause in failures.causes.values()) and any(
-                worker.is_connected and worker.shard is None and worker.inventory is None  # Its limit is unknown.
-                for worker in self._workers.values()
+            may_fit_elsewhere = failures.required_memory_limit and (
+                failures.required_memory_limit <= self.awaited_memory_limit
+                # The limit of a worker without an inventory is unknown.
+                or any(w.is_connected and w.shard is None and w.inventory is None for w in self._workers.values())
             )
             if refusals and not (has_valid_copy or may_fit_elsewhere or any(self.iterate_readers(index))):
                 errors[index] = next(iter(refusals.values()))
