@@ -1,5 +1,6 @@
 """An invalid, unreadable, hung or late file costs only its own rows, also in the profile round and in a pack."""
 
+import math
 import random
 from dataclasses import replace
 
@@ -10,7 +11,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.instructions import Broadcast
 from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, generate_rows
-from tests.retrain.faults import HungReads, LoadFailures, UnreachableWorkers
+from tests.retrain.faults import DeadWorkers, HungReads, LoadFailures, UnreachableWorkers
 from tests.retrain.simulation import Faults, Simulation, WorkerSpec, split_rows
 from tests.retrain.test_properties import FAULT_SECONDS, RandomFaults, check_record
 
@@ -218,3 +219,29 @@ def test_file_above_every_memory_limit_is_reported_without_trying_each_worker(se
     _, result = run_with_large_batches(1, 0, settings)
     assert result.outcome.is_input_error and "raise the limit" in result.outcome.reason
     assert result.seconds < 3
+
+
+def run_without_large_worker(simulation, step, absence_seconds, settings):
+    """A first retrain has the large worker. The second needs it for every file at a multiple of `step`."""
+    workers = [WorkerSpec("small", memory_limit=10**9), WorkerSpec("large", memory_limit=2 * 10**9)]
+    simulation.run_retrain(generate_files(24, 10_000_000), workers=workers, gate=False, **settings)
+    files = generate_files(24, 10_000_000, seed=1)
+    failure = SplitFailure(message="raise the limit", is_input_error=True, required_memory_limit=2 * 10**9)
+    faults = LoadFailures(list(files)[::step], failure, ["small"])
+    faults.is_alive = DeadWorkers(["large"], end=absence_seconds).is_alive
+    return files, simulation.run_retrain(files, workers=workers, faults=faults, gate=False, **settings)
+
+
+@ENCODINGS
+@pytest.mark.parametrize("step", [2, 1])
+def test_files_above_one_memory_limit_await_the_worker_with_a_higher_one(settings, step):
+    files, result = run_without_large_worker(Simulation(), step, 30, settings)
+    assert_published_without(result, files, [])
+
+
+@ENCODINGS
+def test_worker_with_a_higher_memory_limit_is_awaited_only_for_the_straggler_timeout(settings):
+    simulation = Simulation()
+    _, result = run_without_large_worker(simulation, 2, math.inf, settings)
+    assert result.outcome.is_input_error and "raise the limit" in result.outcome.reason
+    assert 0 < result.seconds - simulation.timing.straggler_timeout_seconds < 30
