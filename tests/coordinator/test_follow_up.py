@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -9,8 +10,9 @@ from msgspec.structs import replace
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
-from detnewton.nodes.coordinator.follow_up import list_partial_retrains, submit_follow_up
+from detnewton.nodes.coordinator.follow_up import _find_request_time, list_partial_retrains, submit_follow_up
 from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.records import RetrainRecord
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
 from tests.support.reference import compute_model_gap
@@ -113,3 +115,35 @@ def test_cluster_retrains_by_itself_when_missing_data_returns(tmp_path, start_cl
     model = client.wait_for_model(partial.version, timeout_seconds=60)
     assert (model.coverage, model.retrain_id) == (1, client.get_retrain(client.get_retrain(partial.id).follow_up_id).id)
     assert compute_model_gap(model, paths) <= 1e-8
+
+
+def test_data_that_returns_after_a_partial_follow_up_starts_another(tmp_path, start_cluster, paths):
+    paths.append(write_columns(paths[0].with_name("tiny.parquet"), build_columns(200, seed=200)))
+    assert run_command("manifest", paths[0].parent, "--write").returncode == 0
+    cluster = start_cluster(tmp_path / "data", "--set=timing.disconnect_grace_seconds=0.2", replica_count=1)
+    client = cluster.client
+    for name in ("small", "tiny"):
+        cluster.kill_node(name)
+    version = client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60).version
+    for name, missing_shards in (("small", ["tiny"]), ("tiny", [])):
+        cluster.restart_node(name)
+        model = client.wait_for_model(version, timeout_seconds=60)
+        assert model is not None and model.missing_shards == missing_shards
+        version = model.version
+    assert compute_model_gap(model, paths) <= 1e-8
+
+
+@pytest.mark.parametrize(("first_index", "expected_time"), [(0, 100), (1, -math.inf)])
+def test_follow_ups_share_the_deadline_of_their_request(first_index, expected_time):
+    records = [
+        RetrainRecord(
+            id=str(index),
+            snapshot="hour",
+            settings=None,
+            submitted_at=100 + index,
+            follow_up_id=str(index + 1),
+            is_automatic_follow_up=index > 0,
+        )
+        for index in range(first_index, 3)
+    ]
+    assert _find_request_time({record.id: record for record in records}, records[-1]) == expected_time

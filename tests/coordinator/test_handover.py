@@ -6,7 +6,10 @@ from unittest.mock import Mock
 
 import pytest
 
+from detnewton.config.coordinator import SnapshotSettings
 from detnewton.nodes.coordinator import handover
+from detnewton.nodes.coordinator.leader import Leader
+from detnewton.retrain.messages import WorkerIdentity
 
 
 async def count_probes_until_resignation(monkeypatch, coverage, peer_counts):
@@ -44,3 +47,20 @@ async def count_probes_until_resignation(monkeypatch, coverage, peer_counts):
 )
 async def test_idle_leader_resigns_if_a_peer_keeps_reaching_more_workers(monkeypatch, coverage, peer_counts, expected):
     assert await count_probes_until_resignation(monkeypatch, coverage, peer_counts) == expected
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_count"),
+    [({}, 3), ({"site_roots": {"east": "/east", "west": "/west"}}, 4), ({"site_partition": "region"}, 4)],
+)
+def test_workers_of_one_shard_name_count_once_unless_their_sites_have_other_files(options, expected_count):
+    fields = [
+        ("a", "east", "s"),
+        ("standby", "east", "s"),
+        ("b", "west", "s"),
+        ("c", "east", None),
+        ("d", "east", None),
+    ]
+    leader = Mock(_config=SimpleNamespace(snapshots=SnapshotSettings(**options)))
+    leader.hub.get_workers.return_value = [SimpleNamespace(identity=WorkerIdentity(*item)) for item in fields]
+    assert Leader.count_reachable_workers(leader) == expected_count

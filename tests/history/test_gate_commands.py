@@ -5,6 +5,7 @@ import pytest
 
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -58,3 +59,45 @@ def test_revert_to_an_expired_version_withdraws_the_later_snapshots(start_cluste
     wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
     cluster.client.revert_model(version)
     assert [run_retrain(cluster, hour).state for hour in (2, 3)] == ["rejected", "published"]
+
+
+def revert_after_expiry(start_cluster, tmp_path, mistake):
+    """hour-2 repeats the fault of the withdrawn hour-1. Without a mistake, it has new wrong units."""
+    for hour in range(4):
+        columns = build_columns(8000, seed=hour)
+        columns["converted"] = columns["label"] * (np.arange(8000) % 10 == 0)
+        if mistake == "label" and hour == 2:
+            columns["label"] = columns["converted"]
+        elif hour == 2 or (mistake == "units" and hour == 1):
+            columns["x0"] = 1000 * columns["x0"]
+        write_columns(tmp_path / f"data/hour-{hour}/part.parquet", columns)
+    options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
+    cluster = start_cluster(tmp_path / "data", *options, "--window=3", "--exclude=converted", replica_count=1)
+    client, version = cluster.client, run_retrain(cluster, 0).version
+    changes = {"label": "converted", "exclude": ["label"], "allow_label_change": True} if mistake == "label" else {}
+    status = client.wait_for_retrain(client.submit_retrain("hour-1", **changes), timeout_seconds=120)
+    if mistake == "units":
+        client.override_gate(status.id)
+    assert client.get_model().snapshot == "hour-1"
+    (index,) = open_indexes(cluster.state_directory)
+    wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
+    client.revert_model(version)
+    return cluster
+
+
+@pytest.mark.parametrize("mistake", ["label", "units", None])
+def test_revert_to_an_expired_version_does_not_judge_by_a_mistake(start_cluster, tmp_path, mistake):
+    cluster = revert_after_expiry(start_cluster, tmp_path, mistake)
+    assert run_retrain(cluster, 2).state == "rejected"
+    status = run_retrain(cluster, 3)
+    if mistake:
+        assert "baseline" in {check.measure for check in status.gate.failed_checks}
+        cluster.client.override_gate(status.id)
+    model = cluster.client.get_model()
+    assert model.snapshot == "hour-3" and not (mistake != "label" and "hour-2" in model.older_snapshots)
+
+
+@expect_known_issue("the only retained baseline is that of the mistake")
+def test_healthy_hour_needs_no_override_after_a_revert_to_an_expired_version(start_cluster, tmp_path):
+    status = run_retrain(revert_after_expiry(start_cluster, tmp_path, "label"), 3)
+    check_expectation(status.state == "published", status.reason)

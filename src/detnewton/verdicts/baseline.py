@@ -93,9 +93,22 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """A model is in service, but its accepted snapshots are unknown."""
 
     def withdraw_snapshots(self, snapshots: Collection[str]) -> "Baseline":
-        """Return what holds for an earlier model, which had accepted none of `snapshots`."""
+        """Return what holds for an earlier model, which had accepted none of `snapshots`.
+
+        If the units have ever changed, nothing shows which of them that model has.
+        """
         traffic = [item for item in self.traffic if item.snapshot not in snapshots]
-        return Baseline(label=self.label, configured_sites=self.configured_sites, traffic=traffic, is_lost=not traffic)
+        if not traffic or len(self.scales) > 1:
+            return Baseline(is_lost=True)
+        return Baseline(
+            label=self.label,
+            configured_sites=self.configured_sites,
+            traffic=traffic,
+            feature_names=self.feature_names,
+            scales=self.scales,
+            are_scales_stale=self.are_scales_stale,
+            provisional_columns=self.provisional_columns,
+        )
 
 
 def append_traffic(accepted: Sequence[Traffic], added: Traffic) -> list[Traffic]:

@@ -4,7 +4,9 @@ The queue fails the follow-up if the partial model leaves service first. See jou
 """
 
 import logging
+import math
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -36,11 +38,15 @@ async def list_partial_retrains(term: LeaderTerm, deadline_seconds: float) -> li
     async with term.lock_queue() as queue:
         await term.read_head_version()
         records = [queue.records.get(model.published_retrain_id) for model in queue.control.models.values()]
-        recent = [record for record in records if record and time.time() < record.submitted_at + deadline_seconds]
-        eligible = [record for record in recent if _is_eligible(term, record)]
+        eligible = [
+            (record, deadline)
+            for record in records
+            if record and _is_eligible(term, record)
+            if time.time() < (deadline := _find_request_time(queue.records, record) + deadline_seconds)
+        ]
     return [
-        PartialRetrain(record, retrain, record.submitted_at + deadline_seconds)
-        for record in eligible
+        PartialRetrain(record, retrain, deadline)
+        for record, deadline in eligible
         if (retrain := await read_input(term.store, record.id))
     ]
 
@@ -68,8 +74,18 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
     return follow_up_id
 
 
+def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainRecord) -> float:
+    """Automatic follow-ups share the deadline of the retrain that was requested, which ends their chain."""
+    predecessors = {item.follow_up_id: item for item in records.values()}
+    while record.is_automatic_follow_up:
+        if record.id not in predecessors:
+            return -math.inf
+        record = predecessors.pop(record.id)
+    return record.submitted_at
+
+
 def _is_eligible(term: LeaderTerm, record: RetrainRecord) -> bool:
-    if record.follow_up_id or record.is_automatic_follow_up or term.queue.list_queued(record.model):
+    if record.follow_up_id or term.queue.list_queued(record.model):
         return False
     published = describe_published_model(term.log, record.model)
     if published is None or published.is_republished or record.id in term.refused_follow_up_ids:

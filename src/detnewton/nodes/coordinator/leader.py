@@ -136,8 +136,10 @@ class Leader:
         return self._commit_problem if time.monotonic() - self._commit_problem_time < COMMIT_PROBLEM_SECONDS else ""
 
     def count_reachable_workers(self) -> int:
-        """A shard's workers count as one, since a standby adds no data."""
-        return len({worker.identity.shard or worker.identity for worker in self.hub.get_workers()})
+        """A shard's workers count as one, since a standby adds no data, unless each site has its own files."""
+        has_site_files = bool(self._config.snapshots.site_roots or self._config.snapshots.site_partition)
+        identities = (worker.identity for worker in self.hub.get_workers())
+        return len({(item.site if has_site_files else "", item.shard) if item.shard else item for item in identities})
 
     def get_live_state(self, includes_workers: bool) -> LiveState | None:
         """Return None unless this replica leads."""

@@ -7,11 +7,13 @@ from detnewton.verdicts.baseline import decode_baseline
 
 
 def list_withdrawn_snapshots(log: VersionLog, model_name: str, resume: ResumeState) -> list[str]:
-    """Return the snapshots in the published checkpoint that are not known to precede the model in service."""
+    """Return the snapshots in the published checkpoint that the model in service may not have accepted."""
     published = log.get_channel(Channel.PUBLISHED, model_name)
     checkpoint = published.get_state(model_name).published_checkpoint if published else None
     if published is None or checkpoint is None or checkpoint.retrain_id == published.retrain_id:
         return []
-    served = published.decode_model().snapshot
-    snapshots = (item.snapshot for item in decode_baseline(resume.previous_checkpoint).traffic)
-    return [snapshot for snapshot in snapshots if snapshot != served and not is_older(snapshot, served)]
+    served, baseline = published.decode_model(), decode_baseline(resume.previous_checkpoint)
+    snapshots = [item.snapshot for item in baseline.traffic]
+    if served.label and baseline.label and served.label != baseline.label:
+        return snapshots
+    return [name for name in snapshots if name != served.snapshot and not is_older(name, served.snapshot)]

@@ -1,0 +1,14 @@
+# Data that returned after a partial follow-up was never trained on
+
+**Found by** a model that wrote none of the code, testing the core. Two of 25 workers restarted one after the other. The model went from 92% to 96%
+of the rows and stayed there, with every worker connected and 540 s left.
+
+**Cause.** An automatic follow-up had no follow-up of its own. That ended the chain, since each one has a new submission time.
+
+**Fix.** All automatic follow-ups share the deadline of the retrain that was requested. Each still needs evidence that missing data is readable.
+
+**Rejected.** Allowing another only after a gain in coverage also ends the chain, but misses a worker that fails again and then returns for good.
+
+**Test.** `test_data_that_returns_after_a_partial_follow_up_starts_another` and the next test in `tests/coordinator/test_follow_up.py`.
+
+**Cost.** A worker that keeps failing and returning can cause further versions until the deadline.
