@@ -94,7 +94,7 @@ def test_revert_to_an_expired_version_does_not_judge_by_a_mistake(start_cluster,
         assert "baseline" in {check.measure for check in status.gate.failed_checks}
         cluster.client.override_gate(status.id)
     model = cluster.client.get_model()
-    assert model.snapshot == "hour-3" and not (mistake != "label" and "hour-2" in model.older_snapshots)
+    assert model.snapshot == "hour-3" and "hour-2" not in model.older_snapshots
 
 
 @expect_known_issue("the only retained baseline is that of the mistake")

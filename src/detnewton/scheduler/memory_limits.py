@@ -1,4 +1,4 @@
-"""The highest memory limit in a pool, so that a file which needs it does not become invalid while its worker restarts."""
+"""The highest memory limit in a pool, so that a file that needs it stays valid while its worker restarts."""
 
 import math
 from collections.abc import Iterable
