@@ -245,3 +245,32 @@ def test_worker_with_a_higher_memory_limit_is_awaited_only_for_the_straggler_tim
     _, result = run_without_large_worker(simulation, 2, math.inf, settings)
     assert result.outcome.is_input_error and "raise the limit" in result.outcome.reason
     assert 0 < result.seconds - simulation.timing.straggler_timeout_seconds < 30
+
+
+class LateLargeWorker(LoadFailures):
+    """The worker `large` starts when round 1 opens. If `is_readable`, it alone can read `path`."""
+
+    def __init__(self, path, failure, is_readable):
+        super().__init__([path], failure, ["small"] if is_readable else None)
+        self.round_numbers = []
+
+    def observe_instruction(self, instruction, now):
+        if isinstance(instruction, Broadcast):
+            self.round_numbers.append(instruction.request.tag.round_number)
+
+    def is_alive(self, worker, now):
+        return worker != "large" or any(self.round_numbers)
+
+
+@pytest.mark.parametrize("required_memory_limit", [2 * 10**9, 3 * 10**9, 0])
+def test_invalid_file_is_profiled_only_once_it_becomes_readable(required_memory_limit):
+    """With the limit 0, the file is corrupt."""
+    add_missing_cells(files := generate_files(24, 10_000_000), "shard-0000")
+    workers = [WorkerSpec("small", memory_limit=10**9), WorkerSpec("large", memory_limit=2 * 10**9)]
+    failure = SplitFailure(message="refused", is_input_error=True, required_memory_limit=required_memory_limit)
+    is_readable = required_memory_limit == 2 * 10**9
+    faults = LateLargeWorker("shard-0000", failure, is_readable)
+    result = Simulation().run_retrain(files, workers=workers, faults=faults, missing="indicator", timeout=300)
+    assert_published_without(result, files, [] if is_readable else ["shard-0000"])
+    assert ("x0=missing" in result.model.feature_names) == is_readable
+    assert (0 in faults.round_numbers[faults.round_numbers.index(1) :]) == is_readable

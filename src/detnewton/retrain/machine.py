@@ -254,7 +254,7 @@ class RetrainMachine:
             if self._parent is None or self._parent.checkpoint.encoding != encoding:
                 shares = profiles.sum_profiles().compute_category_shares()
                 self._parent, self._round = self._create_parent(encoding.list_feature_names(), encoding, shares), None
-            self._late_files.set_splits(supervisor.table, profiles.find_late_splits())
+            profiles.record_late_files(self._late_files)
             self._plan_splits(now)
 
     def _broadcast_profile_request(self, profiles: ProfileRound) -> None:

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -27,10 +28,13 @@ class LateFiles:
         self.splits: list[int] = []
         """Their splits in the current table."""
         self._keys: set[tuple[str, str]] = set()
+        self._invalid_keys: set[tuple[str, str]] = set()
+        """The profile round has refused their content, so another refusal is no return."""
         self._repetition_counts: Counter[tuple[str, str]] = Counter()
         self._returned_keys: set[tuple[str, str]] = set()
 
-    def set_splits(self, table: SplitTable, is_late: np.ndarray) -> None:
+    def set_splits(self, table: SplitTable, is_late: np.ndarray, invalid_splits: Iterable[int] = ()) -> None:
+        self._invalid_keys = {key for index in invalid_splits for key in _list_keys(table, index)}
         keys = {key for index in np.flatnonzero(is_late).tolist() for key in _list_keys(table, index)}
         self._keys = {key for key in keys if self._repetition_counts[key] < _MAX_REPETITION_COUNT}
         self.is_due, self._returned_keys = False, set()
@@ -42,7 +46,9 @@ class LateFiles:
         """Return whether the open round has counted one of the files, or has refused its content."""
         assert supervisor.collector is not None
         is_covered, readers = supervisor.collector.is_covered, supervisor.scheduler.readers
-        if returned := [index for index in self.splits if is_covered[index] or _is_refused(supervisor, index)]:
+        refused = (index for index in self.splits if _is_refused(supervisor, index))
+        returned = [index for index in refused if self._invalid_keys.isdisjoint(_list_keys(readers.table, index))]
+        if returned := returned + [index for index in self.splits if is_covered[index]]:
             self._returned_keys = {key for index in returned for key in _list_keys(readers.table, index)}
             self._repetition_counts.update(self._returned_keys)
             self.is_due = True
@@ -113,10 +119,14 @@ class ProfileRound:
             total.add_sum(table.profile_sum)
         return total
 
-    def find_late_splits(self) -> np.ndarray:
-        """Return, by split, whether it is neither profiled nor invalid."""
-        examined = [*self._list_profiled_splits(), *self._supervisor.exclusion.invalid_splits]
-        return ~self._table.build_mask(examined)
+    def record_late_files(self, late_files: LateFiles) -> None:
+        """An invalid file is late too, because another worker or another copy may yet supply it."""
+        failures, is_late = (
+            self._supervisor.scheduler.readers.failures,
+            ~self._table.build_mask(self._list_profiled_splits()),
+        )
+        too_large = {index for index, item in failures.items() if item.required_memory_limit}
+        late_files.set_splits(self._table, is_late, self._supervisor.exclusion.invalid_splits.keys() - too_large)
 
     def _list_profiled_splits(self) -> list[int]:
         pairs = zip(self._table.tables, self._table.offsets, strict=False)
@@ -139,7 +149,8 @@ class ProfileRound:
 
 def _is_refused(supervisor: Supervisor, index: int) -> bool:
     failures = supervisor.scheduler.readers.failures.get(index)
-    return failures is not None and any(cause.is_input_error for cause in failures.causes.values())
+    causes = failures.causes.values() if failures else ()
+    return any(cause.is_input_error and not cause.required_memory_limit for cause in causes)
 
 
 def _list_keys(table: SplitTable, index: int) -> list[tuple[str, str]]:
