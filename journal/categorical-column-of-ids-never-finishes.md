@@ -1,17 +1,34 @@
-# A categorical column of ids neither finishes nor is refused (open)
+# A categorical column of ids exceeded the memory limit, and was not refused (partly open)
 
 **Found by** a model that wrote none of the code, trying other inputs for the memory fixes.
 
 **Symptom.** `train` with `--categorical` on 2 million rows of a million ids, under a limit of 400 MB, had not finished after 60 s.
-A column in which every id occurs once took 9 s, because none gets a feature.
+With 100,000 rows of 20,000 ids it finished after 101 s, and the worker peaked at 3,351 MB.
 
-**Cause.** By chance, thousands of the ids occur five times, so they filled all 4,096 features. Features are dense, so every round
-built 33 GB of rows, for features that 1% of the rows set.
+**Cause.** Ids that occur five times fill all 4,096 features, as documented. The limit did not count the optimizer's matrices, of which
+each then takes 134 MB. An earlier measurement missed that, because it ended before the first Hessian. Numeric features did the same:
 
-**Failed attempt.** A column was refused if it got over 256 features that took over 4 GiB and covered under a quarter of its cells.
-That [refused healthy columns](long-tail-category-is-refused.md), so it was undone, and this bug is open.
+| Features | Limit | Peak, 2 threads | Matrices' worth beyond rows and libraries |
+|---|---|---|---|
+| 1,000 | 400 MB | 928 MB | 45 |
+| 2,000 | 400 MB | 1,789 MB | 38 |
+| 2,000, two of them collinear | 200 MB | 2,085 MB | 53 |
+| 4,096 | 400 MB | 3,351 MB | 21 |
 
-**Memory.** The bound holds: on that input, the worker peaked at 674 MB in the first 30 s of its first round. Only time remains,
-which would take sparse features.
+**Fix.** A worker keeps 52 matrices, and two for each thread, free of rows, up to 3/4 of its limit. 115 MB of them count as overhead. If
+even 20 matrices cannot fit, it refuses its splits before it reads them. The error names the column with the most categories and the
+required limit, and a worker with that limit takes them over. With enough memory, a column of ids trains as before, and as slowly.
 
-**Test.** `tests/encoding/test_identifier_columns.py::test_recurring_identifiers_are_refused`, an expected failure.
+**Result**, one run each: the 4,096 features are refused after 1 s at 193 MB, and 1,000 features peak at 748 MB. 2,000 features under 2,400 MB,
+with 75 row groups in one file, peak at 2,892 MB, which is still 92 MB above the bound.
+
+**Tests.** `tests/data/test_matrix_memory.py`, and the recurring ids of `tests/encoding/test_identifier_columns.py`.
+
+**Cost.** With more than about 450 features, fewer rows stay in memory. A model of over 1,200 features that exceeded a small limit is now refused.
+
+**Failed attempts.** A column was refused if it got over 256 features that took over 4 GiB and covered under a quarter of its cells.
+That [refused healthy columns](long-tail-category-is-refused.md), so it was undone. A fixed threshold for glibc's `mmap` left 29 matrices' worth
+at 2,000 features, so the heap explains only a part of the range.
+
+**Still open.** Between the two estimates, the worker accepts the model and can exceed its limit, which an expected failure shows. Refusing by
+the upper one would refuse models that fit. The estimates were measured with one site, and each further site adds a matrix.

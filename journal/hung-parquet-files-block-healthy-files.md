@@ -8,7 +8,8 @@ Two hung chunks could hold the whole limit. A hung chunk also counted as about t
 **Fix.** Parquet reads that were not probed may hold a quarter of the limit. A chunk or a profile beyond that first reads its
 column chunks in blocks of 256 KiB, and reserves memory afterwards. The probe covers only the split's row groups and columns, so a bad
 sector elsewhere in the file costs no rows. Chunks take at most 3/8 of the memory for rows instead of half, so two fit beside
-that quarter.
+that quarter. Rows are also evicted for the buffers of a stalled chunk: a first version without that passed its tests, but a real worker
+with a limit of 200 MB stayed at 8% coverage.
 
 **Tests.** `tests/worker/test_hung_reads.py`, and the Parquet cases of `tests/worker/test_bad_files.py`.
 

@@ -1,4 +1,4 @@
-# Remote Arrow batches, later Parquet pages and lists with nulls exceeded the memory limit
+# Remote Arrow batches, later Parquet pages and lists with nulls exceeded the memory limit (partly open)
 
 **Found by** a model that reviewed the fix for [long texts and lists](compressed-list-batch-exceeds-memory-limit.md). Each case
 decoded 200 to 250 MB under a limit of 100 MB, without a reservation.
@@ -26,3 +26,7 @@ twice. So is a remote categorical chunk above 16 MiB. That happens once for a sp
 took 14 requests. The time on a real object store was not measured.
 
 **Failed attempt.** Asking a buffered file for its size seeks to its end, which took two requests for each batch.
+
+**Still open.** Pages of numeric and vector columns are not measured. Three columns of 30 million rows, each in one page of 240 MB, took a worker to
+1,360 MB under a limit of 400 MB. Measuring them in the same way would parse every footer twice, and receive ordinary remote vector columns
+twice, so it was not attempted. `test_numeric_page_above_the_limit_is_refused` is an expected failure.

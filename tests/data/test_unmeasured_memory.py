@@ -1,5 +1,7 @@
 """Batches and pages whose size neither the file's size nor its first bytes show are measured before they are read."""
 
+from contextlib import suppress
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,6 +20,7 @@ from tests.data.test_long_texts import COLUMNS as NESTED_COLUMNS
 from tests.data.test_long_texts import WRITERS
 from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
 
 MEMORY_LIMIT = 10**8
@@ -130,3 +133,14 @@ def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tm
     monkeypatch.setattr(tables, "validate_batch", lambda *_: pytest.fail("a batch was read"))
     for source in build_source(path), upload_source(bucket, path):
         assert len(read_feature_names(source.files[0], DataSettings(missing="indicator"))[0]) == 250
+
+
+@expect_known_issue("only the pages of categorical columns are measured")
+def test_numeric_page_above_the_limit_is_refused(tmp_path):
+    row_count = 30 * 10**6
+    options = {"data_page_size": 2**28, "max_rows_per_page": row_count, "use_dictionary": False}
+    table = pa.table({"x0": np.zeros(row_count)})
+    pq.write_table(table, path := tmp_path / "a.parquet", row_count, compression="zstd", **options)
+    with suppress(InputError):
+        reserved_byte_count = check_batch_bytes(build_source(path), MEMORY_LIMIT, [])
+        check_expectation(False, f"a page of 240 MB is accepted with a reservation of {reserved_byte_count} bytes")

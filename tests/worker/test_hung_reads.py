@@ -104,20 +104,29 @@ def test_many_hung_files_do_not_block_the_other_profiles(tmp_path, reads, monkey
         assert future.result(60).splits == list(range(81))
 
 
-@pytest.mark.usefixtures("hang_midway")
 @pytest.mark.parametrize(
-    ("hung_row_count", "healthy_row_count"), [(20_000, 20_000), (60_000, 60_000), (8000, 100_000), (100_000, 8000)]
+    ("hung_row_counts", "healthy_row_counts", "memory_limit"),
+    [
+        ([20_000] * 14, [20_000] * 6, 10**7),
+        ([60_000] * 14, [60_000] * 6, 10**7),
+        ([8000] * 14, [100_000] * 6, 10**7),
+        ([100_000] * 14, [8000] * 6, 10**7),
+        ([400_000], [100_000] * 50, 27 * 10**7),
+    ],
+    ids=["small", "large", "small hung", "large hung", "hung with buffers"],
 )
 def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
-    tmp_path, reads, caplog, hung_row_count, healthy_row_count
+    request, tmp_path, reads, caplog, hung_row_counts, healthy_row_counts, memory_limit
 ):
-    """The chunks of the hung files would fill the limit, and the healthy rows do not fit in it either."""
-    sources, hung_count = {}, 14
-    for index, row_count in enumerate([hung_row_count] * hung_count + [healthy_row_count] * 6):
+    """The rows of all files do not fit in the limit. A sole hung file passes any probe, and keeps its chunk."""
+    if len(hung_row_counts) > 1:
+        request.getfixturevalue("hang_midway")
+    sources, hung_count = {}, len(hung_row_counts)
+    for index, row_count in enumerate(hung_row_counts + healthy_row_counts):
         pq.write_table(pa.table(build_columns(row_count, 2)), path := tmp_path / f"part-{index:03}.parquet")
         sources[index] = build_source(path)
     gates = [reads.stall_file(f"part-{index:03}") for index in range(hung_count)]
-    pipeline, row_counts = SplitPipeline(10**7, 2, lambda: None), []
+    pipeline, row_counts = SplitPipeline(memory_limit, 2, lambda: None), []
     pipeline.allocate_splits(sources, COLUMNS, ["hour"])
     scan = pipeline.start_scan(sources)
 
@@ -132,7 +141,7 @@ def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
     for gate in gates:
         gate.set()
     thread.join(60)
-    assert sum(row_counts) == hung_count * hung_row_count + 6 * healthy_row_count
+    assert sum(row_counts) == sum(hung_row_counts + healthy_row_counts)
     assert "exceeding memory_limit" not in caplog.text
 
 

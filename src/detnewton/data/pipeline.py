@@ -92,6 +92,8 @@ class _Load:
     has_released_parser_bytes: bool = False
     reserved_byte_count: int = 0
     """For the rows of the chunk that it is decoding."""
+    buffer_byte_count: int = 0
+    """For decoding that chunk."""
     unprobed_byte_count: int = 0
     """What that chunk reserves, if it reads local Parquet pages that were not probed."""
     needs_memory: bool = False
@@ -487,6 +489,7 @@ class SplitPipeline:
             self._wait_for_memory(load, row_bytes, byte_count - row_bytes)
             self._cache.reserve_bytes(row_bytes, byte_count - row_bytes)
             load.reserved_byte_count, load.progress_time = row_bytes, time.monotonic()
+            load.buffer_byte_count = byte_count - row_bytes
         result = None
         try:
             report_progress = partial(self._record_progress, load, chunk.row_count)
@@ -495,7 +498,8 @@ class SplitPipeline:
             if chunk.peak_byte_count > row_bytes or not all(segment.span.pages for segment in chunk.segments):
                 _trim_heap()
             with self._condition:
-                load.reserved_byte_count, load.unprobed_byte_count, load.cached.decoded_row_count = 0, 0, 0.0
+                load.reserved_byte_count = load.buffer_byte_count = load.unprobed_byte_count = 0
+                load.cached.decoded_row_count = 0.0
                 self._cache.release_bytes(byte_count)
                 if result is not None:
                     self._publish_chunk(load.get_owner(), index, *result)
@@ -538,6 +542,7 @@ class SplitPipeline:
         split, splits = load.get_owner(), self._splits.values()
         is_backup = split.source.is_backup
         parser_bytes = self._other_buffer_byte_count + sum(other.parser_byte_count for other in self._loads.values())
+        parser_bytes += sum(other.buffer_byte_count for other in self._loads.values() if other.is_stalled)
         capacity = min(self._row_capacity, self._cache.memory_limit - buffer_bytes - parser_bytes)
         excess: float = self._count_allocated_bytes(includes_backups=is_backup) + row_bytes - capacity
         if excess > 0 and not split.scan:
