@@ -9,8 +9,11 @@ counted as damaged, and a model of 14% of the rows was published.
 **Fix.** The leader remembers the highest limit in the pool. While no usable worker has it, a file that it would fit is missing data, with
 the usual grace period, delay and follow-up. After `straggler_timeout_seconds` the file is invalid, so a retired worker is awaited once in a term.
 
+That tester also saw in the code that one worker's refusal kept every other failure of the split after it had been read, so one timeout of the large worker
+made it unavailable for the rest of the retrain. A read now clears the transient failures.
+
 **Rejected.** Waiting after every refusal, which needs no memory, would delay the error for a file that no worker can ever read.
 
-**Test.** `test_files_above_one_memory_limit_await_the_worker_with_a_higher_one` and the next test in `tests/retrain/test_bad_files.py`.
+**Test.** `test_files_above_one_memory_limit_await_the_worker_with_a_higher_one` and the tests after it in `tests/retrain/test_bad_files.py`.
 
 **Cost.** After the limits are lowered, one retrain can take 120 s longer to fail. A new leader knows no absent worker's limit.

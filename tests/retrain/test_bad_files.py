@@ -10,6 +10,8 @@ import pytest
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.instructions import Broadcast
 from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.readers import Readers
+from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, generate_rows
 from tests.retrain.faults import DeadWorkers, HungReads, LoadFailures, UnreachableWorkers
 from tests.retrain.simulation import Faults, Simulation, WorkerSpec, split_rows
@@ -265,12 +267,23 @@ class LateLargeWorker(LoadFailures):
 @pytest.mark.parametrize("required_memory_limit", [2 * 10**9, 3 * 10**9, 0])
 def test_invalid_file_is_profiled_only_once_it_becomes_readable(required_memory_limit):
     """With the limit 0, the file is corrupt."""
-    add_missing_cells(files := generate_files(24, 10_000_000), "shard-0000")
+    files, is_readable = generate_files(24, 10_000_000), required_memory_limit == 2 * 10**9
+    if is_readable:
+        add_missing_cells(files, "shard-0000")
     workers = [WorkerSpec("small", memory_limit=10**9), WorkerSpec("large", memory_limit=2 * 10**9)]
     failure = SplitFailure(message="refused", is_input_error=True, required_memory_limit=required_memory_limit)
-    is_readable = required_memory_limit == 2 * 10**9
     faults = LateLargeWorker("shard-0000", failure, is_readable)
     result = Simulation().run_retrain(files, workers=workers, faults=faults, missing="indicator", timeout=300)
     assert_published_without(result, files, [] if is_readable else ["shard-0000"])
     assert ("x0=missing" in result.model.feature_names) == is_readable
     assert (0 in faults.round_numbers[faults.round_numbers.index(1) :]) == is_readable
+
+
+def test_successful_read_clears_a_transient_failure_beside_a_refusal():
+    small, large = Worker("small", "site", None), Worker("large", "site", None)
+    readers = Readers([None], {})
+    readers.add_failure(small, 0, SplitFailure(message="limit", is_input_error=True, required_memory_limit=10), 0.0)
+    readers.add_failure(large, 0, SplitFailure(message="timeout", is_input_error=False), 1.0)
+    readers.clear_failures(0)
+    assert [readers.count_failures(worker, 0) for worker in (small, large)] == [1, 0]
+    assert readers.find_error(0) == "limit"

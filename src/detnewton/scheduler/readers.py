@@ -113,9 +113,13 @@ class Readers:
 
     def clear_failures(self, index: int) -> None:
         """The split has been read. A copy that is invalid stays so."""
-        if index in self.failures and not any(cause.is_input_error for cause in self.failures[index].causes.values()):
-            for worker, cause in self.failures.pop(index).causes.items():
-                worker.read_error = cause.message
+        if (failures := self.failures.get(index)) is None:
+            return
+        for worker in [worker for worker, cause in failures.causes.items() if not cause.is_input_error]:
+            worker.read_error = failures.causes.pop(worker).message
+            del failures.counts[worker]
+        if not failures.causes:
+            del self.failures[index]
 
     def iterate_untried_readers(self, index: int) -> Iterator[Worker]:
         return (worker for worker in self.iterate_readers(index) if not self.count_failures(worker, index))
