@@ -1,12 +1,13 @@
-# Remote Arrow batches, later Parquet pages and lists with nulls exceeded the memory limit (partly open)
+# Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit
 
 **Found by** a model that reviewed the fix for [long texts and lists](compressed-list-batch-exceeds-memory-limit.md). Each case
-decoded 200 to 250 MB under a limit of 100 MB, without a reservation.
+decoded 200 to 250 MB under a limit of 100 MB, without a reservation. A model that wrote none of the code, testing other writers' files, found the
+numeric pages: fastparquet writes one for each column, and 24 million rows took 1,096 MB under a limit of 400 MB.
 
 **Cause.** Three measurements took a sample for the whole.
 
 - A remote Arrow file was measured only above 20 MiB, and only in its two batches that are stored largest, or its first 8 messages.
-- The first page of a column's largest chunk stood for all its pages.
+- The first page of a column's largest chunk stood for all its pages, and only categorical columns were measured.
 - A vector's length came from the metadata only for a local list column without nulls. Otherwise, reading the schema read a batch.
 
 **Fix.**
@@ -14,6 +15,8 @@ decoded 200 to 250 MB under a limit of 100 MB, without a reservation.
 - Every batch of every Arrow file is measured. Only an uncompressed file's footer already identifies the largest two. Remote
   metadata is read in requests of 1 MiB, so small batches share one.
 - Every page header of a categorical column is read, in each of the split's chunks above 16 MiB, until 16 MiB remain.
+- The pages of other columns in use count if they exceed 32 MiB, and one thread then decodes the chunk. Of a remote chunk of numbers, only the first
+  three pages are measured, because ordinary vector columns would otherwise be received twice.
 - A vector's length comes from the validity bitmap and the offsets of its first row that is not null, for lists and for Spark's vectors.
   Arrow decompresses them as streams. The reader still checks every row against that length.
 
@@ -23,10 +26,6 @@ pyarrow exposes neither page headers nor a part of a batch, so this extends the 
 
 **Cost.** A remote Arrow stream or compressed file takes up to one more request for each MiB, and with batches below 1 MiB is received
 twice. So is a remote categorical chunk above 16 MiB. That happens once for a split's profile and once for its loads. 1,000 small batches
-took 14 requests. The time on a real object store was not measured.
+took 14 requests. Each Parquet footer is parsed once more for a split's first load, which can take a request for a small remote file. The times were not measured.
 
 **Failed attempt.** Asking a buffered file for its size seeks to its end, which took two requests for each batch.
-
-**Still open.** Pages of numeric and vector columns are not measured. Three columns of 30 million rows, each in one page of 240 MB, took a worker to
-1,360 MB under a limit of 400 MB. Measuring them in the same way would parse every footer twice, and receive ordinary remote vector columns
-twice, so it was not attempted. `test_numeric_page_above_the_limit_is_refused` is an expected failure.

@@ -90,8 +90,8 @@ def read_damaged_copies(path, flip_count):
     split = Split(FileEntry(0, shard, path.name, len(content), False))
 
     def profile_as_large_file():
-        with mock.patch.object(parquet_pages, "_LARGE_CHUNK_BYTES", 0):
-            check_batch_bytes(source := build_source(path), 10**9, ["site", "kind"])
+        with mock.patch.multiple(parquet_pages, _LARGE_CHUNK_BYTES=0, _LARGE_NUMERIC_PAGE_BYTES=0):
+            check_batch_bytes(source := build_source(path), 10**9, ["site", "kind"], numeric_names=numeric_names)
             profile_split(source.files[0], split, settings, ["site", "kind"])
 
     readers = [

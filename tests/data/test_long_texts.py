@@ -180,7 +180,7 @@ def test_large_page_is_refused_only_if_it_is_decoded_and_does_not_fit(tmp_path, 
     pq.write_table(table, tmp_path / "b.parquet", compression="zstd", use_dictionary=use_dictionary)
     source = build_source(tmp_path / "a.parquet")
 
-    with pytest.raises(InputError, match=r"a\.parquet: the pages of its categorical columns need 24[12] MB"):
+    with pytest.raises(InputError, match=r"a\.parquet: the pages of its columns need 24[12] MB"):
         check_batch_bytes(source, 10**8, ["text"])
     assert check_batch_bytes(source, 16 * 10**7, ["text"]) == 10**8
     assert check_batch_bytes(source, 10**9, ["text"]) == pytest.approx(241e6, rel=0.01)

@@ -1,6 +1,6 @@
 """Batches and pages whose size neither the file's size nor its first bytes show are measured before they are read."""
 
-from contextlib import suppress
+import re
 
 import numpy as np
 import pyarrow as pa
@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.data import tables
-from detnewton.data.loading import check_batch_bytes, read_feature_names
-from detnewton.data.pipeline import SplitPipeline, SplitSource
+from detnewton.data.loading import SplitReader, check_batch_bytes, read_feature_names
+from detnewton.data.pipeline import ColumnKey, SplitPipeline, SplitSource
 from detnewton.data.snapshots import find_files
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
@@ -20,7 +20,6 @@ from tests.data.test_long_texts import COLUMNS as NESTED_COLUMNS
 from tests.data.test_long_texts import WRITERS
 from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
 
 MEMORY_LIMIT = 10**8
@@ -77,7 +76,7 @@ def test_page_above_the_limit_is_refused_at_any_position(tmp_path, bucket, monke
         pa.table({"text": pa.chunked_array(pages)}), path, compression="zstd", use_dictionary=False, **options
     )
     for source in build_source(path), upload_source(bucket, path):
-        with pytest.raises(InputError, match=r"the pages of its categorical columns need 25[12] MB"):
+        with pytest.raises(InputError, match=r"the pages of its columns need 25[12] MB"):
             check_batch_bytes(source, MEMORY_LIMIT, ["text"])
 
 
@@ -135,12 +134,36 @@ def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tm
         assert len(read_feature_names(source.files[0], DataSettings(missing="indicator"))[0]) == 250
 
 
-@expect_known_issue("only the pages of categorical columns are measured")
-def test_numeric_page_above_the_limit_is_refused(tmp_path):
-    row_count = 30 * 10**6
-    options = {"data_page_size": 2**28, "max_rows_per_page": row_count, "use_dictionary": False}
-    table = pa.table({"x0": np.zeros(row_count)})
+@pytest.mark.parametrize("name", ["x0", "label", "v"])
+def test_numeric_page_above_the_limit_is_refused_if_its_column_is_used(tmp_path, bucket, name):  # noqa: F811
+    values = pa.array(np.zeros(30 * 10**6))
+    table = pa.table({name: pa.FixedSizeListArray.from_arrays(values, 100) if name == "v" else values})
+    options = {"data_page_size": 2**28, "max_rows_per_page": len(table), "use_dictionary": False}
+    pq.write_table(table, path := tmp_path / "a.parquet", len(table), compression="zstd", **options)
+    columns = ColumnKey(DataSettings(), ("v[3]", "x0"))
+    for source in build_source(path), upload_source(bucket, path):
+        pipeline = SplitPipeline(MEMORY_LIMIT, 2, lambda: None)
+        pipeline.allocate_splits({0: source}, columns, ["hour"])
+        assert not list(pipeline.read_scan(pipeline.start_scan([0])))
+        assert re.search(r"the pages of its columns need 24\d MB", str(pipeline.get_states()[0].failure.error))
+        assert check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["other"]) == 0
+
+
+@pytest.mark.parametrize(("page_row_count", "expected_bytes"), [(5 * 10**6, 40e6), (10**5, 0)])
+def test_large_numeric_pages_are_reserved_and_decoded_by_one_thread(
+    tmp_path, monkeypatch, page_row_count, expected_bytes
+):
+    def record_threads(reader, chunk, memory, thread_count, *arguments):
+        thread_counts.add(thread_count)
+        return load_chunk(reader, chunk, memory, thread_count, *arguments)
+
+    row_count, thread_counts, load_chunk = 5 * 10**6, set(), SplitReader.load_chunk
+    table = pa.table(dict.fromkeys(["x0", "x1", "label"], np.arange(row_count) % 2 / 1))
+    options = {"data_page_size": 2**28, "max_rows_per_page": page_row_count, "use_dictionary": False}
     pq.write_table(table, path := tmp_path / "a.parquet", row_count, compression="zstd", **options)
-    with suppress(InputError):
-        reserved_byte_count = check_batch_bytes(build_source(path), MEMORY_LIMIT, [])
-        check_expectation(False, f"a page of 240 MB is accepted with a reservation of {reserved_byte_count} bytes")
+    monkeypatch.setattr(SplitReader, "load_chunk", record_threads)
+    source = build_source(path)
+
+    assert check_batch_bytes(source, 10**9, [], numeric_names=["x0"]) == pytest.approx(expected_bytes, rel=0.01)
+    assert scan_sources(SplitPipeline(10**9, 4, lambda: None), [source]) == row_count
+    assert (thread_counts == {1}) == bool(expected_bytes)

@@ -132,6 +132,7 @@ def check_batch_bytes(
     categorical_names: Sequence[str],
     report_progress: Callable[[], None] = lambda: None,
     matrix_byte_count: int = 0,
+    numeric_names: Sequence[str] = (),
 ) -> int:
     """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large.
 
@@ -140,7 +141,7 @@ def check_batch_bytes(
 
     def measure_file(file: DataFile) -> BatchSizes:
         if file.is_splittable:
-            return _measure_file_pages(file, source.split, categorical_names, report_progress)
+            return _measure_file_pages(file, source.split, categorical_names, numeric_names, report_progress)
         return _measure_file_batches(file, report_progress)
 
     sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
@@ -151,7 +152,7 @@ def check_batch_bytes(
         if byte_count > _PARSER_BYTES and required_memory_limit > memory_limit:
             source.verify_files()
             unit = "pages" if file.is_splittable else "batches"
-            subject = "the pages of its categorical columns" if file.is_splittable else "its record batches"
+            subject = "the pages of its columns" if file.is_splittable else "its record batches"
             raise MemoryLimitError(
                 f"file {file.path}: {subject} need {byte_count / 1e6:.0f} MB at once, which is too much for "
                 f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
@@ -172,19 +173,29 @@ def _choose_file_thread_count(source: SplitSource) -> int:
 
 
 def _measure_file_pages(
-    file: DataFile, split: Split, names: Sequence[str], report_progress: Callable[[], None]
+    file: DataFile,
+    split: Split,
+    categorical_names: Sequence[str],
+    numeric_names: Sequence[str],
+    report_progress: Callable[[], None],
 ) -> BatchSizes:
-    """The columns `names` are decoded one at a time. Return zeros for invalid content."""
-    byte_count = 0
-    if names:
+    """Columns with large pages are decoded one at a time. Return zeros for invalid content."""
+    byte_counts = [0]
+    if categorical_names or numeric_names:
         with suppress(InputError), translate_read_errors(f"file {file.path}"):
             table = open_stored_table(file, DETECTED_DIALECT)
-            stored_names = set(map(table.resolve_name, names)).intersection(table.schema.names)
+            vector_names = {name.rpartition("[")[0] for name in (*categorical_names, *numeric_names) if "[" in name}
+            text_names, other_names = (
+                set(map(table.resolve_name, names)).intersection(table.schema.names)
+                for names in (categorical_names, [*numeric_names, *vector_names])
+            )
             for pages in filter(None, (span.pages for span in read_split_spans(table, [], split))):
-                for row_group, name in itertools.product(pages.row_groups, stored_names):
-                    byte_count = max(byte_count, pages.layout.measure_page_bytes(row_group, name))
+                byte_counts.append(pages.layout.measure_numeric_pages(pages.row_groups, other_names - text_names))
+                for name in text_names:
+                    byte_counts.append(pages.layout.measure_text_pages(pages.row_groups, name))
                     report_progress()
-    return BatchSizes(byte_count)
+                report_progress()
+    return BatchSizes(max(byte_counts))
 
 
 def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:

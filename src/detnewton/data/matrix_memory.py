@@ -35,8 +35,8 @@ def check_matrix_bytes(columns: ColumnKey, memory_limit: int) -> None:
         count = len(features[name])
         advice = f"exclude column {name!r}, whose categories are {count} of them" if count > 2 else "use fewer features"
         raise MemoryLimitError(
-            f"{len(columns.feature_names)} features need at least {byte_count / 1e6:.0f} MB of matrices, which is too much for "
-            f"memory_limit={memory_limit / 1e6:.0f}MB: {advice}, or raise the limit to "
+            f"{len(columns.feature_names)} features need at least {byte_count / 1e6:.0f} MB of matrices, "
+            f"which is too much for memory_limit={memory_limit / 1e6:.0f}MB: {advice}, or raise the limit to "
             f"{math.ceil(required_memory_limit / 1e6)}MB",
             required_memory_limit,
         )

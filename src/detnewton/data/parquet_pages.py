@@ -3,9 +3,10 @@
 import itertools
 import math
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
@@ -34,10 +35,22 @@ _TEXT_BATCH_ROW_COUNT = 1024
 _TEXT_BATCH_BYTES = 4 * 2**20
 _TEXT_BATCH_GROWTH = 8
 _LARGE_CHUNK_BYTES = 16 * 2**20
+_LARGE_NUMERIC_PAGE_BYTES = 32 * 2**20
+"""A smaller one fits in a decoding thread's buffers."""
+_REMOTE_NUMERIC_PAGE_COUNT = 3
+"""A dictionary, its first indices and the first plain values. The writer's limit makes later pages of numbers alike."""
 _PAGE_HEADER_BYTES = 2**14, 2**24
 """What is read first, and Arrow's limit. A header is long if its statistics have long cells."""
 _PAGE_COPY_COUNT = 4
 """Of a page that is decoded whole: as it is stored and decompressed, and its values, whose buffer grows by doubling."""
+
+
+class _Page(NamedTuple):
+    is_dictionary: bool
+    size: int
+    stored_size: int
+    """0 unless it is compressed."""
+    value_count: int
 
 
 @dataclass
@@ -74,32 +87,55 @@ class ParquetLayout:
         starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
         return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))
 
-    def measure_page_bytes(self, row_group: int, name: str) -> int:
-        """Return the memory for decoding the pages of a column chunk, or 0 if they are small.
+    def measure_text_pages(self, row_groups: list[int], name: str) -> int:
+        """Return the memory for decoding the pages of a categorical column, or 0 if they are small.
 
-        The footer states no page sizes, so the page headers are read until the rest of the chunk is small. A data page
-        of many cells is decoded in batches, which copy little of it. The dictionary is held meanwhile.
+        A data page of many cells is decoded in batches, which copy little of it. The dictionary is held meanwhile.
         """
-        leaf = self.leaf_indexes[name][0]
-        (row_count,), (chunk_size,) = self.get_chunk_sizes([row_group], leaf)
-        if chunk_size <= _LARGE_CHUNK_BYTES:
+        leaf, byte_counts = self.leaf_indexes[name][0], [0.0]
+        for row_group, row_count, size in zip(row_groups, *self.get_chunk_sizes(row_groups, leaf), strict=True):
+            if size > _LARGE_CHUNK_BYTES:
+                pages = [
+                    page
+                    for page in self._read_pages(row_group, leaf, _LARGE_CHUNK_BYTES)
+                    if page.size > _TEXT_BATCH_BYTES
+                ]
+                dictionary_size = sum(page.size for page in pages if page.is_dictionary)
+                data_byte_counts = [
+                    max(page.size + page.stored_size, _count_batch_bytes(page.size, page.value_count))
+                    for page in pages
+                    if not page.is_dictionary
+                ]
+                data_byte_count = max([_count_batch_bytes(size, row_count), *data_byte_counts])
+                byte_counts += _PAGE_COPY_COUNT * dictionary_size, dictionary_size + data_byte_count
+        return int(max(byte_counts))
+
+    def measure_numeric_pages(self, row_groups: list[int], names: Iterable[str]) -> int:
+        """Return the memory for the largest page of these columns, or 0 if a thread's buffers hold it."""
+        leaves, byte_counts = [leaf for name in names for leaf in self.leaf_indexes[name]], [0]
+        self.get_jobs()
+        if self._uncompressed_sizes is None:
             return 0
-        job, remaining_size = self.get_jobs()[row_group, leaf], chunk_size
-        page_byte_count, dictionary_size = _count_batch_bytes(chunk_size, row_count), 0
-        start = int(job[Job.SOURCE_ADDRESS])
+        for row, column in np.argwhere(self._uncompressed_sizes[row_groups][:, leaves] > _LARGE_NUMERIC_PAGE_BYTES):
+            pages = self._read_pages(row_groups[row], leaves[column], _LARGE_NUMERIC_PAGE_BYTES)
+            for page in itertools.islice(pages, None if self.file.is_local else _REMOTE_NUMERIC_PAGE_COUNT):
+                if page.size > _LARGE_NUMERIC_PAGE_BYTES:  # A dictionary's values are copied.
+                    byte_counts.append(page.size * (1 + page.is_dictionary) + page.stored_size)
+        return max(byte_counts)
+
+    def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
+        """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""
+        job, remaining_size = self.get_jobs()[row_group, leaf], int(self.get_chunk_sizes([row_group], leaf)[1][0])
+        start, is_compressed = int(job[Job.SOURCE_ADDRESS]), bool(job[Job.CODEC] != Codec.UNCOMPRESSED)
         with self.file.open_metadata_input() as source:
             headers = _read_page_headers(source, start, min(start + int(job[Job.BYTE_COUNT]), self.file.size))
             for page_type, size, stored_size, *value_counts in headers:
                 size = min(size, remaining_size)
-                if page_type == _DICTIONARY_PAGE:
-                    dictionary_size = size * (size > _TEXT_BATCH_BYTES)
-                elif size > _TEXT_BATCH_BYTES:
-                    stored_size = 0 if job[Job.CODEC] == Codec.UNCOMPRESSED else min(stored_size, size)
-                    batch_byte_count = _count_batch_bytes(size, max(value_counts))
-                    page_byte_count = max(page_byte_count, size + stored_size, batch_byte_count)
-                if (remaining_size := remaining_size - size) <= _LARGE_CHUNK_BYTES:
-                    break
-        return int(max(_PAGE_COPY_COUNT * dictionary_size, dictionary_size + page_byte_count))
+                yield _Page(
+                    page_type == _DICTIONARY_PAGE, size, min(stored_size, size) * is_compressed, max(value_counts)
+                )
+                if (remaining_size := remaining_size - size) <= min_byte_count:
+                    return
 
     def _build_jobs(self) -> np.ndarray:
         """Arrow's accessors take microseconds for each chunk, and abort the process if its statistics are corrupt."""

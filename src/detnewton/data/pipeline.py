@@ -18,6 +18,7 @@ import pyarrow as pa
 
 from detnewton.data.cache import CachedSplit, ColumnKey, SplitCache, get_row_key
 from detnewton.data.chunks import THREAD_BUFFER_BYTES, Chunk, ChunkSummary, summarize_split
+from detnewton.data.columns import get_role_columns
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
@@ -412,21 +413,22 @@ class SplitPipeline:
             has_many_stalls = sum(other.is_stalled for other in self._loads.values()) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or (byte_count and cached.batch_byte_count is None):
             probe_first_reads(source, report_progress)
+        column_names = list(group_feature_names(feature_names, encoding))
         if cached.batch_byte_count is None:
-            categorical_names = encoding.list_categorical_names() if encoding else ()
             cached.batch_byte_count = check_batch_bytes(
                 source,
                 self.memory_limit,
-                categorical_names,
+                encoding.list_categorical_names() if encoding else (),
                 report_progress,
-                self.memory_limit - self._cache.memory_limit,
+                matrix_byte_count=self.memory_limit - self._cache.memory_limit,
+                numeric_names=[*get_role_columns(settings), *column_names],
             )
         with self._condition:
             reads = self._list_unprobed_reads()
         if has_many_stalls or needs_full_probe(
             max(byte_count, cached.batch_byte_count), reads, self._cache.memory_limit
         ):
-            probe_split(source, settings, list(group_feature_names(feature_names, encoding)), report_progress)
+            probe_split(source, settings, column_names, report_progress)
         with self._condition:
             if load.has_released_parser_bytes or cached.batch_byte_count > load.parser_byte_count:
                 load.get_owner().has_passed_checks = True
@@ -475,6 +477,8 @@ class SplitPipeline:
         row_bytes = chunk.byte_count
         with self._condition:
             thread_count = self._choose_thread_count(load.get_owner(), chunk.peak_byte_count)
+            if reader.has_large_pages and (load.cached.batch_byte_count or 0) > THREAD_BUFFER_BYTES:
+                thread_count = 1  # Only one page is reserved.
             # Few loads run at once under a limit that clips these terms, so the process's constant covers the rest.
             byte_count = min(thread_count * THREAD_BUFFER_BYTES, 3 * row_bytes, self._reserve_byte_count)
             response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)

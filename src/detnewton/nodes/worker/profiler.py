@@ -129,7 +129,14 @@ class Profiler:
         probe_first_reads(job.source, report_progress)
         byte_count = min(estimate_profile_bytes(job.source, len(self._column_names)), int(PARSER_SHARE * limit))
         categorical_names = select_categorical(self._column_names, self._settings)
-        byte_count = max(byte_count, check_batch_bytes(job.source, limit, categorical_names, report_progress))
+        numeric_names = [
+            *filter(None, [self._settings.weight]),
+            *(self._column_names if self._settings.missing else ()),
+        ]
+        byte_count = max(
+            byte_count,
+            check_batch_bytes(job.source, limit, categorical_names, report_progress, numeric_names=numeric_names),
+        )
         has_many_stalls = self._count_running_jobs(is_stalled=True) >= MAX_STALLED_READER_COUNT
         if has_many_stalls or not self._wait_for_buffers(job, byte_count, is_probed=False):
             job.record_progress()
