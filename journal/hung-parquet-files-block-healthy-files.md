@@ -13,6 +13,9 @@ with a limit of 200 MB stayed at 8% coverage.
 
 **Tests.** `tests/worker/test_hung_reads.py`, and the Parquet cases of `tests/worker/test_bad_files.py`.
 
+**Result**, one run each on 3 busy cores: 3 of 36 files hung at 60% under a limit of 100 MB. The retrain stayed at 2.8% coverage before the fix. It now
+publishes without those files after 120 s, against 14 s without a fault. With larger files under 200 MB, it was in round 7 after 332 s, each at 92% coverage.
+
 **Cost.** Where the chunks that are being loaded exceed a quarter of the limit, they are read twice, the second time usually from the
 page cache. A row group of 35 to 47% of the limit now takes two chunks.
 

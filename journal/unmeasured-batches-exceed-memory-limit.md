@@ -26,6 +26,8 @@ pyarrow exposes neither page headers nor a part of a batch, so this extends the 
 
 **Cost.** A remote Arrow stream or compressed file takes up to one more request for each MiB, and with batches below 1 MiB is received
 twice. So is a remote categorical chunk above 16 MiB. That happens once for a split's profile and once for its loads. 1,000 small batches
-took 14 requests. Each Parquet footer is parsed once more for a split's first load, which can take a request for a small remote file. The times were not measured.
+took 14 requests. Each Parquet footer is parsed once more for a split's first load, which can take a request for a small remote file. Those times were not measured.
+A file with one page of 80 MB for each column, under a limit of 400 MB, took 38 s and 631 MB instead of 20 s and 916 MB (one run each on busy cores).
+The 24 million rows peaked at 556 MB, but had not finished a round after 120 s: each part of a row group decompresses its pages again.
 
 **Failed attempt.** Asking a buffered file for its size seeks to its end, which took two requests for each batch.
