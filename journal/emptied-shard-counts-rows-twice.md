@@ -25,7 +25,7 @@ That tester also found these. Release 0.3.0 has both.
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A shard that was drained together with its marker, or in an older snapshot, counted twice | The worker cannot tell that from a lost mount or from retention, so it repeats its earlier listing. The leader took that for a current one | The worker says that it repeats a listing. The leader accepts it only beside the listings of the retrain's first table: once a shard is listed late or gains a file, its files count as deleted |
+| A shard that was drained together with its marker, or in an older snapshot, counted twice | The worker cannot tell that from a lost mount or from retention, so it repeats its earlier listing. The leader took that for a current one | The worker says that it repeats a listing. The leader accepts it only beside the listings of the retrain's first table: once a shard is listed late or gains a file, its files are withdrawn |
 | A standby's copy counted twice if the primary was drained before the retrain | A marked disk that had never listed a file had no say | It contradicts the other copies, unless the worker with the shard's name has files |
 
 Neither rule applies if the root, a manifest's files or exact row counts would show the move.
@@ -40,6 +40,14 @@ variants on real processes now wait, and name the cause. Its script for retentio
 
 **Cost.** Without a root or a manifest, loaded rows no longer outlast a lost mount or retention if another shard of that snapshot was late. A standby
 does not replace a primary that has only the marker, until the marker is deleted before a retrain or the files arrive. `Inventory` has a new field.
+
+A further tester broke the first version three times.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a failover, 57,000 of 56,000 rows were published | The withdrawn files stayed in the stored table as deleted ones, and the next leader took that table for the first | They leave the table, and their shard counts at its upper bound |
+| Retention on a standby blocked the primary | The standby's files counted as deleted | A current listing of the worker with the shard's name overrules it |
+| Retention and a failover before the first round withdraw loaded rows | Without a stored table, nothing orders the listings | Open, with an expected failure. The retrain waits, as a new one would. Workers could report the age of each listing, which was not tried |
 
 ## No fix is possible for the standby
 

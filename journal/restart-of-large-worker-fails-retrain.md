@@ -6,11 +6,14 @@ counted as damaged, and a model of 14% of the rows was published.
 
 **Cause.** A file that was too large for every connected worker was invalid at once. That made a verdict on the data of a passing absence.
 
-**Fix.** The leader remembers the highest limit in the pool. While no usable worker has it, a file that it would fit is missing data, with
+**Fix.** The leader remembers each pool worker's limit. While one is absent, a file that it would fit is missing data, with
 the usual grace period, delay and follow-up. After `straggler_timeout_seconds` the file is invalid, so a retired worker is awaited once in a term.
 
 That tester also saw in the code that one worker's refusal kept every other failure of the split after it had been read, so one timeout of the large worker
 made it unavailable for the rest of the retrain. A read now clears the transient failures.
+
+A further tester broke my first version, which kept only the pool's highest limit: a worker of another site ended the wait, and after the largest worker
+had left for good no other was awaited. An older snapshot whose files all waited was also skipped after 5 s.
 
 **Rejected.** Waiting after every refusal, which needs no memory, would delay the error for a file that no worker can ever read.
 

@@ -9,6 +9,9 @@ change of label and started without any baseline. The columns' units were always
 **Fix.** The units are kept if they have never changed. If they have, or the labels differ, the baseline counts as lost: each retrain is rejected
 with that reason until one is overridden.
 
+That tester then showed that an overridden rewrite of the reverted hour itself stayed accepted, because snapshots were withdrawn by the order of their names.
+They are now withdrawn by the order of acceptance, from the first that is not older than the model in service.
+
 **Rejected.** Keeping every published checkpoint would make the history's size unbounded. The stored history of units does not say at which
 snapshot they changed.
 

@@ -34,13 +34,12 @@ def train_model(session: Session, snapshot: Snapshot, *options: object, source: 
 
 
 def rewrite_in_other_formats(session: Session, snapshot: Snapshot) -> None:
-    """Store shards 1 to 3 as CSV with -1/+1 labels, Arrow with boolean labels, and a Hive-style directory."""
+    """Store shards 1 to 3 as CSV, Arrow with boolean labels, and a Hive-style directory."""
     paths = [session.get_shard_path(snapshot, index) for index in (1, 2, 3)]
     csv_table, arrow_table, hive_table = (pq.read_table(path) for path in paths)
     for path in paths:
         path.unlink()
     label_index = csv_table.column_names.index("label")
-    csv_table = csv_table.set_column(label_index, "label", pa.array(2 * csv_table["label"].to_numpy() - 1))
     float64_schema = pa.schema([(name, pa.float64()) for name in csv_table.column_names])
     pyarrow.csv.write_csv(csv_table.cast(float64_schema), paths[0].with_suffix(".csv"))
     arrow_table = arrow_table.set_column(label_index, "label", arrow_table["label"].cast(pa.bool_()))
@@ -70,6 +69,16 @@ def check_invalid_files(session: Session) -> None:
         train_model(session, snapshot, "--weight=weight").expect("exit_statuses", 2, ["part-02", column])
 
 
+def check_signed_labels(session: Session) -> None:
+    """A snapshot with -1/+1 labels is refused until all of its files have them."""
+    snapshot = session.write_snapshot(Snapshot("signed", session.seed, 4, (6000, 4000)))
+    for index, (status, substrings) in enumerate([(2, ["both 0 and -1"]), (0, [])]):
+        table = pq.read_table(path := session.get_shard_path(snapshot, index))
+        labels = pa.array(2 * table["label"].to_numpy() - 1)
+        write_table(table.set_column(table.column_names.index("label"), "label", labels), path)
+        train_model(session, snapshot).expect("exit_statuses", status, substrings)
+
+
 def run_commands(session: Session) -> None:
     seed, row_counts = session.seed, compute_zipf_row_counts(5, 8000)
     wide = session.write_snapshot(Snapshot("wide", seed, 0, compute_zipf_row_counts(8, 12000), tuple(range(400))))
@@ -91,3 +100,4 @@ def run_commands(session: Session) -> None:
     unconverged = session.write_snapshot(Snapshot("unconverged", seed, 3, row_counts))
     train_model(session, unconverged, "--max-rounds=2").expect("exit_statuses", 1)
     check_invalid_files(session)
+    check_signed_labels(session)

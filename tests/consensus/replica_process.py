@@ -54,7 +54,8 @@ class Replica:
         conditions = [ValueEquals("consensus/leader", fence.encode())] if fence else []
         return await self.consensus.store.transact(conditions, [Put(key, value.encode())]) is not None
 
-    async def resign_leadership(self):
+    async def resign_leadership(self, successor=""):
+        self.consensus.election.successor = successor
         self.resignation.set()
 
     async def separate_leaders(self):

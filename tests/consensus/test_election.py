@@ -1,5 +1,7 @@
 """Leader failures among real replica processes."""
 
+import time
+
 import pytest
 
 from detnewton.config.consensus import ConsensusTimeouts
@@ -74,3 +76,23 @@ def test_leader_moves_the_raft_leadership_to_another_replica_and_keeps_its_fence
 
     replicas.wait_for_raft_leader(replicas.names.replace(leader, ""))
     assert replicas.retry_call(leader, "write_value", key="version", value="2", fence=state["fence"])
+
+
+@pytest.mark.parametrize("is_successor_dead", [False, True])
+def test_named_successor_precedes_the_other_replicas(start_replica_set, is_successor_dead):
+    replicas = start_replica_set(5, timeouts=ConsensusTimeouts(raft_election=2, leader_lease=5, read=10))
+    former, state = replicas.wait_for_leader(replicas.names)
+    *others, successor = replicas.names.replace(former, "")
+    if is_successor_dead:
+        replicas.kill_replicas(successor)
+        replicas.call_replica(former, "resign_leadership", successor=successor)
+        wait_until(
+            lambda: any(replicas.retry_call(name, "get_state")["epoch"] > state["epoch"] for name in [former, *others])
+        )
+        return
+    process = replicas.get_process(successor)
+    suspend_process(process)
+    replicas.call_replica(former, "resign_leadership", successor=successor)
+    time.sleep(0.5)  # The successor is the slowest candidate.
+    process.resume()
+    assert replicas.wait_for_leader([*others, successor])[0] == successor

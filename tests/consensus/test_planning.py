@@ -7,6 +7,7 @@ from detnewton.storage.consensus.etcd.wal import LogState
 from detnewton.storage.consensus.recovery.messages import Disk, Phase, Report
 from detnewton.storage.consensus.recovery.planning import Bootstrap, Rejoin, Resume, plan_start
 from tests.consensus.recovery_model import DAMAGED_STATES, INTACT_STATES, find_violations
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 BASIC_LABELS = ["current", "lagging", "current and continuous", "lagging and continuous", "old"]
 
@@ -80,3 +81,9 @@ def test_only_the_named_incarnation_becomes_an_initial_member():
     assert plan_start("b", "abc", reports) == Bootstrap(founders)
     reports["b"] = Report("b", "b2", Phase.WAITING, Disk(None))
     assert plan_start("b", "abc", reports) == Rejoin(["a"])
+
+
+@expect_known_issue("etcd cannot elect a leader from one of two voters")
+def test_cluster_restarts_if_a_disk_is_lost_while_another_replica_is_a_learner():
+    reports = {name: build_report(name, "bc", index) for name, index in {"a": 100, "b": None, "c": 100}.items()}
+    check_expectation(find_resuming(reports), plan_start("c", "abc", reports))

@@ -13,26 +13,32 @@ from detnewton.retrain.messages import WorkerIdentity
 
 
 async def count_probes_until_resignation(monkeypatch, coverage, peer_counts):
-    """The leader is idle and reaches 2 workers. Return None if it still leads after the last of `peer_counts`."""
+    """Return None if the leader still leads after the last of `peer_counts`."""
+    return next(iter(await list_resignations(monkeypatch, coverage, peer_counts)), None)
+
+
+async def list_resignations(monkeypatch, coverage, peer_counts):
+    """The leader is idle, reaches 2 workers, and is elected again at once. Return the numbers of the probes."""
     monkeypatch.setattr(handover, "PROBE_INTERVAL_SECONDS", 0)
     leader = Mock(count_reachable_workers=lambda: 2, get_live_state=lambda includes_workers: None)
     leader.term.queue.control.models = {"default": None}
     entry = leader.term.log.get_channel.return_value
     entry.decode_model.return_value = SimpleNamespace(snapshot="hour-1", label="label", coverage=coverage)
-    result, probes = asyncio.Future(), []
-    leader.term.end = lambda reason: result.done() or result.set_result(len(probes))
+    resignations, probes, election = [], [], SimpleNamespace(successor="")
+    leader.term.end = lambda reason: resignations.append(len(probes))
 
     async def fetch_count():
         if len(probes) == len(peer_counts):
             await asyncio.Future()
         probes.append(peer_counts[len(probes)])
-        return probes[-1]
+        return probes[-1], "peer"
 
-    task = asyncio.create_task(handover.resign_when_isolated(leader, fetch_count))
+    task = asyncio.create_task(handover.resign_when_isolated(leader, election, fetch_count))
     for _ in range(10 * len(peer_counts)):
         await asyncio.sleep(0)
     assert task.cancel()
-    return result.result() if result.done() else None
+    assert election.successor == ("peer" if resignations else "")
+    return resignations
 
 
 @pytest.mark.parametrize(
@@ -64,3 +70,7 @@ def test_workers_of_one_shard_name_count_once_unless_their_sites_have_other_file
     leader = Mock(_config=SimpleNamespace(snapshots=SnapshotSettings(**options)))
     leader.hub.get_workers.return_value = [SimpleNamespace(identity=WorkerIdentity(*item)) for item in fields]
     assert Leader.count_reachable_workers(leader) == expected_count
+
+
+async def test_terms_grow_while_the_handover_fails_and_are_short_again_later(monkeypatch):
+    assert await list_resignations(monkeypatch, 0.92, [3] * 25 + [2] * 75 + [3] * 3) == [3, 9, 21, 103]

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.coordinator.test_shard_files import CURRENT, Retrain
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 COMPACTED = {"large/0": "9900:e", "large/compacted": "190:f"}
 OWN_READERS = {path: ["s"] for path in CURRENT}
@@ -68,3 +69,29 @@ def test_standby_replaces_a_lost_disk_but_not_an_emptied_one(has_marker, expecte
     retrain.set_files("s", CURRENT, repeated_listings={"hour": has_marker})
     retrain.set_files("large", COMPACTED)
     assert retrain.get_readers() == dict.fromkeys(CURRENT, expected_readers)
+
+
+def test_retention_on_a_standby_does_not_block_the_primary():
+    retrain = start_retrain(has_large_files=False)
+    retrain.set_files("standby", CURRENT)
+    retrain.set_files("standby", CURRENT, repeated_listings={"hour": True})
+    retrain.set_files("large", COMPACTED)
+    assert retrain.get_readers() == OWN_READERS
+
+
+def test_next_leader_does_not_readmit_a_withdrawn_listing():
+    retrain = start_retrain(has_large_files=False)
+    retrain.set_files("s", CURRENT, repeated_listings={"hour": False})
+    retrain.set_files("large", COMPACTED)
+    successor = Retrain(has_large_files=False)
+    successor.members.copies.comparisons[0].adopt_listings(retrain.advance_time().table.tables[0])
+    successor.set_files("s", CURRENT, repeated_listings={"hour": False})
+    successor.set_files("large", COMPACTED)
+    assert not has_reader(successor)
+
+
+@expect_known_issue("without a stored table, nothing shows that the other shards were listed before the loss")
+def test_loaded_rows_outlast_retention_and_a_failover_before_the_first_round():
+    successor = Retrain()
+    successor.set_files("s", CURRENT, repeated_listings={"hour": False})
+    check_expectation(has_reader(successor), "the listing was withdrawn")

@@ -101,3 +101,17 @@ def test_revert_to_an_expired_version_does_not_judge_by_a_mistake(start_cluster,
 def test_healthy_hour_needs_no_override_after_a_revert_to_an_expired_version(start_cluster, tmp_path):
     status = run_retrain(revert_after_expiry(start_cluster, tmp_path, "label"), 3)
     check_expectation(status.state == "published", status.reason)
+
+
+def test_revert_to_an_expired_version_withdraws_a_rewrite_of_its_own_snapshot(start_cluster, tmp_path):
+    options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
+    cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=()), *options, "--window=3", replica_count=1)
+    version = [run_retrain(cluster, hour).version for hour in (0, 1)][-1]
+    for path in (write_hours(tmp_path / "backfill", 2, unfit_hours={1}) / "hour-1").iterdir():
+        path.replace(tmp_path / "data/hour-1" / path.name)
+    cluster.client.override_gate(run_retrain(cluster, 1).id)
+    (index,) = open_indexes(cluster.state_directory)
+    wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
+    cluster.client.revert_model(version)
+    assert run_retrain(cluster, 2).state == "published"
+    assert cluster.client.get_model().older_snapshots == ["hour-0"]

@@ -9,7 +9,8 @@ import pytest
 
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.instructions import Broadcast
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.scheduler.memory_limits import MemoryLimits
+from detnewton.scheduler.messages import Inventory, SplitFailure
 from detnewton.scheduler.readers import Readers
 from detnewton.scheduler.workers import Worker
 from tests.retrain.datasets import assert_optimal, generate_rows
@@ -287,3 +288,28 @@ def test_successful_read_clears_a_transient_failure_beside_a_refusal():
     readers.clear_failures(0)
     assert [readers.count_failures(worker, 0) for worker in (small, large)] == [1, 0]
     assert readers.find_error(0) == "limit"
+
+
+def test_absent_worker_is_awaited_whatever_the_limits_of_the_others():
+    """A present worker with the same limit may be in another site."""
+    limits, workers = MemoryLimits(), {}
+    for name, limit in {"retired": 3, "east": 2, "west": 2}.items():
+        inventory = Inventory(retrain_id="id", assignment_number=1, worker=name, holdings=[], memory_limit=limit)
+        workers[name] = Worker(name, name, None, is_connected=name != "retired", inventory=inventory)
+        limits.record_worker(workers[name])
+    assert [limits.find_awaited_limit(workers, 120, now) for now in (0, 119, 120)] == [3, 3, 0]
+    workers["east"].is_connected = False
+    assert [limits.find_awaited_limit(workers, 120, now) for now in (3600, 3720)] == [2, 0]
+
+
+def test_older_snapshot_that_needs_the_absent_large_worker_stays_in_the_window():
+    simulation = Simulation()
+    workers = [WorkerSpec("small", memory_limit=10**9), WorkerSpec("large", memory_limit=2 * 10**9)]
+    simulation.run_retrain(generate_files(4, 10_000_000), workers=workers, gate=False)
+    files = generate_files(4, 10_000_000, seed=1)
+    older = {f"old-{path}": rows for path, rows in generate_files(4, 10_000_000, seed=2).items()}
+    failure = SplitFailure(message="raise the limit", is_input_error=True, required_memory_limit=2 * 10**9)
+    faults = LoadFailures(older, failure, ["small"])
+    faults.is_alive = DeadWorkers(["large"], end=30).is_alive
+    result = simulation.run_retrain(files, older=[older], workers=workers, faults=faults, gate=False)
+    assert result.outcome.state == "published" and len(result.model.older_snapshots) == 1, result.outcome.reason

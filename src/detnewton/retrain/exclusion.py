@@ -120,6 +120,7 @@ class ExclusionPolicy:
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
         self.lost_splits = set()
+        is_due[self._readers.list_awaited_splits()] = False
         newest, *older = np.split(is_due, self._table.offsets[1:-1])
         causes, has_newest = {}, not is_unavailable[: len(newest)].any()
         for age, flags in enumerate(older, 1):

@@ -100,8 +100,8 @@ class Members:
 
     def _update_awaited_memory_limit(self, readers: Readers, now: float) -> None:
         if any(failures.required_memory_limit for failures in readers.failures.values()):
-            readers.awaited_memory_limit = self._planner.highest_memory_limit.find_awaited_limit(
-                self.workers.values(), self._timing.straggler_timeout_seconds, now
+            readers.awaited_memory_limit = self._planner.memory_limits.find_awaited_limit(
+                self.workers, self._timing.straggler_timeout_seconds, now
             )
 
     def _update_worker(self, worker: Worker, now: float) -> None:
@@ -119,7 +119,7 @@ class Members:
         if names and any(item.files is None or any(f.shard not in names for f in item.files) for item in holdings):
             return RejectionReason.UNAUTHORIZED
         worker.set_inventory(inventory, holdings)
-        self._planner.highest_memory_limit.record_worker(worker)
+        self._planner.memory_limits.record_worker(worker)
         for snapshot in self.copies.add_inventory(worker):
             self._replies.append(
                 Rejection(reason=RejectionReason.UNVERIFIED_COPIES, worker=worker.name, detail=snapshot)

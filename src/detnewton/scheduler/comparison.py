@@ -388,7 +388,8 @@ class _ShardComparison:
                 first_files = self._previous.listings.get(worker.name, {})
                 if is_complete and first_files and not expected_paths:
                     verdict.has_new_files |= _count_unchanged_files(files, first_files) < len(files)
-                    if not self._snapshot.has_new_files:
+                    # A stored table must not have an outdated listing's files: the next leader would trust it again.
+                    if not (self._snapshot.has_new_files or worker in self._snapshot.outdated_workers):
                         deleted_paths = first_files.keys() - files.keys() - self._snapshot.moved_paths
                         verdict.deleted_paths |= deleted_paths
                         files = {path: first_files[path] for path in sorted(deleted_paths)} | files
@@ -422,13 +423,13 @@ class _ShardComparison:
         return self._snapshot.holdings[worker].is_marked and worker.shard is not None and not self._root_files
 
     def _withdraw_outdated_listings(self, holders: dict[Worker, list[FileEntry]]) -> dict[Worker, list[FileEntry]]:
-        """Their files count as deleted, unless the disk has lost the marker too and a standby has a current listing."""
+        """Their shards count as empty, unless the primary has a current listing, or a standby replaces a lost disk."""
         outdated, current_holders = self._snapshot.outdated_workers, dict(holders)
-        has_standby = any(files and w not in outdated and self._is_complete_holder(w) for w, files in holders.items())
+        listers = [w for w, files in holders.items() if files and w not in outdated and self._is_complete_holder(w)]
         for worker in filter(self._is_complete_holder, holders.keys() & outdated.keys()):
             cause = f"worker {worker.name!r} can no longer list its files, and another shard may have received them"
             self._verdict.rejections[worker] = dict.fromkeys(holders[worker], cause)
-            if has_standby and not outdated[worker]:
+            if any(other.name == other.shard or not outdated[worker] for other in listers):
                 del current_holders[worker]
             else:
                 current_holders[worker] = []

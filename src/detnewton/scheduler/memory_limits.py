@@ -1,26 +1,25 @@
-"""The highest memory limit in a pool, so that a file that needs it stays valid while its worker restarts."""
+"""The memory limits in a pool, so that a file that needs a high one stays valid while its worker restarts."""
 
-import math
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 from detnewton.scheduler.workers import Worker
 
 
-class HighestMemoryLimit:
+class MemoryLimits:
     """One for each leader term."""
 
     def __init__(self) -> None:
-        self._limit = 0
-        self._absence_time = math.inf
+        self._limits: dict[str, int] = {}
+        self._absence_times: dict[str, float] = {}
 
     def record_worker(self, worker: Worker) -> None:
-        if worker.shard is None and worker.inventory and worker.inventory.memory_limit >= self._limit:
-            self._limit, self._absence_time = worker.inventory.memory_limit, math.inf
+        if worker.shard is None and worker.inventory:
+            self._limits[worker.name] = worker.inventory.memory_limit
+            self._absence_times.pop(worker.name, None)
 
-    def find_awaited_limit(self, workers: Iterable[Worker], timeout_seconds: float, now: float) -> int:
-        """Return the limit if no usable worker has it, until `timeout_seconds` after the first such call. Else 0."""
-        inventories = (worker.inventory for worker in workers if worker.is_usable and worker.shard is None)
-        if any(inventory and inventory.memory_limit >= self._limit for inventory in inventories):
-            return 0
-        self._absence_time = min(self._absence_time, now)
-        return self._limit if now < self._absence_time + timeout_seconds else 0
+    def find_awaited_limit(self, workers: Mapping[str, Worker], timeout_seconds: float, now: float) -> int:
+        """Return the highest limit of an absent worker, or 0. Each is awaited for `timeout_seconds`."""
+        for name in [name for name in self._limits if name not in workers or not workers[name].is_usable]:
+            if now >= self._absence_times.setdefault(name, now) + timeout_seconds:
+                del self._limits[name], self._absence_times[name]
+        return max(map(self._limits.__getitem__, self._absence_times), default=0)

@@ -9,7 +9,7 @@ from detnewton.formats.split_table import ShardRecord, SplitRecord
 from detnewton.formats.splits import FileEntry, ShardExpectation, Split, sum_sizes
 from detnewton.scheduler.comparison import ShardVerdict, SnapshotComparison, list_table_files
 from detnewton.scheduler.division import Division
-from detnewton.scheduler.memory_limits import HighestMemoryLimit
+from detnewton.scheduler.memory_limits import MemoryLimits
 from detnewton.scheduler.messages import Holding, Inventory, SnapshotFingerprints
 from detnewton.scheduler.snapshot_table import SnapshotTable
 from detnewton.scheduler.workers import Worker
@@ -23,7 +23,7 @@ class Planner:
 
     def __init__(self) -> None:
         self.retrain_count = 0
-        self.highest_memory_limit = HighestMemoryLimit()
+        self.memory_limits = MemoryLimits()
         self.known_reports: dict[str, dict[str, SnapshotFingerprints]] = {}
         """By worker and snapshot: the last one, which the worker then names by its digest."""
         self._tables: dict[tuple[str, str, DataSettings], tuple[SnapshotTable, int, int]] = {}

@@ -131,14 +131,14 @@ class Readers:
 
     def find_invalid_splits(self) -> dict[int, str]:
         """Return the cause for each split whose content was refused, and of which no other copy remains to be tried."""
-        errors = {}
+        errors, awaited_splits = {}, set(self.list_awaited_splits())
         for index, failures in self.failures.items():
             refusals = {worker.name: cause.message for worker, cause in failures.causes.items() if cause.is_input_error}
             record, volumes = self.table.records[index], self.get_volumes(index)
             # Another copy was valid when it was loaded, and its worker may return.
             has_valid_copy = record.summary and record.worker not in refusals and not any(v.is_shared for v in volumes)
             may_fit_elsewhere = failures.required_memory_limit and (
-                failures.required_memory_limit <= self.awaited_memory_limit
+                index in awaited_splits
                 # The limit of a worker without an inventory is unknown.
                 or any(w.is_connected and w.shard is None and w.inventory is None for w in self._workers.values())
             )
@@ -147,6 +147,10 @@ class Readers:
                 if any(cause.is_shard_invalid for cause in failures.causes.values()):
                     errors |= dict.fromkeys(self._list_sibling_splits(index), errors[index])
         return errors
+
+    def list_awaited_splits(self) -> list[int]:
+        """Return those that are too large for a worker, and would fit one that may return."""
+        return [i for i, item in self.failures.items() if 0 < item.required_memory_limit <= self.awaited_memory_limit]
 
     def find_stalled_copy_splits(self) -> set[int]:
         """Return the splits with a copy on a usable worker whose verification waits for a stalled read."""

@@ -11,6 +11,7 @@ from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.nodes.coordinator.term import LeaderTerm
+from detnewton.storage.consensus.election import Election
 
 PROBE_INTERVAL_SECONDS = 1.0
 REQUIRED_PROBE_COUNT = 3
@@ -19,19 +20,28 @@ PREVENTIVE_PROBE_COUNT = 30
 """While no rows are missing. By then, the peers' connections to a worker that has failed have timed out too."""
 
 
-async def resign_when_isolated(leader: Leader, fetch_best_peer_worker_count: Callable[[], Awaitable[int]]) -> None:
-    """Runs until it is cancelled. The replica that reaches the most workers never resigns, so handovers end."""
-    probe_count = 0
+async def resign_when_isolated(
+    leader: Leader, election: Election, fetch_best_peer: Callable[[], Awaitable[tuple[int, str]]]
+) -> None:
+    """Runs until it is cancelled. `fetch_best_peer` returns a worker count and a replica's name.
+
+    The replica that reaches the most workers never resigns. If it does not take over, the terms grow longer.
+    """
+    probe_count, required_count, stable_count = 0, REQUIRED_PROBE_COUNT, 0
     while True:
         await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-        peer_count = await fetch_best_peer_worker_count() if leader.term is not None else 0
+        peer_count, peer_name = await fetch_best_peer() if leader.term is not None else (0, "")
         own_count = leader.count_reachable_workers()
         probe_count = probe_count + 1 if peer_count > own_count else 0
-        if probe_count < REQUIRED_PROBE_COUNT or (term := leader.term) is None:
+        stable_count = 0 if probe_count else stable_count + 1
+        if stable_count > required_count + PREVENTIVE_PROBE_COUNT:
+            required_count = REQUIRED_PROBE_COUNT
+        if probe_count < required_count or (term := leader.term) is None:
             continue
         if probe_count >= PREVENTIVE_PROBE_COUNT or _is_delayed(leader) or _has_partial_model(term):
-            term.end(f"this replica reaches {own_count} workers, and another {peer_count}")
-            probe_count = 0
+            election.successor = peer_name
+            term.end(f"this replica reaches {own_count} workers, and {peer_name} reaches {peer_count}")
+            probe_count, required_count = 0, 2 * required_count
 
 
 def _is_delayed(leader: Leader) -> bool:

@@ -66,7 +66,7 @@ class Replica:
             tasks.create_task(self._watch_state())
             tasks.create_task(self._watch_workers())
             tasks.create_task(self._campaign(log))
-            tasks.create_task(resign_when_isolated(self.leader, self._fetch_best_peer_worker_count))
+            tasks.create_task(resign_when_isolated(self.leader, self.consensus.election, self._fetch_best_peer))
 
     async def _campaign(self, log: VersionLog) -> None:
         """After a restore, the first confirmation stores the schedules, and no leader or request may precede it."""
@@ -163,9 +163,11 @@ class Replica:
         body = await self._fetch_from_peer(leader.name, LIVE_STATE_PATH + ("?workers=1" if includes_workers else ""))
         return None if body is None else msgspec.json.decode(body, type=LiveState)
 
-    async def _fetch_best_peer_worker_count(self) -> int:
-        requests = (self._fetch_from_peer(name, WORKER_COUNT_PATH) for name in self.consensus.peer_urls)
-        return max((int(body) for body in await asyncio.gather(*requests) if body is not None), default=0)
+    async def _fetch_best_peer(self) -> tuple[int, str]:
+        """Return the highest worker count of a peer, and that peer's name."""
+        names = list(self.consensus.peer_urls)
+        bodies = await asyncio.gather(*(self._fetch_from_peer(name, WORKER_COUNT_PATH) for name in names))
+        return max(((int(body), name) for body, name in zip(bodies, names, strict=True) if body), default=(0, ""))
 
     async def _fetch_from_peer(self, name: str, path: str) -> bytes | None:
         try:

@@ -1,5 +1,7 @@
 """Corrects the gate's baseline after a revert to a version whose own checkpoint has expired."""
 
+from itertools import dropwhile
+
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.log import ResumeState, VersionLog
@@ -16,4 +18,6 @@ def list_withdrawn_snapshots(log: VersionLog, model_name: str, resume: ResumeSta
     snapshots = [item.snapshot for item in baseline.traffic]
     if served.label and baseline.label and served.label != baseline.label:
         return snapshots
-    return [name for name in snapshots if name != served.snapshot and not is_older(name, served.snapshot)]
+    # They are in the order of acceptance, and a rewritten snapshot occurs again.
+    later = list(dropwhile(lambda name: name != served.snapshot and is_older(name, served.snapshot), snapshots))
+    return later[1:] if later[:1] == [served.snapshot] else later

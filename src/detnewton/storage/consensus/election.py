@@ -39,6 +39,8 @@ class LeaderRecord(msgspec.Struct, frozen=True):
     name: str
     epoch: int
     has_resigned: bool = False
+    successor: str = ""
+    """After a resignation, the others leave this replica one lease period, because the nearest would always win."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +67,8 @@ class Election:
     def __init__(
         self, store: Store, name: str, timeouts: ConsensusTimeouts, detection: FailureDetection | None = None
     ) -> None:
+        self.successor = ""
+        """The `LeaderRecord.successor` for the resignation that ends the present term."""
         self._store = store
         self._name = name
         self._timeouts = timeouts
@@ -114,7 +118,7 @@ class Election:
     async def acquire_leadership(self) -> AsyncIterator[Leadership]:
         """Wait until this replica is elected. Leaving the block resigns, and gives the others one lease period."""
         await asyncio.sleep(max(0.0, self._resignation_time + self._timeouts.leader_lease - time.monotonic()))
-        leader = await self._win_election()
+        leader, self.successor = await self._win_election(), ""
         leadership = Leadership(leader.epoch, ValueEquals(LEADER_KEY, msgspec.json.encode(leader)))
         logger.info("replica %s leads in epoch %d", self._name, leader.epoch)
         try:
@@ -156,8 +160,15 @@ class Election:
 
     async def _wait_until_leaderless(self) -> Condition:
         """Return the condition on which this replica may replace the leader."""
-        while self._entry and self._detection and (leader := self.leader) and leader.name != self._name:
+        while self._entry and self._detection:
             entry, silence_start = self._entry, self._entry_time
+            leader = msgspec.json.decode(entry.value, type=LeaderRecord)
+            if leader.has_resigned and leader.successor not in ("", self._name):
+                timeout_seconds = silence_start + self._timeouts.leader_lease - time.monotonic()
+                if await wait_for_event(self._changes.get_next_change(), timeout_seconds):
+                    continue
+            if leader.has_resigned or leader.name == self._name:
+                break
             late_time = silence_start + 1.5 * self._renewal_interval
             if await wait_for_event(self._changes.get_next_change(), late_time - time.monotonic()):
                 continue
@@ -214,7 +225,9 @@ class Election:
     async def _resign_leadership(self, leader: LeaderRecord, fence: ValueEquals) -> None:
         """If the write fails, the lease expires instead."""
         self._resignation_time = time.monotonic()
-        value = msgspec.json.encode(LeaderRecord(leader.name, leader.epoch, has_resigned=True))
+        value = msgspec.json.encode(
+            LeaderRecord(leader.name, leader.epoch, has_resigned=True, successor=self.successor)
+        )
         with suppress(StoreError, TimeoutError):
             async with asyncio.timeout(self._timeouts.raft_election):
                 if revision := await self._store.transact([fence], [Put(LEADER_KEY, value)]):
