@@ -7,7 +7,6 @@ import pytest
 from scipy.special import expit
 
 from detnewton.formats.settings import TrainingSettings
-from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.summation_orders import list_column_orders, list_orders
 from detnewton.optimizer import scoring_error
 from detnewton.optimizer.request import build_task
@@ -15,7 +14,6 @@ from detnewton.optimizer.start import create_state, restart_optimizer
 from tests.optimizer.datasets import assert_optimal, generate_rows, split_rows
 from tests.optimizer.driver import Driver, Shard
 from tests.optimizer.test_replay import assert_documented_replay
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 ROW_COUNT = 4000
 
@@ -148,12 +146,12 @@ def test_retries_of_the_scoring_round_are_limited(kind, monkeypatch):
     assert count_scoring_rounds(result) == 4 and len(result.rounds) < 25
 
 
-@pytest.mark.parametrize("term_size", [4e9, pytest.param(6e9, marks=expect_known_issue("it takes 6 scoring rounds"))])
+@pytest.mark.parametrize("term_size", [4e9, 6e9])
 def test_large_terms_take_few_scoring_rounds(term_size):
     features, labels = generate_timestamp_rows("counts", 8, term_size)
     result = Driver().run_retrain(split_rows(features, labels, 2))
     assert len(result.rounds) < 25
-    check_expectation(count_scoring_rounds(result) <= 5, count_scoring_rounds(result))
+    assert count_scoring_rounds(result) <= 5
 
 
 def generate_epoch_rows(row_count, feature_count, hourly_effect):
@@ -172,13 +170,13 @@ def test_epoch_seconds_among_many_columns_need_no_scoring_round():
 
 @pytest.mark.parametrize("weight", [1e-30, 1.0, 1e30])
 def test_the_scoring_round_samples_the_rows(weight, monkeypatch):
-    row_counts, restore_column = [], RowBlock.restore_column
+    row_counts, measure_chunk = [], scoring_error._measure_chunk
 
-    def record_row_count(block, column):
-        row_counts.extend([block.row_count] * (column == 0))
-        return restore_column(block, column)
+    def record_row_count(query, point, block, probabilities):
+        row_counts.append(block.row_count)
+        return measure_chunk(query, point, block, probabilities)
 
-    monkeypatch.setattr(RowBlock, "restore_column", record_row_count)
+    monkeypatch.setattr(scoring_error, "_measure_chunk", record_row_count)
     features, labels = generate_epoch_rows(60_000, 10, 1.0)
     features[:, -1] += 2e11
     model = Driver().run_retrain(split_rows(features, labels, 3, np.full(len(labels), weight))).model

@@ -16,6 +16,7 @@ from detnewton.numerics.moments import ColumnMoments
 from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.summation import add_with_error, multiply_with_error
 from detnewton.numerics.summation_orders import SummationOrder, is_enumerable, list_column_orders, list_orders
+from detnewton.optimizer.quantization import ShiftQuery, find_frequent_values
 
 _UNIT_ROUNDOFF = 2.0**-53
 _LARGE_TERM_SHARE = 1e-3
@@ -24,12 +25,12 @@ _NEGLIGIBLE_LOSS_SHARE = 1e-9
 _MAX_MEASURED_ERROR = 1e-3
 """Up to this error of a margin, the second-order expansion of a row's loss is accurate."""
 _CHUNK_VALUE_COUNT, _MAX_CHUNK_ROW_COUNT = 2**21, 2**14
-_FREQUENT_VALUE_SHARE = 1 / 128
 _PAIR_BUCKET_COUNT = 4096
 _MIN_SAMPLE_ROW_COUNT = 2**14
 _FIRST_SAMPLING_DEVIATION, _RETRY_SAMPLING_DEVIATION = 6e-10, 2.5e-10
-_MAX_QUANTIZATION_SHIFT = 3e-5
-"""Of a margin. It adds about a twentieth of its square to the gap."""
+"""The first retry keeps the smaller sample, since the allowance for groups is what usually causes it."""
+_NEGLIGIBLE_REMAINDER = 1e-6
+"""In units of the last bit. A cell of 0 is restored only to within the precision of its column."""
 _MEASUREMENT_LOCK = threading.Lock()
 """Threads that make many short NumPy calls contend for the interpreter, and take several times as long as one."""
 
@@ -59,6 +60,8 @@ class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
     """The rounding of each sum of two small terms is measured, and replaces the worst case of any group of them."""
     rows_per_loss: float | None
     """A row is sampled with this probability for each unit of its weighted loss. None samples every row."""
+    shift_query: ShiftQuery | msgspec.UnsetType = msgspec.UNSET
+    """Its answer follows the sums. Checkpoints of earlier releases have none."""
 
     @property
     def orders(self) -> list[SummationOrder]:
@@ -68,6 +71,10 @@ class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
     @property
     def sum_count(self) -> int:
         return ScoringField.ORDERS + len(self.orders) + _PAIR_BUCKET_COUNT * self.measures_pairs
+
+    @property
+    def value_count(self) -> int:
+        return self.sum_count + (len(self.shift_query.max_shifts) if self.shift_query else 0)
 
     @property
     def has_every_order(self) -> bool:
@@ -97,21 +104,13 @@ def estimate_term_sizes(coefficients: np.ndarray, squares: np.ndarray, offset_me
     return sizes if offset_mean is None else np.append(sizes, abs(offset_mean))
 
 
-def quantize_coefficients(coefficients: np.ndarray, sizes: np.ndarray, moments: ColumnMoments) -> np.ndarray:
-    """Round the coefficients of small integer columns so that adding their terms to the large ones is exact."""
-    quantum, magnitudes = np.spacing(sizes.sum()), np.maximum(np.abs(moments.minima), np.abs(moments.maxima))
-    is_integer = (moments.minima % 1 == 0) & (moments.maxima % 1 == 0)
-    is_quantized = is_integer & (quantum * magnitudes * np.sqrt(is_integer.sum()) < _MAX_QUANTIZATION_SHIFT)
-    return np.where(np.append(is_quantized, False), np.rint(coefficients / quantum) * quantum, coefficients)
-
-
 def build_query(
     coefficients: np.ndarray,
     sizes: np.ndarray,
     column_ranks: Sequence[int],
     worst_case: float,
     objective_sum: float,
-    measures_pairs: bool,
+    retry_count: int,
 ) -> ScoringQuery:
     """`worst_case` sets only the sample size, and so the time. The workers measure the sample's variance."""
     is_term = np.append(coefficients[:-1] != 0, [True, True])
@@ -119,17 +118,17 @@ def build_query(
     rows_per_loss = None
     if worst_case < _MAX_MEASURED_ERROR:
         row_deviation = 0.4 * worst_case / math.sqrt(len(indices))  # The additions' errors are about independent.
-        deviation = _RETRY_SAMPLING_DEVIATION if measures_pairs else _FIRST_SAMPLING_DEVIATION
+        deviation = _RETRY_SAMPLING_DEVIATION if retry_count > 1 else _FIRST_SAMPLING_DEVIATION
         rows_per_loss = max(_MIN_SAMPLE_ROW_COUNT, (row_deviation / deviation) ** 2) / objective_sum
     large_count = int((sizes[indices] >= _LARGE_TERM_SHARE * sizes.max()).sum())
     ranks = [*column_ranks, len(coefficients), len(coefficients) - 1]  # Readers add the offset, then the intercept.
     column_positions = tuple(sorted(range(len(indices)), key=lambda position: ranks[indices[position]]))
-    return ScoringQuery(indices, large_count, column_positions, measures_pairs, rows_per_loss)
+    return ScoringQuery(indices, large_count, column_positions, retry_count > 0, rows_per_loss)
 
 
 def bound_measured_change(query: ScoringQuery, sums: np.ndarray) -> float:
     """Return the bound on the change of the loss sum, from the total of `measure_changes` over all rows."""
-    changes, pair_changes = np.split(sums[ScoringField.ORDERS :], [len(query.orders)])
+    changes, pair_changes = np.split(sums[ScoringField.ORDERS : query.sum_count], [len(query.orders)])
     largest = np.abs(changes).max()
     if not query.has_every_order or sums[ScoringField.INEXACT_CHUNK_COUNT]:
         largest = max(largest, abs(changes.mean()) + _DEVIATION_COUNT * changes.std())
@@ -200,45 +199,59 @@ def _measure_chunk(query: ScoringQuery, point: np.ndarray, block: RowBlock, prob
     if not query.has_every_order:
         # No partial sum exceeds the sum of the positive terms, or that of the negative ones.
         spacings = np.spacing((magnitudes[rows] + np.abs(exact_margins)) / 2)
-        rounded_terms = {
-            index: term
-            for index, term in enumerate(terms[query.large_count :])
-            if (np.rint(term / spacings) != term / spacings).any() and _find_frequent_values(term).any()
-        }
-        if len(rounded_terms) > 1 and query.measures_pairs:
-            sums[-_PAIR_BUCKET_COUNT:] = _measure_pair_changes(rounded_terms, slopes, spacings)
-        elif len(rounded_terms) > 1:
-            sums[ScoringField.ALLOWANCE] += _bound_group_change(list(rounded_terms.values()), slopes * spacings / 2)
+        repeating_terms, other_terms = _select_group_terms(terms[query.large_count :], spacings)
+        group_terms = repeating_terms | other_terms
+        if repeating_terms and len(group_terms) > 1:
+            if query.measures_pairs:
+                sums[-_PAIR_BUCKET_COUNT:] = _measure_pair_changes(group_terms, len(repeating_terms), slopes, spacings)
+            else:
+                sums[ScoringField.ALLOWANCE] += _bound_group_change(list(group_terms.values()), slopes * spacings / 2)
     return sums
 
 
-def _find_frequent_values(term: np.ndarray) -> np.ndarray:
-    """Return a positive code for each row's value, or 0 where that value is rare."""
-    _, codes, counts = np.unique(term, return_inverse=True, return_counts=True)
-    return np.asarray((codes + 1) * (counts > _FREQUENT_VALUE_SHARE * len(term))[codes])
+def _select_group_terms(
+    terms: list[np.ndarray], spacings: np.ndarray
+) -> tuple[dict[int, np.ndarray], dict[int, np.ndarray]]:
+    """Return, by index, the terms with a frequent value that is rounded, then those whose frequent values are exact.
+
+    The latter, such as sparse columns, repeat no error among themselves, but decide which rows repeat the former's.
+    """
+    repeating_terms, other_terms = {}, {}
+    for index, term in enumerate(terms):
+        is_rounded = np.abs(np.rint(term / spacings) - term / spacings) > _NEGLIGIBLE_REMAINDER
+        if is_rounded.any() and (codes := find_frequent_values(term)).any():
+            if codes[is_rounded].any():
+                repeating_terms[index] = term
+            else:
+                other_terms[index] = term
+    return repeating_terms, other_terms
 
 
 def _bound_group_change(terms: list[np.ndarray], largest_changes: np.ndarray) -> float:
     """Bound the effect of rounding a sum of two or more `terms`. Rows with equal frequent values have equal errors."""
     keys = np.zeros(len(largest_changes), np.int64)
     for term in terms:
-        keys = np.unique(keys * (len(term) + 1) + _find_frequent_values(term), return_inverse=True)[1]
+        keys = np.unique(keys * (len(term) + 1) + find_frequent_values(term), return_inverse=True)[1]
     return float(np.abs(np.bincount(keys, largest_changes)).sum())
 
 
-def _measure_pair_changes(terms: dict[int, np.ndarray], slopes: np.ndarray, spacings: np.ndarray) -> np.ndarray:
+def _measure_pair_changes(
+    terms: dict[int, np.ndarray], repeating_count: int, slopes: np.ndarray, spacings: np.ndarray
+) -> np.ndarray:
     """Return the effect of rounding the sum of two `terms` instead of each, at `spacings` and at half of them.
 
-    By its keys in `terms`, a pair adds to the same bucket in every chunk, so that noise cancels.
+    One of the two is among the first `repeating_count`. By its keys in `terms`, a pair adds to the same bucket in
+    every chunk, so that noise cancels.
     """
     indices, values, buckets = np.array(list(terms)), np.array(list(terms.values())), np.zeros(_PAIR_BUCKET_COUNT)
     for level, steps in enumerate([spacings, spacings / 2]):
         remainders = (values / steps - np.rint(values / steps)).astype(np.float32)
         scale = np.abs(slopes * steps).max()  # Sample weights can be beyond the range of float32.
         carry_changes = (slopes * steps / scale).astype(np.float32)
-        for position, index in enumerate(indices):
-            carries = remainders[:position] + remainders[position]
-            keys = 2 * (index * (index - 1) // 2 + indices[:position]) + level
+        for position, index in enumerate(indices[:repeating_count]):
+            carries, others = remainders[position + 1 :] + remainders[position], indices[position + 1 :]
+            larger, smaller = np.maximum(index, others), np.minimum(index, others)
+            keys = 2 * (larger * (larger - 1) // 2 + smaller) + level
             np.add.at(buckets, keys % _PAIR_BUCKET_COUNT, scale * (np.rint(carries) @ carry_changes).astype(float))
     return buckets
 

@@ -31,7 +31,7 @@ class Contribution(msgspec.Struct, frozen=True, eq=False, array_like=True):
     moments: np.ndarray
     """`encode_moments` of the splits that it evaluates at the starting point, if there are any."""
     curvature: np.ndarray
-    """`CurvatureField` values if the task asks for a new Hessian, or the sums that its `scoring_query` asks for."""
+    """`CurvatureField` values if the task asks for a new Hessian, or those that its `scoring_query` asks for."""
     steps: np.ndarray
     """In a determinantal round, its local Newton step at each candidate, then the log-determinant of its estimate."""
     scores: np.ndarray
@@ -181,7 +181,7 @@ class ContributionLayout:
         return [
             ((len(task.points) + len(owed)) * (Term.GRADIENT + task.dimension), 8),
             ((3 + MOMENT_VECTOR_COUNT * (task.dimension - 1)) * has_moments, 8),
-            (task.scoring_query.sum_count if task.scoring_query else curvature_count, 8),
+            (task.scoring_query.value_count if task.scoring_query else curvature_count, 8),
             ((len(task.candidates) * task.dimension + 1) * has_steps, 8),
             (scored_count * task.score_bins.statistic_count * (task.score_center is not None), 4),
         ]

@@ -17,6 +17,7 @@ from detnewton.numerics.summation import compute_dot, sum_rows
 from detnewton.optimizer import convergence, line_search, missing_splits, planning, precision, standard_errors, start
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.methods import get_method
+from detnewton.optimizer.quantization import build_shift_query, quantize_coefficients
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
@@ -27,7 +28,6 @@ from detnewton.optimizer.scoring_error import (
     bound_worst_case,
     build_query,
     estimate_term_sizes,
-    quantize_coefficients,
 )
 from detnewton.optimizer.selection import compare_points, select_candidate
 from detnewton.optimizer.state import GradientRounding, OptimizerState, Point, SecantPair
@@ -182,10 +182,12 @@ class _RoundUpdate:
 
     def _request_scoring(self, point: Point, gap_bound: float) -> Update:
         sizes, worst_case = self._estimate_term_sizes(point), self._bound_worst_case(point)
-        measures_pairs = bool(self._state.large_scoring_error_count)
+        retry_count = self._state.large_scoring_error_count or 0
         ranks = self._state.column_ranks or range(len(self._state.feature_names))
-        query = build_query(point.coefficients, sizes, ranks, worst_case, self._sum_objective(point), measures_pairs)
-        self._state = planning.plan_scoring_round(self._state, point, query)
+        query = build_query(point.coefficients, sizes, ranks, worst_case, self._sum_objective(point), retry_count)
+        curvatures = self._model.raw_diagonal + self._frame.penalty.l2
+        shift_query = build_shift_query(point.coefficients, sizes, curvatures, self._compute_objective(point))
+        self._state = planning.plan_scoring_round(self._state, point, replace(query, shift_query=shift_query))
         self._gap_estimate = gap_bound
         return self._stay_at(point)
 
@@ -208,13 +210,21 @@ class _RoundUpdate:
         offset_mean = None if self._state.settings.offset is None else self._moments.offset_mean
         return estimate_term_sizes(point.coefficients, squares, offset_mean)
 
+    def _choose_shifts(self, point: Point) -> np.ndarray:
+        """Return those that the largest part found in this round. A point that a restart gave is not shifted again."""
+        query, is_shifted = self._task.scoring_query, point.is_start and self._state.large_scoring_error_count != 1
+        if not (query and query.shift_query) or is_shifted:
+            return np.zeros(self._task.dimension - 1)
+        return np.asarray(self._responses.stack_curvatures()[self._responses.weights.argmax(), query.sum_count :])
+
     def _restart_quantized(self, point: Point) -> Update | None:
         """The quantized point may have a slightly higher objective, so it can be accepted only as a new start."""
         state = self._state
-        quantized = quantize_coefficients(point.coefficients, self._estimate_term_sizes(point), self._moments)
+        sizes, shifts, origins = self._estimate_term_sizes(point), self._choose_shifts(point), self._frame.basis.origins
+        quantized = quantize_coefficients(point.coefficients, sizes, self._moments, shifts, origins)
         if np.array_equal(quantized, point.coefficients):
             return None
-        reason = "the coefficients of integer columns are rounded, so that float64 adds their terms exactly"
+        reason = "the coefficients of discrete and integer columns are rounded, so that their terms add exactly"
         restarted = start.restart_optimizer(state, reason, awaits_all=True)
         self._state = replace(
             restarted,

@@ -21,10 +21,12 @@ from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
+from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
+from detnewton.optimizer.quantization import sample_rows, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
@@ -52,6 +54,8 @@ class _SliceResult(NamedTuple):
     validation: SliceScores | None
     decay: float
     scoring_sums: np.ndarray | float
+    sampled_rows: RowBlock | None
+    """For `search_shifts`."""
 
 
 class WorkerStep:
@@ -143,7 +147,7 @@ class WorkerStep:
         hessian_sum: LocalHessianSum | None,
         snapshots: SnapshotAccumulator,
     ) -> tuple[np.ndarray, ColumnMoments | None, list[SliceScores], np.ndarray]:
-        """The last result has the sums of `task.scoring_query`, or is empty."""
+        """The last result has the answer to `task.scoring_query`, or is empty."""
         missing_splits = [frozenset(point.missing_splits) for point in task.pending]
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
@@ -182,6 +186,9 @@ class WorkerStep:
             result.terms[:, Term.GRADIENT : -1] += result.terms[:, -1:] * (result.shifts - origins)
             terms += result.decay * result.terms
             terms[:, Term.MOVEMENT] = movements
+        if task.scoring_query and (shift_query := task.scoring_query.shift_query):
+            samples = [result.sampled_rows for result in results if result.sampled_rows]
+            scoring_sums = np.append(scoring_sums, search_shifts(shift_query, task.candidates[0], samples))
         sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(owed_indices))]
         return terms[sent_rows], moments, [result.validation for result in results if result.validation], scoring_sums
 
@@ -237,7 +244,7 @@ def _evaluate_slice(
         movement = part.measure_movement(evaluation, evaluations.get(id(hessian_point), evaluation))
         terms[row, : Term.GRADIENT] = part.weight_sum, evaluation.loss, movement
         terms[row, Term.GRADIENT : -1], terms[row, -1] = evaluation.products, evaluation.residual
-    hessian = validation = None
+    hessian = validation = sampled_rows = None
     if hessian_sum is not None:
         hessian = hessian_sum.builder.compute_hessian(part.block, evaluations[id(task.hessian_point)].margins, moments)
     if task.score_center is not None:
@@ -249,4 +256,5 @@ def _evaluate_slice(
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins
         scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block, margins, decay, seed)
-    return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums)
+        sampled_rows = sample_rows(part.block, row_count, seed)
+    return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums, sampled_rows)
