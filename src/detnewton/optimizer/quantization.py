@@ -80,4 +80,4 @@ def quantize_coefficients(
     shifts = shifts * ~is_rounded
     shifted = coefficients + np.append(shifts, -shifts @ origins)
     is_rounded = np.append(is_rounded, quantum < _MAX_QUANTIZATION_SHIFT)  # The intercept's column is all 1.
-    return np.where(is_rounded, np.rint(shifted / quantum) * quantum, shifted)
+    return np.asarray(np.where(is_rounded, np.rint(shifted / quantum) * quantum, shifted))
