@@ -18,7 +18,7 @@ A refusal also counted as a blocked step, and caused cold restarts.
 The generated click tables have 10 to 400 columns (timestamps, prices, ids, counts, flags, nulls and categories), 3,000 to 40,000 rows
 and terms up to 5e9. Each model was scored in 31 orders, including `Model`, BLAS and pairwise sums, against extended precision.
 
-| Problems | Measured | Before the rounding fix | With it | Now |
+| Problems | Measured | Before the rounding fix | With it | With this fix |
 |---|---|---|---|---|
 | 300 tables that guided this fix | Converged | 271 | 207 | 277 |
 | | Converged, but over `gap_bound` | 10 | 0 | 0 |
@@ -28,10 +28,8 @@ and terms up to 5e9. Each model was scored in 31 orders, including `Model`, BLAS
 | 160 with interactions of 1 to 4 discrete columns | Converged | 143 | Not measured | 134 |
 | | Over `gap_bound`, and over 1e-8 | 43, 6 | | 0, 0 |
 
-**Still refused.** 11 of the 600 tables converged before the rounding fix and do not now. They have terms of 3e8 to 3e9, and the 31 orders
-changed their earlier models' loss by 2e-9 to 1e-8. The estimate is a few times that, because it covers more orders.
-`tests/optimizer/test_overestimated_scoring_error.py` has such a table as an expected failure. Its 23 columns each hold 4 click rates.
-Of 100 tables of that kind with terms of about 5e8 to 1.4e9, 67 converged before the rounding fix and 27 do now.
+This fix [still refused 11 of the 600 tables](discrete-columns-prevent-convergence.md), and made
+[wide retrains slow](pair-round-dominates-wide-retrain.md). The table shows the figures before those were fixed.
 
 **Tests.** In `tests/optimizer/test_scoring_error.py`: `test_many_columns_with_frequent_values_converge_beside_timestamps`,
 `test_the_bound_covers_an_interaction_of_fractions_among_many_columns` and `test_retries_of_the_scoring_round_are_limited`.
