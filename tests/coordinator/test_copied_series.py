@@ -1,15 +1,19 @@
-"""An open bug: snapshots that were copied into the root together give a wrong estimate of their interval."""
+"""A series that cannot be the renamed one of a schedule is not reported."""
 
 import os
 
+import pytest
+
+from detnewton.config.coordinator import ScheduleSettings
 from detnewton.nodes.coordinator.discovery import find_ignored_snapshot
+from detnewton.nodes.coordinator.schedule import ScheduleRunner
 from detnewton.nodes.coordinator.snapshots import create_location
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.coordinator.idle_leader import run_idle_leader
+from tests.coordinator.test_queue import build_input
 
 COPIED_AT = 20_000 * 86400
 
 
-@expect_known_issue("the interval of a series is estimated from its markers' modification times")
 def test_hourly_series_is_not_reported_beside_a_daily_series_that_was_just_copied(deployment, tmp_path):
     def find_reported_snapshot(marker_interval_seconds):
         marker_times = {f"day-{day}": COPIED_AT - (2 - day) * marker_interval_seconds for day in range(3)}
@@ -21,5 +25,23 @@ def test_hourly_series_is_not_reported_beside_a_daily_series_that_was_just_copie
     for name in "day-0", "day-1", "day-2", "hour-0", "hour-1":
         deployment.write_snapshot(name)
     assert find_reported_snapshot(marker_interval_seconds=86400) is None
-    snapshot = find_reported_snapshot(marker_interval_seconds=1)
-    check_expectation(snapshot is None, snapshot)
+    assert find_reported_snapshot(marker_interval_seconds=1) is None
+    assert find_reported_snapshot(marker_interval_seconds=3000) == "hour-1"
+
+
+@pytest.mark.parametrize("has_other_model", [False, True])
+async def test_series_of_another_model_is_not_reported(deployment, tmp_path, has_other_model):
+    for index, name in enumerate(["day-0", "day-1", "hour-0", "hour-1", "hour-2"]):
+        deployment.write_snapshot(name)
+        os.utime(tmp_path / "data" / name / "_SUCCESS", (COPIED_AT + index,) * 2)
+    settings, problems = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0), {}
+    async with run_idle_leader(deployment.config) as term:
+        async with term.lock_queue() as queue:
+            queue.control.schedule.last_snapshot = "day-1"
+            if has_other_model:
+                queue.submit(build_input("hour-0", model="hourly"), 0.0, 0)
+            await term.save_changes()
+        runner = ScheduleRunner(term, deployment.config, "default", problems)
+        for now in (0, 10):
+            await runner._process_due_times(settings, now)
+    assert ("'hour-2' is ignored" in problems.get("default", "")) != has_other_model

@@ -1,35 +1,51 @@
-"""An open bug: a window that is longer than `stated_rates` takes the sampling rate of an old experiment."""
+"""The sampling rates of the snapshots that the checkpoint in service does not name."""
 
-from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState
-from detnewton.nodes.coordinator.sampling_rates import (
-    collect_sampling_rates,
-    compress_sampling_rates,
-    find_rate_conflicts,
-)
-from detnewton.nodes.coordinator.stated_rates import MAX_MODEL_RATE_COUNT
-from tests.coordinator.test_sampling_rates import build_rate_input, finish_retrain
-from tests.support.known_issues import check_expectation, expect_known_issue
+import pytest
+
+from detnewton.storage.archive.index import VersionIndex
+from detnewton.storage.archive.schedules import ScheduleCopy, StatedRates
+from tests.coordinator.test_delayed_writes import run_retrain
+from tests.coordinator.test_repeated_requests import restore_history, write_hour
+from tests.support.deployment import run_deployment
 
 RATE = 0.3
-SNAPSHOTS = [f"hour-{hour}" for hour in range(MAX_MODEL_RATE_COUNT + 12)]
+WORKERS = [["--name", "pool-default"]]
 
 
-def list_skipped_snapshots(trial_hour):
-    """`default` publishes `SNAPSHOTS` with `RATE`, `trial` one with another rate, and `weekly` trains on all."""
-    queue = RetrainQueue(ControlState(), {})
-    for hour in range(len(SNAPSHOTS)):
-        finish_retrain(queue, build_rate_input("default", hour, RATE))
-    finish_retrain(queue, build_rate_input("trial", trial_hour, 0.2))
-    columns = queue.control.models["default"].rate_columns
-    published_rates = {("default", columns): compress_sampling_rates(dict.fromkeys(SNAPSHOTS, RATE))}
-    spec = build_rate_input("weekly", len(SNAPSHOTS) - 1, RATE).spec
-    rates = collect_sampling_rates(spec, None, None, [], queue.control.models, published_rates)
-    return list(find_rate_conflicts(spec, SNAPSHOTS[:-1], rates))
+@pytest.mark.parametrize(("default_hours", "expected"), [([0, 1, 2, 3, 4], []), ([0, 2, 3, 4], ["hour-1"])])
+def test_old_experiment_with_another_rate_does_not_shorten_a_long_window(tmp_path, default_hours, expected):
+    """Only if `default` has never published hour-1 is the rate of `trial` uncontradicted."""
+    options = ["--data", tmp_path / "data", "--no-gate"]
+    for hour in range(5):
+        write_hour(tmp_path / "data", hour, seed=hour)
+    with run_deployment(tmp_path / "first", options, WORKERS) as client:
+        for hour in default_hours:
+            run_retrain(client, f"hour-{hour}", negative_sampling_rate=RATE)
+        run_retrain(client, "hour-1", model="trial", negative_sampling_rate=0.2)
+    restore_history(tmp_path)
+    # `default` is left with the `stated_rates` that it has once the other hours are over `MAX_MODEL_RATE_COUNT` old.
+    rates = {"default": StatedRates({"hour-4": RATE}, ("label", None, None))}
+    VersionIndex(tmp_path / "restored/replica-0").write_schedules(ScheduleCopy(rates=rates))
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
+        for model in ("weekly", "default"):
+            status = run_retrain(client, "hour-4", model=model, window=5, negative_sampling_rate=RATE)
+            assert list(status.skipped_snapshots) == expected
 
 
-@expect_known_issue("beyond stated_rates, only the ends of a run of one rate are known")
-def test_old_experiment_with_another_rate_does_not_shorten_a_long_window():
-    assert list_skipped_snapshots(trial_hour=50) == []
-    skipped_snapshots = list_skipped_snapshots(trial_hour=5)
-    check_expectation(not skipped_snapshots, skipped_snapshots)
+@pytest.mark.parametrize("has_copied_rates", [True, False])
+def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path, has_copied_rates):
+    """A backup by release 0.3.0 has the rates only in its models."""
+    options = ["--data", tmp_path / "data", "--no-gate"]
+    for hour in range(3):
+        write_hour(tmp_path / "data", hour, seed=hour)
+    with run_deployment(tmp_path / "first", options, WORKERS) as client:
+        version = run_retrain(client, "hour-0").version
+        run_retrain(client, "hour-1", negative_sampling_rate=0.5)
+        client.revert_model(version)
+    restore_history(tmp_path)
+    index = VersionIndex(tmp_path / "restored/replica-0")
+    assert index.read_schedules().rates["default"].rates["hour-1"] == 0.5
+    if not has_copied_rates:
+        index.write_schedules(ScheduleCopy())
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
+        assert list(run_retrain(client, "hour-2", window=3).skipped_snapshots) == ["hour-1"]

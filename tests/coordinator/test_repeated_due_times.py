@@ -1,7 +1,8 @@
-"""Open bugs: a later due time for the same snapshot name undoes an operator's promotion or cancellation."""
+"""A later due time for the same snapshot name keeps an operator's promotion or cancellation."""
 
-from contextlib import suppress
+from contextlib import nullcontext
 
+import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.reports import RetrainState
@@ -12,7 +13,6 @@ from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_queue import PUBLISHED, build_input
 from tests.coordinator.test_wrapping_names import MIDNIGHT
-from tests.support.known_issues import check_expectation, expect_known_issue
 
 INTERVAL_SECONDS = 300.0
 LAG_SECONDS = 3600.0
@@ -34,8 +34,8 @@ def submit_due_retrain(queue, cycle, snapshot, published, *, is_listed):
     return queue.submit(listed, now + 1, 0, "", published, origin=waiting)
 
 
-@expect_known_issue("the schedule repeats a superseded retrain that never listed its files")
-def test_next_due_time_does_not_replace_the_promoted_model_of_a_later_hour():
+@pytest.mark.parametrize("is_listed", [False, True])
+def test_next_due_time_does_not_replace_the_promoted_model_of_a_later_hour(is_listed):
     queue, named_at = RetrainQueue(ControlState(), {}), MIDNIGHT + 5 * 3600
     cycle = NameCycle("hour-%H", named_at, INTERVAL_SECONDS)
     waiting_id = queue.submit(build_unlisted_input(cycle, "hour-05"), named_at + LAG_SECONDS, 0, "no marker")
@@ -45,15 +45,24 @@ def test_next_due_time_does_not_replace_the_promoted_model_of_a_later_hour():
     assert queue.records[waiting_id].is_finished
 
     published = PublishedModel(retrain_id=candidate_id, snapshot="hour-06", is_republished=True)
-    next_cycle, may_publish = replace(cycle, named_at=named_at + INTERVAL_SECONDS), False
-    with suppress(ApiError):
-        retrain_id = submit_due_retrain(queue, next_cycle, "hour-05", published, is_listed=False)
+    next_cycle = replace(cycle, named_at=named_at + INTERVAL_SECONDS)
+    with pytest.raises(ApiError, match="'hour-05' is older than 'hour-06'"):
+        submit_due_retrain(queue, next_cycle, "hour-05", published, is_listed=is_listed)
+    for hour in (7, 29):
+        later_cycle = replace(cycle, named_at=MIDNIGHT + hour * 3600)
+        retrain_id = submit_due_retrain(queue, later_cycle, f"hour-{hour % 24:02}", published, is_listed=True)
         queue.check_publication(retrain_id, published)
-        may_publish = not queue.records[retrain_id].is_finished
-    check_expectation(not may_publish, "hour-05 may replace hour-06")
 
 
-@expect_known_issue("a due time that waited for its listing repeats the cancelled retrain of the same files")
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+def test_next_due_time_does_not_supersede_the_request_for_a_later_hour(waiting_reason):
+    queue, cycle = RetrainQueue(ControlState(), {}), NameCycle("hour-%H", MIDNIGHT - 600, INTERVAL_SECONDS)
+    retrain_id = queue.submit(build_input("hour-00", allows_older=True), MIDNIGHT + 60, 0, waiting_reason)
+    with nullcontext() if waiting_reason else pytest.raises(ApiError, match="'hour-23' is older than 'hour-00'"):
+        submit_due_retrain(queue, cycle, "hour-23", None, is_listed=True)
+    assert not queue.records[retrain_id].is_finished
+
+
 def test_outage_of_the_root_does_not_repeat_the_cancelled_retrain_of_a_constant_name():
     queue = RetrainQueue(ControlState(), {})
     cycles = [NameCycle("current", MIDNIGHT + index * INTERVAL_SECONDS, INTERVAL_SECONDS) for index in range(3)]
@@ -62,6 +71,10 @@ def test_outage_of_the_root_does_not_repeat_the_cancelled_retrain_of_a_constant_
     assert submit_due_retrain(queue, cycles[1], "current", None, is_listed=True) == cancelled_id
     assert not queue.list_unfinished()
 
-    with suppress(ApiError):
-        submit_due_retrain(queue, cycles[2], "current", None, is_listed=False)
-    check_expectation(queue.records[cancelled_id].is_finished, "the cancelled retrain is queued")
+    assert submit_due_retrain(queue, cycles[2], "current", None, is_listed=False) == cancelled_id
+    assert not queue.control.runnable_ids
+
+    (waiting,) = queue.list_unfinished()
+    unlisted = build_unlisted_input(cycles[2], "current")
+    delivery = replace(unlisted, spec=replace(unlisted.spec, listing_digest="other files"))
+    assert [queue.submit(delivery, MIDNIGHT + 2 * LAG_SECONDS, 0, origin=waiting)] == queue.control.runnable_ids

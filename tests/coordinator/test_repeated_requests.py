@@ -1,7 +1,6 @@
 """Whether a request is a repetition after the older snapshots of its window have changed."""
 
 import shutil
-from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, patch
 
@@ -22,7 +21,6 @@ from tests.coordinator.test_delayed_writes import run_retrain
 from tests.coordinator.test_queue import PUBLISHED, build_input
 from tests.support.commands import run_command
 from tests.support.deployment import run_deployment
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until
 
@@ -46,16 +44,15 @@ def resubmit_after_revert(earlier_hours, hours, **fields):
     return queue, retrain_id, queue.submit(retrain, 0.0, 0, published=REVERTED)
 
 
-DELIBERATE_CHANGES = [([4, 3], [3, 2]), ([4, 3], [3]), ([4, 3], [2, 1]), ([4, 3], [4, 2]), ([4], [4, 3])]
+GAPS = [([4, 3], [3, 2]), ([4, 3], [3]), ([4, 3], [2, 1]), ([4, 3], [4, 2]), ([4, 3], [4, 0])]
 
 
-@pytest.mark.parametrize(("earlier_hours", "hours"), DELIBERATE_CHANGES)
-def test_deleted_or_backfilled_snapshot_is_retrained_after_a_revert(earlier_hours, hours):
-    queue, _, retrain_id = resubmit_after_revert(earlier_hours, hours)
+def test_backfilled_snapshot_is_retrained_after_a_revert():
+    queue, _, retrain_id = resubmit_after_revert([4], [4, 3])
     assert queue.control.runnable_ids == [retrain_id]
 
 
-@pytest.mark.parametrize(("earlier_hours", "hours"), DELIBERATE_CHANGES)
+@pytest.mark.parametrize(("earlier_hours", "hours"), [*GAPS, ([4], [4, 3])])
 def test_changed_window_replaces_a_revert_only_for_an_operator_who_knows_of_it(earlier_hours, hours):
     for revision in (None, 1):
         with pytest.raises(ApiError, match="--allow-older"):
@@ -85,11 +82,13 @@ def test_unfit_snapshot_that_outlasts_retention_does_not_make_that_a_correction(
         resubmit_after_revert([4, 3], [4, 2], skipped_snapshots={"hour-2": "unfit"})
 
 
-@expect_known_issue("the files are the same as after an operator's removal of a bad hour")
-def test_retention_that_keeps_an_older_healthy_snapshot_does_not_undo_a_revert():
-    with suppress(ApiError):
-        queue, *_ = resubmit_after_revert([4, 3], [4, 0])
-        check_expectation(not queue.list_unfinished(), "the reverted request is queued again")
+@pytest.mark.parametrize(("earlier_hours", "hours"), GAPS)
+def test_retention_that_keeps_an_older_healthy_snapshot_does_not_undo_a_revert(earlier_hours, hours):
+    """The removal of a bad hour leaves the same files."""
+    with pytest.raises(ApiError, match=f"lost snapshot 'hour-{min({*earlier_hours} - {*hours})}'.*--allow-older"):
+        resubmit_after_revert(earlier_hours, hours)
+    queue, _, retrain_id = resubmit_after_revert(earlier_hours, hours, allows_older=True)
+    assert queue.control.runnable_ids == [retrain_id]
 
 
 def test_snapshot_that_replaces_an_unfit_one_does_not_undo_a_revert():
@@ -217,11 +216,14 @@ def test_repetition_without_a_record_keeps_the_retrain_that_followed_a_revert(tm
 
 
 @pytest.mark.parametrize("has_later_retrain", [False, True])
-def test_corrected_window_is_retrained_whether_or_not_a_retrain_has_followed_the_revert(has_later_retrain):
+def test_window_with_a_gap_needs_allow_older_whether_or_not_a_retrain_has_followed_the_revert(has_later_retrain):
     queue = RetrainQueue(ControlState(), {})
     queue.finish(queue.submit(build_window_input({"hour-4": "a", "hour-3": "b"}), 0.0, 0), PUBLISHED, 0.0)
     retrain = build_window_input({"hour-3": "b", "hour-2": "c"}, revision=queue.control.revision)
     published = PublishedModel(retrain_id="other", snapshot="hour-3", is_republished=not has_later_retrain)
+    with pytest.raises(ApiError, match=r"lost snapshot 'hour-4'.*--allow-older"):
+        queue.submit(retrain, 0.0, 0, published=published)
+    retrain = replace(retrain, allows_older=True)
     assert [queue.submit(retrain, 0.0, 0, published=published)] == queue.control.runnable_ids
 
 
@@ -255,11 +257,8 @@ async def test_repetition_is_recognized_after_any_number_of_publications(
         assert [await submit_snapshot(term, deployment, "hour-41")] == term.queue.control.runnable_ids
 
 
-@pytest.mark.parametrize(
-    ("is_revert", "has_new_files"),
-    [(True, False), (False, True), pytest.param(False, False, marks=expect_known_issue("the entry has no digest"))],
-)
-async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert(
+@pytest.mark.parametrize(("is_revert", "has_new_files"), [(True, False), (False, True), (False, False)])
+async def test_incomparable_entry_of_format_version_3_refuses_a_request_unless_its_name_is_reused(
     deployment, tmp_path, monkeypatch, is_revert, has_new_files
 ):
     monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 1)
@@ -288,7 +287,7 @@ async def test_incomparable_entry_of_format_version_3_refuses_a_request_only_aft
         else:
             assert not is_revert, "the request was accepted after a revert"
         queued_ids = term.queue.control.runnable_ids
-    check_expectation(bool(queued_ids) == has_new_files, queued_ids)
+    assert bool(queued_ids) == has_new_files
 
 
 async def test_replaced_retrain_leads_to_the_published_one_that_it_repeats(deployment):
@@ -338,14 +337,14 @@ async def test_list_of_retrains_does_not_count_aliases(deployment):
             assert await status.read_recent_retrains(replica, 3) == ["hour-2", "hour-1", "hour-0"]
 
 
-@pytest.mark.parametrize(("hours", "is_correction"), [([4], False), ([3, 2], True)])
+@pytest.mark.parametrize(("hours", "is_correction"), [([4], False), ([3, 2], False), ([4, 3], True)])
 def test_revert_ends_a_running_repetition_unless_that_is_a_correction(hours, is_correction):
     queue = RetrainQueue(ControlState(), {})
     queue.finish(older_id := queue.submit(build_input("hour-4"), 0.0, 0), PUBLISHED, 0.0)
     queue.finish(
         published_id := queue.submit(build_window_input({"hour-4": "a", "hour-3": "a"}), 0.0, 0), PUBLISHED, 0.0
     )
-    retrain = build_window_input({f"hour-{hour}": "a" for hour in hours})
+    retrain = build_window_input({f"hour-{hour}": "corrected" if is_correction else "a" for hour in hours})
     retrain_id = queue.submit(retrain, 0.0, 0, published=PublishedModel(retrain_id=published_id, snapshot="hour-5"))
     assert queue.control.runnable_ids == [retrain_id]
     queue.republish(queue.records[older_id], 9, 0.0)

@@ -1,7 +1,5 @@
 """The order of requests and of scheduled retrains whose names wrap around."""
 
-from contextlib import suppress
-
 import pytest
 from msgspec.structs import replace
 
@@ -14,7 +12,6 @@ from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_follow_up import run_leader
 from tests.coordinator.test_queue import PUBLISHED, build_input
-from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 MIDNIGHT = 20_000 * 86400.0
@@ -88,8 +85,8 @@ async def test_schedule_records_the_cycle_of_its_names(deployment, pattern, is_c
         await deployment.send_write("PUT", "schedule", settings)
         record, *_ = await wait_until_async(term.queue.list_unfinished)
         named_at = term.queue.control.schedule.fired_due_times[0] - 7200
-    expected = NameCycle(pattern, named_at, ScheduleSettings().interval_seconds)
-    assert record.name_cycle == (expected if is_cyclic else None)
+    expected = NameCycle(pattern, named_at, ScheduleSettings().interval_seconds, 7200.0)
+    assert record.name_cycle == term.queue.control.get_model("default").name_cycle == (expected if is_cyclic else None)
 
 
 @pytest.mark.parametrize("snapshot", ["current", "100%"])
@@ -127,11 +124,54 @@ def test_scheduled_retrain_supersedes_that_of_the_previous_pattern(is_cyclic_fir
     assert queue.records[waiting_id].is_finished
 
 
-@expect_known_issue("the name of a model in service has no cycle")
-def test_request_from_before_a_wraparound_is_older_than_the_model_in_service():
-    queue = RetrainQueue(ControlState(), {})
-    queue.finish(retrain_id := queue.submit(build_scheduled_input(0), MIDNIGHT, 0), PUBLISHED, MIDNIGHT)
-    published = PublishedModel(retrain_id=retrain_id, snapshot="hour-00")
-    with suppress(ApiError):
-        queue.submit(build_input("hour-23"), MIDNIGHT + 60, 0, published=published)
-    check_expectation(not queue.list_unfinished(), "hour-23 is queued")
+def publish_scheduled_hour(hour, lag_hours=0):
+    queue, retrain = RetrainQueue(ControlState(), {}), build_scheduled_input(hour)
+    retrain = replace(retrain, name_cycle=replace(retrain.name_cycle, lag_seconds=3600.0 * lag_hours))
+    now = MIDNIGHT + 3600 * (hour + lag_hours)
+    queue.finish(retrain_id := queue.submit(retrain, now, 0), PUBLISHED, now)
+    return queue, PublishedModel(retrain_id=retrain_id, snapshot=retrain.spec.snapshot), now
+
+
+def build_listed_input(hour, **fields):
+    retrain = build_input(f"hour-{hour:02}")
+    return replace(retrain, spec=replace(retrain.spec, listing_digest="files"), **fields)
+
+
+@pytest.mark.parametrize("lag_hours", [0, 1, 25])
+@pytest.mark.parametrize(("published_hour", "hour"), [(0, 23), (3, 20)])
+def test_request_from_before_a_wraparound_is_older_than_the_model_in_service(published_hour, hour, lag_hours):
+    queue, published, now = publish_scheduled_hour(published_hour, lag_hours)
+    with pytest.raises(ApiError, match=f"'hour-{hour}' is older than"):
+        queue.submit(build_listed_input(hour, revision=queue.control.revision), now + 60, 0, published=published)
+    for revision in (None, queue.control.revision - 1):
+        with pytest.raises(ApiError, match="delayed copy"):
+            queue.submit(build_listed_input(hour, allows_older=True, revision=revision), now + 60, 0, "", published)
+    retrain = build_listed_input(hour, allows_older=True, revision=queue.control.revision)
+    queue.check_publication(queue.submit(retrain, now + 60, 0, published=published), published)
+
+
+@pytest.mark.parametrize("lag_hours", [0, 1, 25])
+@pytest.mark.parametrize(("hour", "delay_hours"), [(1, 0.1), (13, 13), (23, 23), (23, 24.1), (5, 100)])
+def test_request_for_a_later_hour_replaces_the_scheduled_model(hour, delay_hours, lag_hours):
+    queue, published, now = publish_scheduled_hour(0, lag_hours)
+    retrain_id = queue.submit(build_listed_input(hour), now + 3600 * delay_hours, 0, published=published)
+    queue.check_publication(retrain_id, published)
+    assert queue.control.runnable_ids == [retrain_id]
+
+
+def test_name_of_a_future_hour_is_of_the_previous_cycle_only_if_its_files_exist():
+    queue, published, now = publish_scheduled_hour(4)
+    with pytest.raises(ApiError, match="'hour-09' is older than"):
+        queue.submit(build_listed_input(9), now, 0, published=published)
+    waiting = queue.records[queue.submit(build_input("hour-09"), now, 0, "no marker", published)]
+    retrain_id = queue.submit(build_listed_input(9), now + 6 * 3600, 0, "", published, origin=waiting)
+    queue.check_publication(retrain_id, published)
+
+
+@pytest.mark.parametrize("lag_hours", [0, 25])
+@pytest.mark.parametrize("hour", [1, 13, 23, 29])
+def test_schedule_continues_after_any_number_of_unpublished_hours(hour, lag_hours):
+    queue, published, now = publish_scheduled_hour(0, lag_hours)
+    retrain = build_scheduled_input(hour, f"hour-{hour % 24:02}")
+    retrain = replace(retrain, name_cycle=replace(retrain.name_cycle, lag_seconds=3600.0 * lag_hours))
+    queue.check_publication(queue.submit(retrain, now + 3600 * hour, 0, published=published), published)

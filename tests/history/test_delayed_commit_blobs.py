@@ -1,20 +1,17 @@
-"""An open bug: the retries of a delayed commit fill the disk that has room with unreferenced blobs."""
+"""The retries of a delayed commit do not fill the disk that has room with unreferenced blobs."""
 
-from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
 from detnewton.storage.archive.errors import CommitDelayedError, HistoryUnavailableError
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.waiting import wait_until_async
 
 RECORD_BYTES = 60_000
 
 
-@pytest.mark.parametrize(
-    "retry_count", [1, pytest.param(20, marks=expect_known_issue("orphans are kept for orphan_timeout_seconds"))]
-)
+@pytest.mark.parametrize("retry_count", [1, 20])
 async def test_delayed_commit_is_saved_once_a_majority_has_room(start_replicas, monkeypatch, retry_count):
     """Each retry has another `seed`, because a repeated round does not produce the same blobs."""
 
@@ -35,6 +32,27 @@ async def test_delayed_commit_is_saved_once_a_majority_has_room(start_replicas, 
         await leader.history._collector.collect_garbage()
     await stopped.start()
     await leader.history._collector.collect_garbage()
-    with suppress(CommitDelayedError, HistoryUnavailableError):
-        await leader.append_commit(record_bytes=RECORD_BYTES, seed=retry_count)
-    check_expectation(await leader.log.get_next_version() == 3, f"{len(leader.index.blobs.list_digests())} blobs")
+    await leader.append_commit(record_bytes=RECORD_BYTES, seed=retry_count)
+    assert await leader.log.get_next_version() == 3
+
+
+async def test_follower_with_room_deletes_the_blobs_of_a_retried_commit(start_replicas, monkeypatch):
+    """The disks of the leader and of one follower have no room. The last upload may still be committed."""
+
+    def get_disk_usage(path):
+        return SimpleNamespace(free=10**9 if Path(path).parents[1].name == follower.name else RECORD_BYTES // 2)
+
+    def find_sole_upload():
+        blobs = follower.index.blobs
+        digests = {digest for digest in blobs.list_digests() if blobs.get_size(digest) >= RECORD_BYTES}
+        return digests.isdisjoint(earlier_digests) and digests
+
+    leader, follower, _ = await start_replicas(min_free_bytes=0)
+    await leader.append_commit()
+    await follower.wait_until_complete(1)
+    monkeypatch.setattr("shutil.disk_usage", get_disk_usage)
+    earlier_digests = set()
+    for seed in range(3):
+        with pytest.raises(CommitDelayedError):
+            await leader.append_commit(record_bytes=RECORD_BYTES, seed=seed)
+        earlier_digests.update(await wait_until_async(find_sole_upload))

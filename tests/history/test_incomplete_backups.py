@@ -1,5 +1,6 @@
-"""Open bugs of backups that lack versions, on replica processes."""
+"""Backups that lack versions, on replica processes."""
 
+import shutil
 from contextlib import suppress
 
 import pytest
@@ -35,7 +36,6 @@ def test_backup_of_a_stale_source_is_refused(start_cluster, tmp_path, has_replic
         check_expectation(backup.version >= version, backup)
 
 
-@expect_known_issue("no remaining entry shows that the retrain was in service")
 def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(start_cluster, tmp_path):
     """`test_intact_copy_stands_for_a_lost_publication` keeps the renewal's entry."""
     data_directory = write_snapshots(tmp_path / "data", 2)
@@ -53,9 +53,7 @@ def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(
 
     client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
     assert client.get_model().snapshot == "hour-0"
-    try:
-        client.wait_for_retrain(client.submit_retrain("hour-1"), timeout_seconds=60)
-    except DetnewtonError as error:
-        assert "--allow-older" in str(error)
-    snapshot = client.get_model().snapshot
-    check_expectation(snapshot == "hour-0", snapshot)
+    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
+        client.submit_retrain("hour-1")
+    shutil.copytree(data_directory / "hour-1", data_directory / "hour-2", copy_function=shutil.copyfile)
+    assert client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60).state == "published"

@@ -91,10 +91,16 @@ def get_pending_label(records: Iterable[RetrainRecord]) -> str | None:
 
 def check_order(record: RetrainRecord, published: PublishedModel | None, model: ModelRecord) -> None:
     """Snapshots are ordered by their names. Equal names, and names without an order, are ordered by their requests."""
-    if published is None or is_older(published.snapshot, record.snapshot):
+    if published is None:
+        return
+    if precedes_in_cycle(record, published.snapshot, model.published_name_time, model) and (
+        record.is_scheduled or not record.allows_older
+    ):
+        raise _build_order_error(record.snapshot, published.snapshot)
+    if is_older(published.snapshot, record.snapshot):
         return
     if record.name_cycle and not record.is_finished and record.snapshot != published.snapshot:
-        return  # The retrain of a later snapshot would have superseded it when that was queued.
+        return
     if is_older(record.snapshot, published.snapshot) and not record.allows_older:
         raise _build_order_error(record.snapshot, published.snapshot)
     # An unfinished retrain confirms its files before it publishes, so other files than those in service are newer.
@@ -105,6 +111,18 @@ def check_order(record: RetrainRecord, published: PublishedModel | None, model: 
             "which was requested later and is in service",
             published.snapshot,
         )
+
+
+def precedes_in_cycle(record: RetrainRecord, snapshot: str, name_time: float, model: ModelRecord) -> bool:
+    """Return whether both names wrap around, and that of `record` stands for an earlier time than `snapshot`.
+
+    `name_time` is that of the retrain of `snapshot`.
+    """
+    if not (cycle := record.name_cycle or model.name_cycle) or not name_time or record.snapshot == snapshot:
+        return False
+    own_time = cycle.find_time(record.snapshot, record.name_time, record.is_listed)
+    other_time = cycle.find_time(snapshot, name_time)
+    return own_time is not None and other_time is not None and own_time < other_time
 
 
 def _build_order_error(snapshot: str, newer_snapshot: str) -> SupersededError:
@@ -199,6 +217,13 @@ class Admission:
         is_unlisted = record.request_id in (last.id, record.id)
         return last if last.id == record.id or is_unlisted or _is_repetition(record, last) else None
 
+    def find_cancelled_files(self) -> RetrainRecord | None:
+        """Return the request's last retrain of the same listed files, if that was cancelled."""
+        record = self.record
+        copies = [r for r in self.history if r.is_listed and (r.id == record.id or _is_repetition(record, r))]
+        last = max(copies, key=lambda other: max(other.request_revision, other.cancelled_revision), default=None)
+        return last if last is not None and last.cancelled_revision else None
+
     def find_replaced_retrain(self) -> RetrainRecord | None:
         """Return the request's published retrain, under any id, if a new one would undo a revert or a later hour.
 
@@ -222,10 +247,11 @@ class Admission:
             return copies[changes.index(WindowChange.NONE)]
         revision = self.retrain.revision
         for other, change in zip(copies, changes, strict=True):
-            if change is WindowChange.AMBIGUOUS or revision is None or revision < self.model.decision_revision:
-                if not published.is_republished:
+            if change is not WindowChange.DELIBERATE or revision is None or revision < self.model.decision_revision:
+                if not published.is_republished and change is not WindowChange.GAP:
                     return other
-                name = min(record.window_keys.keys() ^ other.window_keys.keys())
+                lost_names = other.window_keys.keys() - record.window_keys.keys()
+                name = min(lost_names or record.window_keys.keys() - other.window_keys.keys())
                 verb = "gained" if name in record.window_keys else "lost"
                 raise build_repetition_error(other.id, f"whose window has since {verb} snapshot {name!r}")
         return None
@@ -287,6 +313,10 @@ class Admission:
             check_order(record, self.published, self.model)
             if not record.allows_older:
                 self._check_order()
+            if record.is_scheduled or not record.allows_older:
+                for other in self.queued:
+                    if precedes_in_cycle(record, other.snapshot, other.name_time, self.model):
+                        raise _build_order_error(record.snapshot, other.snapshot)
             if not record.allows_label_change:
                 label = get_pending_label(self.queued) or get_label_in_service(self.published, self.model)
                 _check_label(record, label or (get_pending_label(self.history) if record.is_scheduled else None))
@@ -332,10 +362,14 @@ class Admission:
             return
         change = f"the published version of model {record.model!r} has changed"
         yield model.decision_revision, change
-        if is_older(record.snapshot, published.snapshot):
+        if is_older(record.snapshot, published.snapshot) or self._precedes_published_name():
             yield model.service_revision, change
         elif not is_older(published.snapshot, record.snapshot) and model.request_id != record.request_id:
             yield max(model.request_revision, model.confirmation_revision), change
+
+    def _precedes_published_name(self) -> bool:
+        snapshot = self.published.snapshot if self.published else self.record.snapshot
+        return precedes_in_cycle(self.record, snapshot, self.model.published_name_time, self.model)
 
     def _would_undo(self, unfinished: RetrainRecord) -> bool:
         """A newer snapshot ordinarily follows an older one, whichever request arrives first."""
@@ -353,6 +387,8 @@ class Admission:
         for other in (*self.queued, published):
             if other is not None and is_older(snapshot, other.snapshot):
                 return f"the newer snapshot {other.snapshot!r} is published or queued"
+        if published is not None and self._precedes_published_name():
+            return f"the newer snapshot {published.snapshot!r} is published or queued"
         if published is not None and published.is_republished:
             snapshots = [other.snapshot for other in self.history if other.state == RetrainState.PUBLISHED]
             snapshots += [published.snapshot, self.model.newest_snapshot]

@@ -38,18 +38,22 @@ def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: S
     return None
 
 
-def find_ignored_snapshot(location: DataLocation, marker: str, last_snapshot: str) -> str | None:
+def find_ignored_snapshot(
+    location: DataLocation, marker: str, last_snapshot: str, other_snapshots: Iterable[str] = ()
+) -> str | None:
     """Return the newest snapshot of a series that may be the renamed one of `last_snapshot`.
 
     That series began after the followed one's last marker, and has outlasted it by twice its longest interval.
-    A directory inside one of the followed form is a shard. A sole directory of its form is no series.
+    A directory inside one of the followed form is a shard. A sole directory of its form is no series. Nor is a series
+    reported that has the form of one of `other_snapshots`, which other models use, or whose shortest interval is over
+    twice the followed one's longest: the followed snapshots were then copied together, or have another interval.
     """
     top_names, forms = list_child_names(location, ""), list(map(get_form, last_snapshot.split("/")))
     followed_names = _iterate_newest_first(location, "", top_names, forms, has_fixed_depth=True)
     if not (followed_times := sorted(_read_marker_times(location, marker, followed_names).values())):
         return None
-    end_time = followed_times[-1]
-    overdue_time = end_time + 2 * max((later - earlier for earlier, later in pairwise(followed_times)), default=0)
+    end_time, intervals = followed_times[-1], _list_intervals(followed_times)
+    overdue_time, other_forms = end_time + 2 * max(intervals, default=0), set(map(get_form, other_snapshots))
     top_groups: dict[tuple[str, ...], list[str]] = defaultdict(list)
     for name in top_names:
         top_groups[get_form(name)].append(name)
@@ -63,10 +67,17 @@ def find_ignored_snapshot(location: DataLocation, marker: str, last_snapshot: st
         if len(form) > 1 and (len(group) > 1 or _PARTITION_NAME.fullmatch(group[0])):
             times = read_times(form, is_reversed=False)
             newest = next(iter(times), None)
-            is_overdue = newest is not None and times[newest] > overdue_time
-            if is_overdue and min((times | read_times(form, is_reversed=True)).values()) > end_time:
+            if newest is None or times[newest] <= overdue_time or get_form(newest) in other_forms:
+                continue
+            if intervals and min(_list_intervals(times.values()), default=0) > 2 * max(intervals):
+                continue
+            if min((times | read_times(form, is_reversed=True)).values()) > end_time:
                 return newest
     return None
+
+
+def _list_intervals(times: Iterable[int]) -> list[int]:
+    return [later - earlier for earlier, later in pairwise(sorted(times))]
 
 
 def _read_marker_times(location: DataLocation, marker: str, names: Iterable[str]) -> dict[str, int]:

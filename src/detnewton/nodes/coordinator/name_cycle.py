@@ -1,5 +1,6 @@
 """The order of snapshot names that wrap around, such as those of the pattern `hour-%H`."""
 
+import math
 import time
 from functools import lru_cache
 
@@ -20,6 +21,19 @@ class NameCycle(msgspec.Struct, frozen=True):
     named_at: float
     """The Unix time to which `pattern` was applied."""
     interval_seconds: float
+    lag_seconds: float = 0.0
+    """The due time less `named_at`."""
+
+    def find_time(self, snapshot: str, submitted_at: float, is_listed: bool = True) -> float | None:
+        """Return the time for which `snapshot` stands in a retrain of `submitted_at`, or None if no time has that name.
+
+        It is the nearest to the time that the schedule names then. If `is_listed`, the files exist, so a time beyond
+        the next interval is excluded.
+        """
+        max_offset = self.lag_seconds + self.interval_seconds if is_listed else math.inf
+        cycle = NameCycle(self.pattern, submitted_at - self.lag_seconds, self.interval_seconds)
+        offset = _find_offset(cycle, snapshot, max_offset)
+        return None if offset is None else cycle.named_at + offset
 
     def is_earlier(self, snapshot: str) -> bool:
         """Return whether the nearest time that has the name `snapshot` precedes `named_at`."""
@@ -52,9 +66,9 @@ def _format_name(pattern: str, unix_time: float) -> str:
 
 
 @lru_cache(maxsize=1024)
-def _find_offset(cycle: NameCycle, snapshot: str) -> int | None:
+def _find_offset(cycle: NameCycle, snapshot: str, max_offset: float = math.inf) -> int | None:
     """Return the seconds from `named_at` to the nearest time that has the name, within 366 of the pattern's units."""
     for offset in _OFFSET_SECONDS:
-        if _format_name(cycle.pattern, cycle.named_at + offset) == snapshot:
+        if offset <= max_offset and _format_name(cycle.pattern, cycle.named_at + offset) == snapshot:
             return offset
     return None

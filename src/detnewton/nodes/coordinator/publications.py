@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
+from detnewton.nodes.coordinator.records import Sampling
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.log import VersionLog
 
@@ -15,15 +16,20 @@ class Publication:
     """It republishes an earlier version."""
     content_digest: str
     """Empty in a copy, and before format version 4."""
+    sampling: Sampling | None
+    """None if the model may be of release 0.2.0 or earlier, which has the rate 1 whatever its request stated."""
 
     @classmethod
     def from_entry(cls, entry: Entry) -> "Publication":
         request = entry.outcome.request if entry.outcome else None
+        model = entry.decode_model()
+        sampling = Sampling(model.negative_sampling_rate, (model.label, model.weight_column, model.offset_column))
         return cls(
             version=entry.version,
-            snapshot=entry.decode_model().snapshot,
+            snapshot=model.snapshot,
             is_copy=entry.source_version is not None,
             content_digest=request.content_digest if request else "",
+            sampling=sampling if request or sampling.rate != 1 else None,
         )
 
 

@@ -45,6 +45,8 @@ MAX_INPUT_BYTES = 1_000_000
 MAX_RECORDED_SETTINGS_BYTES = 4096
 MAX_RECORDED_ROUND_COUNT = 100
 MAX_REASON_LENGTH = 4000
+MAX_COPIED_REASON_LENGTH = 500
+"""In `ModelRecord.last_failure`, which each change of the queue rewrites."""
 RETAINED_RECORD_COUNT = 100
 MAX_ALIAS_COUNT = 100
 """In each of 256 keys."""
@@ -174,6 +176,8 @@ class RetrainQueue:
             return retrain_id
         if not waiting_reason and (replaced := admission.find_replaced_retrain()):
             return replaced.id
+        if retrain.is_scheduled and (cancelled := admission.find_cancelled_files()):
+            return cancelled.id
         if retrain.is_scheduled and origin is None and (cancelled := admission.find_cancelled_retrain()):
             # A schedule with `allows_older` reuses its names for new snapshots.
             cycle, named_at = retrain.name_cycle, cancelled.name_cycle.named_at if cancelled.name_cycle else None
@@ -342,6 +346,8 @@ class RetrainQueue:
             return False
         is_later = record.request_revision >= other.request_revision
         if record.snapshot != other.snapshot:
+            if record.is_scheduled and not other.is_scheduled and _has_later_name(other, record):
+                return False
             is_cyclic = record.allows_older and other.allows_older
             if record.is_scheduled and (is_cyclic or (other.is_scheduled and (record.name_cycle or other.name_cycle))):
                 return record.publish and is_later  # The names of a schedule with `allows_older` wrap around.
@@ -448,6 +454,9 @@ class RetrainQueue:
         """
         pairs = [*(pair for pair in aliases.items() if pair[0] != retrain_id), (retrain_id, resolved_id)]
         self._writes[get_alias_key(retrain_id)] = encode_stored(pairs[-MAX_ALIAS_COUNT:])
+        schedule = self.control.get_schedule(self.records[retrain_id].model)
+        if schedule.resolved_retrain_id in (retrain_id, self.records[retrain_id].resolved_id or retrain_id):
+            schedule.resolved_retrain_id = resolved_id
         self._store_finished_record(replace(self.records[retrain_id], resolved_id=resolved_id))
         self._writes[INPUT_PREFIX + retrain_id] = None
 
@@ -527,6 +536,7 @@ class RetrainQueue:
         model = self.control.models[source.model]
         if model.published_version == 0 or is_older(model.newest_snapshot, source.snapshot):
             model.newest_snapshot = source.snapshot
+        model.name_cycle, model.published_name_time = source.name_cycle or model.name_cycle, source.name_time
         model.publication_revision, model.published_version = self.control.advance_revision(), version
         for record in self.list_queued(source.model):
             if record.is_automatic_follow_up:
@@ -541,6 +551,8 @@ class RetrainQueue:
         is_ignored = finished.is_automatic_follow_up and finished.state == RetrainState.FAILED
         if finished.publish and finished.is_finished and not (is_ignored or finished.is_withdrawn):
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
+            is_failure = finished.state != RetrainState.PUBLISHED and finished.superseding_snapshot is None
+            model.last_failure = _shorten_record(finished) if is_failure else None
         if finished.state == RetrainState.PUBLISHED:
             model.label, model.content_digest = finished.get_label(), finished.content_digest
             model.published_retrain_id = finished.id
@@ -616,14 +628,39 @@ def _get_target(record: RetrainRecord) -> tuple[str, bool]:
 def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
     """The names of a schedule with `allows_older` wrap around, so only its `name_cycle` orders them."""
     if unfinished.name_cycle:
-        return unfinished.name_cycle.is_later(source.snapshot, source.submitted_at)
+        return _has_later_name(source, unfinished)
     return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
+
+
+def _has_later_name(record: RetrainRecord, scheduled: RetrainRecord) -> bool:
+    return scheduled.name_cycle is not None and scheduled.name_cycle.is_later(record.snapshot, record.submitted_at)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:
     """`record` may change the label if it runs in place of one of `others` that may make the same change."""
     is_allowed = any(other.allows_label_change and other.get_label() == record.get_label() for other in others)
     return replace(record, allows_label_change=True) if is_allowed else record
+
+
+def _shorten_record(record: RetrainRecord) -> RetrainRecord:
+    """Keep what `status` shows and what identifies the request."""
+    return RetrainRecord(
+        id=record.id,
+        snapshot=record.snapshot,
+        settings=None,
+        submitted_at=record.submitted_at,
+        content_digest=record.content_digest,
+        state=record.state,
+        reason=record.reason[:MAX_COPIED_REASON_LENGTH],
+        finished_at=record.finished_at,
+        version=record.version,
+        is_input_error=record.is_input_error,
+        model=record.model,
+        label=record.get_label(),
+        cancelled_revision=record.cancelled_revision,
+        request_id=record.request_id,
+        name_cycle=record.name_cycle,
+    )
 
 
 def _derive_follow_up(retrain: RetrainInput) -> RetrainInput:

@@ -4,15 +4,22 @@ The log is ahead of the queue after a restore or a forced recovery. Otherwise on
 """
 
 import time
+from contextlib import suppress
+
+from msgspec.structs import replace
 
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
+from detnewton.nodes.coordinator.publications import Publication
+from detnewton.nodes.coordinator.records import RetrainRecord
 from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.stated_rates import MAX_MODEL_RATE_COUNT, store_sampling
 from detnewton.nodes.coordinator.stored_state import read_input, rebuild_expired_record
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.storage.archive.entry import Channel, ModelState
+from detnewton.storage.archive.errors import HistoryUnavailableError
 
 
 async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
@@ -28,7 +35,10 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
             await _save_if_changed(term)
         head = term.log.get_channel(Channel.HEAD)
         for name in sorted({*queue.control.models, *(head.models if head else ())}):
+            failure = None if is_model_reconciled(queue.control, name) else queue.control.get_model(name).last_failure
             await _reconcile_model(term, name, head.get_state(name) if head else ModelState())
+            if failure is not None:
+                await _restore_failure(term, failure)
             if not (queue.control.get_schedule(name).override or config.get_schedule(name)).enabled:
                 queue.withdraw_scheduled(name, time.time())
             await _save_if_changed(term)
@@ -42,6 +52,8 @@ async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> No
         if entry is not None and not (entry.outcome and entry.outcome.state is RetrainState.FAILED):
             model.unpublished_label = entry.decode_model().label
     is_behind = model.published_version not in (None, state.published_version)
+    if is_behind and (is_recorded or not model.stated_rates):  # Otherwise the backup had the rates.
+        await _rebuild_rates(term, name, model.published_version or 0)
     model.published_version = state.published_version
     if published is None:
         return
@@ -50,10 +62,42 @@ async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> No
         return
     model.publication_revision = model.request_revision = model.decision_revision = queue.control.advance_revision()
     model.content_digest, model.request_id, model.newest_snapshot, model.last_outcome = "", "", "", None
+    source = await _read_outcome(term, published.retrain_id)
+    model.published_name_time = source.name_time if source else 0.0
     for record in queue.list_unfinished_publishing(name):
         if published.is_republished or record.allows_older or not is_older(published.snapshot, record.snapshot):
             reason = f"superseded by version {state.published_version}, which the recovered queue precedes"
             queue.withdraw(record.id, reason, time.time())
+
+
+async def _rebuild_rates(term: LeaderTerm, name: str, after_version: int) -> None:
+    """Store the sampling rates of the model's recent publications above `after_version`."""
+    publications: list[Publication] = []
+    with suppress(HistoryUnavailableError):
+        async for publication in term.publications.iterate_publications(name):
+            if publication.version <= after_version or len(publications) == MAX_MODEL_RATE_COUNT:
+                break
+            publications.append(publication)
+    for publication in reversed(publications):
+        store_sampling(term.queue.control, name, publication.snapshot, publication.sampling)
+
+
+async def _restore_failure(term: LeaderTerm, failure: RetrainRecord) -> None:
+    """Give the restored `last_failure` a record. A rejection whose model the backup lacks can only be repeated."""
+    record = await _read_outcome(term, failure.id) if failure.state == RetrainState.REJECTED else None
+    if record is None or record.version != failure.version:
+        cancelled_revision = term.queue.control.advance_revision() if failure.cancelled_revision else 0
+        record = replace(failure, state=RetrainState.FAILED, version=None, cancelled_revision=cancelled_revision)
+    term.queue.adopt_outcome(replace(record, request_revision=term.queue.control.revision))  # It was the last.
+    model = term.queue.control.ensure_model(failure.model)
+    model.last_outcome, model.last_retrain_id = record.state, record.id
+
+
+async def _read_outcome(term: LeaderTerm, retrain_id: str) -> RetrainRecord | None:
+    """A damaged entry must not prevent the term from starting."""
+    with suppress(HistoryUnavailableError):
+        return await rebuild_expired_record(term.log, retrain_id, is_head_current=True)
+    return None
 
 
 async def _save_if_changed(term: LeaderTerm) -> None:

@@ -68,6 +68,8 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     """Set by a schedule whose names wrap around."""
     keeps_coverage: bool = False
     """Only another `change_digest` has caused it, so it must not publish less coverage than the model in service."""
+    modified_at: float = 0.0
+    """The latest Unix modification time of the newest snapshot's files, once it is listed."""
 
 
 class Sampling(msgspec.Struct, frozen=True):
@@ -160,6 +162,16 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.settings.label if self.settings else self.label
 
     @property
+    def is_listed(self) -> bool:
+        """Whether its id depends on a listing of the data root."""
+        return self.id != self.request_id
+
+    @property
+    def name_time(self) -> float:
+        """The Unix time at which its snapshot's name was chosen: the due time, or that of the submission."""
+        return self.name_cycle.named_at + self.name_cycle.lag_seconds if self.name_cycle else self.submitted_at
+
+    @property
     def has_priority(self) -> bool:
         return self.publish and self.model == DEFAULT_MODEL
 
@@ -182,6 +194,8 @@ class ScheduleState(msgspec.Struct, kw_only=True):
     """Of the most recent distinct values that requests have given `override`."""
     preload_revision: int = 0
     """The revision at which `preloaded_snapshot` was last set."""
+    resolved_retrain_id: str | None = None
+    """The id to which `last_retrain_id` leads, or None if that is unknown."""
 
 
 class ModelRecord(msgspec.Struct, kw_only=True):
@@ -218,6 +232,12 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     """The `negative_sampling_rate` of each recent snapshot, least recently stated first."""
     rate_columns: tuple[str | None, ...] = ()
     """The `Sampling.columns` of the last of them."""
+    name_cycle: NameCycle | None = None
+    """Of its schedule's last due time, if the names wrap around."""
+    published_name_time: float = 0.0
+    """The `name_time` of the retrain whose model is in service, or 0 if that is unknown."""
+    last_failure: RetrainRecord | None = None
+    """A short copy of the record `last_retrain_id`, if that was rejected or failed. A backup has no other record."""
 
     @property
     def service_revision(self) -> int:

@@ -11,6 +11,7 @@ from detnewton.nodes.coordinator.sampling_rates import (
     compress_other_forms,
     compress_sampling_rates,
     decode_published_rates,
+    expand_published_rates,
     find_rate_conflicts,
     read_other_published_rates,
 )
@@ -47,9 +48,19 @@ async def check_sampling_rates(term: LeaderTerm, listing: WindowListing, resume:
     own_rates = collect_sampling_rates(*arguments, [], {spec.model: own_model})
     other_rates = {} if own_rates.keys() >= set(names) else await read_other_published_rates(term.log, spec)
     rates = collect_sampling_rates(*arguments, term.queue.list_unfinished(), term.queue.control.models, other_rates)
-    if causes := find_rate_conflicts(spec, names, rates):
-        raise build_damage_error(listing, causes, is_permanent=True)
     published_rates = decode_published_rates(resume.published_model, resume.previous_checkpoint)
+    if (causes := find_rate_conflicts(spec, names, rates)) and not own_rates.keys() >= causes.keys():
+        # A checkpoint has only the ends of each run, so the version log may show more rates than `stated_rates` keeps.
+        for source, item in other_rates.items():
+            other_rates[source] = await expand_published_rates(term.publications, source[0], item, names[-1])
+        expanded = await expand_published_rates(term.publications, spec.model, published_rates, names[-1])
+        models = term.queue.control.models | {
+            spec.model: replace(own_model, stated_rates=expanded | own_model.stated_rates)
+        }
+        rates = collect_sampling_rates(*arguments, term.queue.list_unfinished(), models, other_rates)
+        causes = find_rate_conflicts(spec, names, rates)
+    if causes:
+        raise build_damage_error(listing, causes, is_permanent=True)
     other_forms = compress_other_forms(published_rates | own_model.stated_rates, spec.snapshot)
     return other_forms | compress_sampling_rates(own_rates)  # Another model's would count as stated by this one.
 

@@ -4,14 +4,17 @@ import asyncio
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from itertools import groupby
 
 from detnewton.formats.gate_baseline import decode_sampling_rate
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.model import Model
+from detnewton.nodes.coordinator.publications import PublicationCache
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord, Sampling
-from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
+from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
 from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import VersionLog
 from detnewton.verdicts.baseline import decode_baseline
 
@@ -44,6 +47,24 @@ async def read_other_published_rates(log: VersionLog, spec: RetrainSpec) -> dict
             blobs = await log.read_blobs([reference.digest] if reference else []) or {}
             rates[source] = await asyncio.to_thread(decode_published_rates, model, next(iter(blobs.values()), None))
     return rates
+
+
+async def expand_published_rates(
+    publications: PublicationCache, model_name: str, rates: Mapping[str, float], oldest_snapshot: str
+) -> dict[str, float]:
+    """Add the snapshots inside the runs of `rates` that the model has published, back to `oldest_snapshot`.
+
+    `rates` is the result of `decode_published_rates`. An unreadable entry ends the search.
+    """
+    names: list[str] = []
+    with suppress(HistoryUnavailableError):
+        async for publication in publications.iterate_publications(model_name):
+            names.append(publication.snapshot)
+            is_passed = not publication.is_copy and is_older(publication.snapshot, oldest_snapshot)
+            if is_passed or len(names) >= _MAX_REMEMBERED_COUNT:
+                break
+    names = [name for name in names if get_form(name) == get_form(oldest_snapshot)]
+    return _find_run_rates(_select_ordered_rates(rates, oldest_snapshot), names) | dict(rates)
 
 
 def collect_sampling_rates(

@@ -186,14 +186,17 @@ class ScheduleRunner:
         if not (last_snapshot := self._state.last_snapshot or await self._read_published_snapshot()):
             return
         if self._ignored_snapshot is None or self._ignored_snapshot[0] != (due_at, last_snapshot):
-            search, name = partial(find_ignored_snapshot, self._location, settings.marker, last_snapshot), None
+            others = [
+                record.snapshot for record in self._term.queue.records.values() if record.model != self._model_name
+            ]
+            search, name = partial(find_ignored_snapshot, self._location, settings.marker, last_snapshot, others), None
             with suppress(DetnewtonError):  # The schedule does not depend on the other series being readable.
                 name = await self._form_timeout.run_call(search, settings.interval_seconds)
             self._ignored_snapshot = (due_at, last_snapshot), name
         if name := self._ignored_snapshot[1]:
             raise DetnewtonError(
                 f"no complete snapshot follows {last_snapshot!r}, and {name!r} is ignored, because it has another "
-                "form of name; to follow that form, set snapshot_pattern for one due time"
+                "form of name; if the series has been renamed, set snapshot_pattern for one due time"
             )
 
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
@@ -224,16 +227,17 @@ class ScheduleRunner:
             if not is_overdue:
                 state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
             state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
+            state.resolved_retrain_id = retrain_id
+            self._term.queue.control.ensure_model(self._model_name).name_cycle = retrain.name_cycle
 
         spec = RetrainSpec(
             snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
         )
         retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
         if allows_older and settings.snapshot_pattern:
-            named_at = due_at - settings.snapshot_lag_seconds
-            retrain = replace(
-                retrain, name_cycle=NameCycle(settings.snapshot_pattern, named_at, settings.interval_seconds)
-            )
+            lag_seconds = settings.snapshot_lag_seconds
+            cycle = NameCycle(settings.snapshot_pattern, due_at - lag_seconds, settings.interval_seconds, lag_seconds)
+            retrain = replace(retrain, name_cycle=cycle)
         retrain_id = await operations.submit_retrain(
             self._term,
             self._config.snapshots,

@@ -3,9 +3,17 @@
 import msgspec
 
 from detnewton.config.coordinator import ScheduleSettings
+from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
-from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, ModelRecord, decode_stored, encode_stored
-from detnewton.storage.archive.schedules import Firing, ScheduleCopy
+from detnewton.nodes.coordinator.records import (
+    CONTROL_KEY,
+    ControlState,
+    ModelRecord,
+    RetrainRecord,
+    decode_stored,
+    encode_stored,
+)
+from detnewton.storage.archive.schedules import Firing, ScheduleCopy, StatedRates
 
 RESTORED_VERSION = -1
 """The `published_version` of a model's record that a restore has created, until a leader has reconciled it."""
@@ -22,6 +30,16 @@ class ControlScheduleCodec:
             overrides={name: msgspec.to_builtins(state.override) for name, state in states.items() if state.override},
             firings={name: firing for name in states if (firing := _extract_firing(control, name))},
             verdicts={name: model.verdicts for name, model in control.models.items() if model.verdicts},
+            failures={
+                name: msgspec.to_builtins(model.last_failure)
+                for name, model in control.models.items()
+                if model.last_failure and model.last_outcome in (RetrainState.REJECTED, RetrainState.FAILED)
+            },
+            rates={
+                name: StatedRates(model.stated_rates, model.rate_columns)
+                for name, model in control.models.items()
+                if model.stated_rates
+            },
         )
 
     def insert_schedules(self, value: bytes | None, schedules: ScheduleCopy) -> bytes:
@@ -35,9 +53,18 @@ class ControlScheduleCodec:
             state = control.ensure_schedule(name)
             if all(due_time < firing.due_time for due_time in state.fired_due_times):
                 state.fired_due_times = [*state.fired_due_times, firing.due_time]
-                state.last_snapshot, state.last_retrain_id = firing.snapshot, None
-        for name, verdicts in schedules.verdicts.items():
-            control.models.setdefault(name, ModelRecord(published_version=RESTORED_VERSION, verdicts=verdicts))
+                state.last_snapshot, state.last_retrain_id, state.resolved_retrain_id = firing.snapshot, None, None
+        for name in sorted({*schedules.verdicts, *schedules.failures, *schedules.rates} - control.models.keys()):
+            failure = msgspec.convert(schedules.failures.get(name), RetrainRecord | None)
+            stated = schedules.rates.get(name, StatedRates())
+            control.models[name] = ModelRecord(
+                published_version=RESTORED_VERSION,
+                verdicts=schedules.verdicts.get(name, {}),
+                last_outcome=failure.state if failure else None,
+                last_failure=failure,
+                stated_rates=stated.rates,
+                rate_columns=stated.columns,
+            )
         return encode_stored(control)
 
 
@@ -53,6 +80,8 @@ def _extract_firing(control: ControlState, model_name: str) -> Firing | None:
     # `state.last_retrain_id` may be an alias of a queued retrain, or be queued again after a failed attempt.
     queued_ids = control.runnable_ids + control.waiting_ids
     is_finished = state.last_retrain_id in (None, model.last_retrain_id) and state.last_retrain_id not in queued_ids
+    if state.resolved_retrain_id is not None:
+        is_finished = state.resolved_retrain_id not in queued_ids
     if is_finished or not queued_ids:
         return Firing(state.fired_due_times[-1], state.last_snapshot, model.published_version or 0)
     return None

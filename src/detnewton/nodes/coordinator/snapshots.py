@@ -56,6 +56,8 @@ class FileListing:
     """With the modification time as the version, as in format version 2."""
     start_time_ns: float = math.inf
     """The earliest modification time."""
+    end_time_ns: int = 0
+    """The latest one."""
 
 
 @dataclass(frozen=True)
@@ -228,8 +230,9 @@ class SnapshotInspector:
             )
             if not all(file.is_local for file in files.values()):
                 identities = encode_array((entry.path, entry.byte_count, entry.version) for entry in files)
-            start_time_ns = min((file.modification_time_ns or 0 for file in files.values()), default=math.inf)
-            self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns)
+            times_ns = [file.modification_time_ns or 0 for file in files.values()]
+            start_time_ns, end_time_ns = min(times_ns, default=math.inf), max(times_ns, default=0)
+            self._listings[name] = FileListing(list(files), identities, legacy_identities, start_time_ns, end_time_ns)
             if (known := self._known.get(name)) and known.files == self._listings[name]:
                 self._listings[name] = known.files  # Freeing a whole window's duplicates at once would hold the GIL.
         return self._listings[name]

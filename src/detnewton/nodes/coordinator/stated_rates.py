@@ -4,7 +4,7 @@ A model's next publication copies its rates into its checkpoint, which keeps the
 """
 
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
+from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, Sampling
 
 MAX_MODEL_RATE_COUNT = 100
 MAX_TOTAL_RATE_COUNT = 2000
@@ -24,10 +24,14 @@ def store_finished_rate(control: ControlState, finished: RetrainRecord) -> None:
 
 def store_rate(control: ControlState, record: RetrainRecord) -> None:
     """A record that was rebuilt from the version log has no rate, so that of its published model applies."""
-    model = control.ensure_model(record.model)
-    model.stated_rates.pop(record.snapshot, None)
-    if sampling := record.get_sampling():
-        model.stated_rates[record.snapshot], model.rate_columns = sampling.rate, sampling.columns
+    store_sampling(control, record.model, record.snapshot, record.get_sampling())
+
+
+def store_sampling(control: ControlState, model_name: str, snapshot: str, sampling: Sampling | None) -> None:
+    model = control.ensure_model(model_name)
+    model.stated_rates.pop(snapshot, None)
+    if sampling:
+        model.stated_rates[snapshot], model.rate_columns = sampling.rate, sampling.columns
     all_rates = [item.stated_rates for item in control.models.values()]
     if (
         len(largest := max(all_rates, key=len)) > MAX_MODEL_RATE_COUNT

@@ -11,8 +11,10 @@ class WindowChange(Enum):
     """The files are the same, although verdicts may select others of them."""
     AMBIGUOUS = auto()
     """Retention or a late snapshot explains it, and so does an operator's correction."""
+    GAP = auto()
+    """A snapshot has been deleted before an older one: as a bad hour, or by retention that exempts the older one."""
     DELIBERATE = auto()
-    """A snapshot has been deleted before an older one, or older ones have been backfilled."""
+    """Older snapshots have been backfilled."""
 
 
 def classify_window_change(record: RetrainRecord, earlier: RetrainRecord, window_size: int) -> WindowChange:
@@ -21,9 +23,8 @@ def classify_window_change(record: RetrainRecord, earlier: RetrainRecord, window
     if names == earlier_names or not earlier.request_id:  # A record of format version 3 or below has no keys.
         return WindowChange.NONE
     deleted_names = earlier_names - names - record.skipped_snapshots.keys()  # An unreadable one may return.
-    if outlasting_names := {name for name in names for deleted in deleted_names if is_older(name, deleted)}:
-        # An unfit snapshot may be exempt from retention, for an investigation.
-        return WindowChange.DELIBERATE if outlasting_names - record.skipped_snapshots.keys() else WindowChange.AMBIGUOUS
+    if any(is_older(name, deleted) for name in names for deleted in deleted_names):
+        return WindowChange.GAP
     added_names = names - earlier_names
     late_names = {added for added in added_names if any(is_older(name, added) for name in earlier_names)}
     if len(earlier_names) < window_size - 1:

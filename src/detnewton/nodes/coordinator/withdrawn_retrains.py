@@ -1,11 +1,15 @@
 """The retrains whose models have left service, from the version log, which outlasts their records."""
 
+from contextlib import suppress
+
 from msgspec.structs import replace
 
+from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import Model
 from detnewton.nodes.coordinator.admission import build_repetition_error, describe_published_model
+from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.identity import adopt_issued_id
 from detnewton.nodes.coordinator.publications import Publication
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, compute_content_digest
@@ -14,8 +18,9 @@ from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import read_trained_entry
-from detnewton.storage.archive.entry import Entry
+from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
+from detnewton.storage.archive.log import MAX_PAGE_LENGTH
 
 
 async def read_earlier_publications(term: LeaderTerm, retrain: RetrainInput) -> list[Publication]:
@@ -80,7 +85,33 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
             record = None if is_name_reused else await _compare_legacy_record(term, retrain, entry, record, stored)
         if record is not None:
             records.append(record)
+    if all(record.request_id != spec.compute_request_id() for record in records):
+        await _check_lost_entries(term, retrain)
     return records
+
+
+async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
+    """Raise `ApiError` if the republication in service may have replaced a retrain of `retrain` whose entries are lost.
+
+    It examines at most `MAX_PAGE_LENGTH` versions between the republication and its source.
+    """
+    spec, entry = retrain.spec, term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)
+    if entry is None or not entry.is_operator_choice or not spec.publish or not spec.listing_digest:
+        return
+    if (retrain.allows_older and not retrain.is_scheduled) or retrain.modified_at > entry.committed_at:
+        return
+    with suppress(HistoryUnavailableError):  # A damaged entry is repaired. Only a backup marks one as lost.
+        original = await term.log.read_version(entry.copied_version or entry.version) or entry
+        if retrain.modified_at > original.committed_at:
+            return
+        count = min(original.version - (original.source_version or 0) - 1, MAX_PAGE_LENGTH)
+        if lost := next((item for item in await term.log.read_page(original.version, count) if item.is_lost), None):
+            raise ApiError(
+                ErrorCode.CONFLICT,
+                f"this request may repeat a retrain that version {original.version} has replaced, because the entry of "
+                f"version {lost.version} is lost; to replace the model in service anyway, set allow_older "
+                "(--allow-older)",
+            )
 
 
 async def _compare_legacy_record(
@@ -95,7 +126,9 @@ async def _compare_legacy_record(
     snapshots = term.catalogs.get_snapshots(spec, retrain.marker)
     if not all(name in snapshots and name in retrain.window_keys for name in model.older_snapshots):
         is_possible_copy = stored is None or (stored.content_digest == content_digest and not retrain.is_scheduled)
-        if is_possible_copy and _has_same_settings(model, retrain) and await _has_later_choice(term, entry):
+        if stored is None and retrain.modified_at > entry.committed_at:  # The name may have been reused.
+            is_possible_copy = await _has_later_choice(term, entry)
+        if is_possible_copy and _has_same_settings(model, retrain):
             raise build_repetition_error(entry.retrain_id, "whose window cannot be compared")
         return None
     identities = [snapshots[name].identity for name in model.older_snapshots]

@@ -48,6 +48,20 @@ class GarbageCollector:
         async with self._lock:
             await self._run_pass()
 
+    async def collect_superseded_uploads(self) -> None:
+        """Delete the blobs of a failed commit once it is retried, so that its retries do not fill the disk."""
+        if self._local.get_superseded_digests():
+            await self._follower.confirm_head()  # The earlier upload may have been committed.
+        digests, latest = self._local.get_superseded_digests(), self._follower.latest
+        # A slow replica can receive the upload of a version after its commit.
+        if digests - (
+            {latest.digest, latest.entry.record_digest, *latest.entry.get_blob_digests()} if latest else set()
+        ):
+            async with self._lock:
+                for _ in range(2):  # A pass omits the blobs that were written since the previous one.
+                    await self._run_pass()
+            self._local.forget_superseded_digests(digests)
+
     async def _run_pass(self) -> None:
         blobs = self._index.blobs
         candidates = await asyncio.to_thread(blobs.begin_collection)
@@ -85,7 +99,7 @@ class GarbageCollector:
     def _select_garbage(self, unreferenced: set[str]) -> set[str]:
         """Omit blobs that may belong to the next version. A commit slower than a pass would otherwise never finish."""
         now = _OrphanObservation(self._follower.head.version, time.monotonic())
-        obsolete = unreferenced & self._obsolete_times.keys()
+        obsolete = unreferenced & (self._obsolete_times.keys() | self._local.get_superseded_digests())
         self._orphans = {digest: self._orphans.get(digest, now) for digest in unreferenced - obsolete}
         return obsolete | {
             digest

@@ -35,6 +35,18 @@ class LocalArchive:
         self._writes: set[asyncio.Task[Any]] = set()
         self._is_closed = False
         self._refused_bytes = 0
+        self._uploaded_digests: set[str] = set()
+        """Of the uploads that began while the index ended at `_upload_parent_version`."""
+        self._upload_parent_version = 0
+        self._last_upload_digests: set[str] = set()
+
+    def get_superseded_digests(self) -> set[str]:
+        """Return the blobs of the uploads for the next version, except those of the last upload."""
+        is_current = self._upload_parent_version == self.index.state.version
+        return self._uploaded_digests - self._last_upload_digests if is_current else set()
+
+    def forget_superseded_digests(self, digests: set[str]) -> None:
+        self._uploaded_digests -= digests - self._last_upload_digests
 
     def get_state(self) -> ReplicaState:
         """A restored history is not reported until it is known to continue the peers', which would stop serving."""
@@ -94,6 +106,11 @@ class LocalArchive:
         """
         blobs, min_free_bytes = self.index.blobs, self._config.min_free_bytes
         required_bytes = byte_count
+        if is_upload:
+            if self._upload_parent_version != self.index.state.version:
+                self._upload_parent_version, self._uploaded_digests = self.index.state.version, set()
+            self._last_upload_digests = set(chunks_by_digest)
+            self._uploaded_digests |= self._last_upload_digests
 
         def write_blobs() -> None:
             nonlocal required_bytes

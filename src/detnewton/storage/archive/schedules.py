@@ -20,6 +20,13 @@ class Firing(msgspec.Struct, frozen=True):
     """The model's, when the submission had finished. A history that ends before it may lack the submission's model."""
 
 
+class StatedRates(msgspec.Struct, frozen=True):
+    """A model's `negative_sampling_rate` by snapshot, and the label, weight and offset columns that they refer to."""
+
+    rates: dict[str, float] = {}
+    columns: tuple[str | None, ...] = ()
+
+
 class ScheduleCopy(Document, frozen=True, kw_only=True):
     revision: int = 0
     """Increases with each change of `overrides`."""
@@ -28,6 +35,10 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     firings: dict[str, Firing] = {}  # noqa: RUF012
     verdicts: dict[str, dict[str, Verdict]] = {}  # noqa: RUF012
     """By model name and snapshot."""
+    failures: dict[str, dict[str, Any]] = {}  # noqa: RUF012
+    """By model name: its last retrain, if that was rejected or failed."""
+    rates: dict[str, StatedRates] = {}  # noqa: RUF012
+    """By model name."""
 
     def drop_firings_after(self, version: int) -> "ScheduleCopy":
         """Return the copy for a history that ends at `version`."""
@@ -40,7 +51,7 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     def _get_order_key(self) -> tuple[int, bool, float, bool]:
         """An override that release 0.1.0 stored has revision 0, like an empty store."""
         due_time_sum = sum(firing.due_time for firing in self.firings.values())
-        return self.revision, bool(self.overrides), due_time_sum, bool(self.verdicts)
+        return self.revision, bool(self.overrides), due_time_sum, bool(self.verdicts or self.failures or self.rates)
 
 
 class ScheduleCodec(Protocol):

@@ -134,6 +134,7 @@ class History:
             run_periodically("archive repair", repair_recent_versions, _POLL_INTERVAL_SECONDS),
             run_periodically("archive repair", repairer.repair_all_files, maintenance_seconds, maintenance_seconds),
             run_periodically("garbage collection", collector.collect_garbage, maintenance_seconds, maintenance_seconds),
+            run_periodically("garbage collection", collector.collect_superseded_uploads, _POLL_INTERVAL_SECONDS),
             run_periodically("the scrub", repairer.scrub_files, self._config.scrub_interval_hours * 3600),
             *(run_periodically("polling a peer", peer.refresh_state, _POLL_INTERVAL_SECONDS) for peer in self._peers),
         ]
