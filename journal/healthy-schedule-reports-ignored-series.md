@@ -1,4 +1,4 @@
-# A healthy schedule reports another model's series as ignored (open)
+# A healthy schedule reports another model's series as ignored
 
 **Found by** a model that wrote none of the code, testing the report of [renamed snapshots](schedule-ignores-renamed-snapshots.md).
 
@@ -9,8 +9,11 @@ published. Release 0.3.0 has no such report.
 **Cause.** `find_ignored_snapshot` estimates the followed series' interval from its markers' modification times. After a copy they
 are almost equal, so any later series makes it overdue.
 
-**Idea for a fix**, not tried. Estimate the interval only from snapshots that the schedule has seen arrive, and report nothing until
-there are two. That delays the report of a real rename.
+**Fix.** Two kinds of series are no longer taken for the renamed one. One has the form of a snapshot in another model's records.
+The other's shortest interval is over twice the followed one's longest: a rename keeps the interval, so either the series are
+unrelated, or the followed markers do not show theirs. The report now gives its advice only "if the series has been renamed".
 
-**Test.** `test_hourly_series_is_not_reported_beside_a_daily_series_that_was_just_copied` in
-`tests/coordinator/test_copied_series.py` is an expected failure.
+**Test.** `tests/coordinator/test_copied_series.py`.
+
+**Cost.** A rename is not reported if another model already uses the new form, or if every followed snapshot was copied at once.
+The stale model is still reported. A fast backfill of another form beside a copied series has the same markers as a rename, and is named.

@@ -13,5 +13,4 @@ Ignoring the names was rejected earlier, because a late scheduled hour would the
 
 **Test.** `tests/coordinator/test_wrapping_names.py`.
 
-**Cost.** One field in a record. Once the scheduled retrain has finished, a request is ordered against the model in service by
-name, as before.
+**Cost.** One field in a record. The model in service is [ordered by the same cycle](next-due-time-replaces-promotion.md).

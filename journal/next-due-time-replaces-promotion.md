@@ -1,4 +1,4 @@
-# The next due time replaces a promoted model with an older hour (open)
+# The next due time replaces a promoted model with an older hour
 
 **Found by** a model that wrote none of the code, testing the fix for [promotions](late-scheduled-hour-replaces-promotion.md).
 
@@ -6,10 +6,18 @@
 the promotion of an `hour-06` candidate superseded it. The next due time submitted `hour-05` again, which then replaced `hour-06`.
 Release 0.3.0 does so too. With an interval of one hour, `hour-06` stayed in service.
 
-**Cause.** `Admission.is_new_attempt_needed` repeats a failed scheduled retrain that never listed its files, even a superseded one.
-`check_order` exempts an unfinished retrain that has a `name_cycle`.
+A request for `hour-23` also counted as newer than the `hour-00` in service, and so did an override.
 
-**Idea for a fix**, not tried. Do not repeat a superseded retrain within the same cycle of its name, as for a cancelled one.
+**Cause.** Wrapping names were ordered only at the moment when one retrain met an unfinished one. The model in service had no
+position in the cycle, so a retrain that was submitted later was compared by name, or not at all.
 
-**Test.** `test_next_due_time_does_not_replace_the_promoted_model_of_a_later_hour` in
-`tests/coordinator/test_repeated_due_times.py` is an expected failure.
+**Fix.** A wrapping name stands for a time: the nearest to the one that the schedule names when the retrain is submitted. If its
+files exist, that time is at most one interval ahead of the clock. The model's record keeps the schedule's cycle and the submission
+time of the retrain in service. `precedes_in_cycle` compares the two times at admission, and again in the transaction that publishes.
+An earlier time needs an operator's `--allow-older`. The rule only adds refusals, so a request for `hour-00` after `hour-23` still
+needs that option too.
+
+**Test.** `tests/coordinator/test_repeated_due_times.py`, and the last six tests of `tests/coordinator/test_wrapping_names.py`.
+
+**Cost.** Three stored fields with defaults. Until its name reaches the hour in service, the schedule reports that its snapshot is
+older, as it does for dated names. After an upgrade, the rule applies from the next publication.

@@ -7,7 +7,7 @@ A model that wrote none of the code found it while testing the previous fixes to
 **Fix.** Snapshots that extend a short window beyond its oldest one are a correction, and are retrained. One that fills a gap may
 only have arrived late, so the request gets a 409 that names it and `--allow-older`.
 
-**Test.** `test_deleted_or_backfilled_snapshot_is_retrained_after_a_revert` and
+**Test.** `test_backfilled_snapshot_is_retrained_after_a_revert` and
 `test_request_after_retention_or_a_late_snapshot_needs_allow_older`.
 
 **Cost.** Filling a gap on purpose needs `--allow-older`. The finder's control run does that and expects a retrain, so it

@@ -5,10 +5,12 @@ The request returned the reverted retrain, and the command advised a revert to t
 
 **Cause.** A repetition was recognized by the snapshots that both windows list, so every deletion counted as retention.
 
-**Fix.** `classify_window_change` compares the names too. Retention deletes the oldest snapshots first, so a deletion before an older
-one is a correction, and is retrained if the request's `revision` is not below the revert's. If only the oldest are gone, a snapshot is unreadable, or the
-request has no such revision, a 409 names the difference and `--allow-older`. The schedule never undoes the revert.
+**Fix.** `classify_window_change` compares the names too. If the window has lost a snapshot, a 409 names it and `--allow-older`, which
+retrains. The schedule never undoes the revert.
 
-**Test.** `test_deleted_or_backfilled_snapshot_is_retrained_after_a_revert` and the tests after it.
+**Failed attempt.** A deletion before an older snapshot counted as a correction, and was retrained without the option, as the finder's
+case expects. But [retention can leave the same files](retention-lets-repetition-undo-revert.md), and a repetition then undid the revert.
+
+**Test.** `test_retention_that_keeps_an_older_healthy_snapshot_does_not_undo_a_revert` and the tests around it.
 
 **Cost.** While a revert is in service, a pipeline that repeats a request after retention gets a 409 instead of the old id.

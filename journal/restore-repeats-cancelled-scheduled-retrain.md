@@ -11,5 +11,13 @@ may still be queued is omitted, because the backup lacks the queue and it must f
 **Test.** `test_due_time_fires_again_after_a_restore_only_if_its_retrain_is_lost` and `test_verdicts_are_restored_before_their_model_is_reconciled` in
 `tests/history/test_schedules.py`. `tests/history/test_next_hour.py` compares the windows on processes.
 
-**Cost.** `history/schedules` has two more fields, and is rewritten when they change (not measured). If the cancelled retrain had first waited for its
-snapshot, it counts as ended only while the queue is empty. `status` still forgets that the last retrain before the backup was rejected or failed.
+**Cost.** `history/schedules` has two more fields, and is rewritten when they change (not measured).
+
+**Two later fixes.** The due time of a retrain that had waited for its snapshot counted as ended only while the queue was empty, because
+the schedule knew only its first id. The schedule now also stores the id to which that leads.
+
+`status` forgot that the last retrain was rejected or failed. Each model's record now has a short copy of that retrain's, which the
+backup holds. The first leader after a restore makes it a record again, so an override works, and a later due time of the same name keeps
+a cancellation. A rejection whose model the backup lacks becomes a failure, which a request can repeat. The reason is cut at 500 characters.
+
+`tests/history/test_restored_outcomes.py` shows both.

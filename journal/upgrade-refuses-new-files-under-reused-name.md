@@ -6,9 +6,11 @@ Release 0.3.0 had published `hour-2` with `hour-1` in its window. The next day's
 **Cause.** An entry of that release has no digest of its files, so it cannot be compared once its record has expired and its window has
 lost a snapshot. Such a request was refused even if nobody had reverted anything.
 
-**Fix.** It is refused only if a revert, an override or a promotion has followed that entry.
+**Fix.** It is accepted if one of its files was modified after that entry was saved, unless a revert, an override or a promotion has
+followed the entry.
 
-**Test.** `test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert` in `tests/coordinator/test_repeated_requests.py`.
+**Failed attempt.** Without the condition on the files, a repetition was published again after `--allow-older` had replaced its model.
 
-**Cost.** If `--allow-older` has replaced such an entry's model by an older snapshot's, a repetition of its request is published again.
-The version log is the same as for a reused name. The test's last case is an expected failure for this.
+**Test.** `test_incomparable_entry_of_format_version_3_refuses_a_request_unless_its_name_is_reused` in `tests/coordinator/test_repeated_requests.py`.
+
+**Cost.** Other files whose modification times all precede the entry need `--allow-older`.

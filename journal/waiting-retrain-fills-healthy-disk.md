@@ -1,4 +1,4 @@
-# A retrain that waits for disk space fills the disk that has room (open)
+# A retrain that waits for disk space fills the disk that has room
 
 **Found by** a model that wrote none of the code, testing full disks.
 
@@ -9,8 +9,10 @@ published. Release 0.3.0 fails too.
 **Cause.** The leader retries a delayed commit after 3 s, and each retry left 0.85 MB of unreferenced blobs on its disk. The collector
 keeps them until the next version is saved, or for `history.orphan_timeout_seconds` (900 s). Recovery after that timeout was not tested.
 
-**Idea for a fix**, not tried. Mark the blobs of a commit that failed before its transaction as obsolete, and collect them before
-the retry. Or retry the same commit instead of computing the round again.
+**Fix.** Only a replica's last upload can belong to the next version. Each second, a replica checks for earlier uploads that began
+at its present version, and collects their unreferenced blobs at once. The collector's protocol is unchanged, so a commit that did
+need one of them sends it again. A fix in the leader alone would have left a follower with room to fill up.
 
-**Test.** `test_delayed_commit_is_saved_once_a_majority_has_room` in `tests/history/test_delayed_commit_blobs.py` passes with one
-retry, and is an expected failure with 20. It drives the version log itself, so it would not notice a fix in the leader alone.
+**Test.** `tests/history/test_delayed_commit_blobs.py`. In the finder's case, the leader now keeps 6.8 MB of its 12 MB.
+
+**Cost.** Two passes of the collector on each replica for each retried commit (not measured).

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
-from detnewton.nodes.coordinator.admission import PublishedModel
+from detnewton.nodes.coordinator.admission import PublishedModel, check_publication
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
@@ -16,6 +16,7 @@ from tests.support.waiting import wait_until_async
 
 MIDNIGHT = 20_000 * 86400.0
 """Of Friday, 4 October 2024."""
+REJECTED = replace(PUBLISHED, state=RetrainState.REJECTED)
 
 
 def build_scheduled_input(hour, snapshot=None, pattern="hour-%H"):
@@ -175,3 +176,18 @@ def test_schedule_continues_after_any_number_of_unpublished_hours(hour, lag_hour
     retrain = build_scheduled_input(hour, f"hour-{hour % 24:02}")
     retrain = replace(retrain, name_cycle=replace(retrain.name_cycle, lag_seconds=3600.0 * lag_hours))
     queue.check_publication(queue.submit(retrain, now + 3600 * hour, 0, published=published), published)
+
+
+def test_schedule_continues_after_a_publication_by_a_leader_whose_clock_was_ahead():
+    queue, published, _ = publish_scheduled_hour(3)
+    queue.control.models["default"].published_name_time += 365 * 86400
+    retrain_id = queue.submit(build_scheduled_input(4), MIDNIGHT + 4 * 3600, 0, published=published)
+    queue.check_publication(retrain_id, published)
+
+
+def test_override_of_an_hour_from_before_a_wraparound_is_refused():
+    queue, published, _ = publish_scheduled_hour(0)
+    other = RetrainQueue(ControlState(), {})
+    other.finish(rejected_id := other.submit(build_scheduled_input(-1, "hour-23"), MIDNIGHT - 3600, 0), REJECTED, 0.0)
+    with pytest.raises(ApiError, match="'hour-23' is older than 'hour-00'"):
+        check_publication(other.records[rejected_id], published, queue.control.models["default"])

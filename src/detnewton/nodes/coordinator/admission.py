@@ -118,6 +118,8 @@ def precedes_in_cycle(record: RetrainRecord, snapshot: str, name_time: float, mo
 
     `name_time` is that of the retrain of `snapshot`.
     """
+    if name_time > record.submitted_at and not record.is_finished:
+        return False  # That retrain would have superseded it, unless `name_time` is from a clock that was ahead.
     if not (cycle := record.name_cycle or model.name_cycle) or not name_time or record.snapshot == snapshot:
         return False
     own_time = cycle.find_time(record.snapshot, record.name_time, record.is_listed)

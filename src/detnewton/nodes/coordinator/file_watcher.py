@@ -79,6 +79,7 @@ async def list_retrain_files(
         change_digest=compute_window_change_digest(listing.snapshots),
         file_count=len(listing.snapshots[0].files.entries),
         modified_at=listing.snapshots[0].files.end_time_ns / 1e9,
+        keeps_coverage=retrain.keeps_coverage and snapshot_key == retrain.snapshot_key,
         is_manifest_current=not spec.manifest,
         skipped_snapshots={name: cause[:MAX_CAUSE_LENGTH] for name, cause in listing.skipped_snapshots.items()},
     )
