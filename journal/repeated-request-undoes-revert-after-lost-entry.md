@@ -15,6 +15,6 @@ window has changed, the request is compared with it as with an entry before form
 **Cost.** A copy's entry can have an outcome.
 
 **If every entry is lost.** Nothing then shows which snapshot was in service. So while a republication is in service, and one of the last 1,000
-versions between it and its source is lost, a request whose files all precede it needs `--allow-older`. A snapshot with a newer file runs.
+versions between it and its source is lost without a copy, a request whose files all precede it needs `--allow-older`. A snapshot with a newer file runs.
 The last test of `tests/history/test_incomplete_backups.py` shows both. This also refuses an old snapshot that was never trained on. It does not
 cover a lost retrain that `--allow-older` replaced.

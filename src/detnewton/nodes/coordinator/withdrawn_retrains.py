@@ -105,7 +105,9 @@ async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
         if retrain.modified_at > original.committed_at:
             return
         count = min(original.version - (original.source_version or 0) - 1, MAX_PAGE_LENGTH)
-        if lost := next((item for item in await term.log.read_page(original.version, count) if item.is_lost), None):
+        page = await term.log.read_page(original.version, count)
+        copied_versions = {item.source_version for item in page}  # A copy stands for its lost source.
+        if lost := next((item for item in page if item.is_lost and item.version not in copied_versions), None):
             raise ApiError(
                 ErrorCode.CONFLICT,
                 f"this request may repeat a retrain that version {original.version} has replaced, because the entry of "
