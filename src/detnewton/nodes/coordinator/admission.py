@@ -268,6 +268,8 @@ class Admission:
         if previous.state == RetrainState.FAILED:
             was_paused = previous.is_withdrawn and previous.superseding_snapshot is None
             return not self.retrain.is_scheduled or self.is_accepted or was_paused or previous.id == previous.request_id
+        if previous.is_unpublished_partial:
+            return not self.retrain.is_scheduled
         if previous.state != RetrainState.PUBLISHED or not self.record.publish or published is None:
             return False
         if published.retrain_id == previous.id:

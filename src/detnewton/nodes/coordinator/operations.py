@@ -111,7 +111,9 @@ async def _enqueue_retrain(
     retrain_id = retrain.spec.compute_id()
     head_version, expired = await term.read_head_version(), await read_expired_record(term, retrain_id)
     known = term.queue.records.get(retrain_id, expired)
-    is_new = not waiting_reason and (known is None or known.state == RetrainState.FAILED)
+    is_new = not waiting_reason and (
+        known is None or known.state == RetrainState.FAILED or known.is_unpublished_partial
+    )
     withdrawn = await read_withdrawn_retrains(term, retrain) if is_new else []
     before_submit()
     published, previous = describe_published_model(term.log, retrain.spec.model), term.queue.get_active()

@@ -171,6 +171,9 @@ def _check_last_retrain(model: ModelStatus, record: RetrainRecord, resubmission:
             Action(f"If the data is wrong, repair it and {resubmission.text}", resubmission.command),
             Action("If the change is real, publish the model:", _join_command("model", "override", record.id)),
         ]
+        if record.shard_errors:
+            cause += f"; it lacked {list_names(list(record.shard_errors))}"
+            actions[0] = Action(f"Once the missing data has returned, {resubmission.text}", resubmission.command)
     effect = "No model is in service."
     if model.published is not None:
         effect = f"Version {model.published.version} of {model.published.snapshot} stays in service."

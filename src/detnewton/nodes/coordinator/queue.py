@@ -184,6 +184,8 @@ class RetrainQueue:
             if not retrain.allows_older or (cycle and cycle.is_same_cycle(named_at or cancelled.submitted_at)):
                 return cancelled.id
         admission.check()
+        if previous and previous.is_unpublished_partial and not waiting_reason:  # Its id keeps naming its own model.
+            return self.submit_follow_up(previous, retrain, now, head_version, origin)
         self._enqueue(record, retrain, now, is_runnable=not waiting_reason)
         return retrain_id
 

@@ -162,6 +162,11 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.settings.label if self.settings else self.label
 
     @property
+    def is_unpublished_partial(self) -> bool:
+        """Whether it is rejected or a candidate, and lacked data, so that a repetition may have another outcome."""
+        return self.state in (RetrainState.REJECTED, RetrainState.CANDIDATE) and bool(self.shard_errors)
+
+    @property
     def is_listed(self) -> bool:
         """Whether its id depends on a listing of the data root."""
         return self.id != self.request_id
