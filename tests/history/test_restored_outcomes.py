@@ -65,3 +65,12 @@ async def test_cancelled_alias_does_not_fire_again_beside_a_queued_retrain(start
     queue.submit(build_input("hour-1", model="other"), 0.0, 0)
     restored = await restore_control(start_replicas, tmp_path, replica, queue.control)
     assert restored.schedule.fired_due_times == [3600.0] * is_cancelled
+
+
+def test_revert_to_the_restored_model_in_service_is_an_operators_choice(start_cluster, tmp_path):
+    original = start_cluster(write_hours(tmp_path / "data", 2, unfit_hours={1}), replica_count=1)
+    version = run_retrain(original, 0).version
+    run_retrain(original, 1)
+    client = restore_cluster(start_cluster, tmp_path, original, 60)
+    restored_version = client.get_model().version
+    assert restored_version < client.revert_model(version).version == client.revert_model(version).version

@@ -28,7 +28,7 @@ from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.identity import adopt_issued_id, read_expired_record, reserve_requested_labels
 from detnewton.nodes.coordinator.problems import describe_label_mismatch
 from detnewton.nodes.coordinator.queue import QueueFullError
-from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, is_plain_pause
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError, IncompleteSnapshotError
 from detnewton.nodes.coordinator.stored_state import read_aliases, read_input, read_record, rebuild_record
@@ -278,7 +278,11 @@ async def revert_model(term: LeaderTerm, version: int, revision: int | None) -> 
     async with term.lock_queue():
         entry = await _read_converged_entry(term, version)
         published = term.log.get_channel(Channel.PUBLISHED, entry.model_name)
-        if published is not None and published.source_version in (version, entry.version):
+        if (
+            published is not None
+            and published.is_operator_choice
+            and published.source_version in (version, entry.version)
+        ):
             return await _confirm_republication(term, published, revision)
         _check_republication_revision(term, entry, revision)
         return await _republish_entry(term, entry)
@@ -370,6 +374,8 @@ async def set_schedule(
         other_digests = [other for other in state.override_digests if other != digest]
         state.override_digests = [*other_digests, digest][-RECORDED_SCHEDULE_COUNT:]
         state.override, state.override_revision = settings, control.advance_revision()
+        if settings is None or not is_plain_pause(settings):
+            state.stated_interval_seconds = settings.interval_seconds if settings else None
         if not is_enabled:
             queue.withdraw_scheduled(model_name, time.time())
         await term.save_changes()

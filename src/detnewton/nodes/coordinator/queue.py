@@ -523,13 +523,13 @@ class RetrainQueue:
             except SupersededError as error:
                 self.refuse(other.id, error, now)
 
-    def _store_outcome(self, record: RetrainRecord) -> None:
+    def _store_outcome(self, record: RetrainRecord, *, is_last: bool = True) -> None:
         """A model keeps the inputs of its last retrain and of its last published one, which may be submitted again."""
         model = self.control.ensure_model(record.model)
         input_ids = {record.id, model.last_retrain_id, model.published_retrain_id}
         self._store_finished_record(record)
         if record.publish or record.state != RetrainState.PUBLISHED:
-            self._update_model(record)
+            self._update_model(record, is_last=is_last)
         for retrain_id in input_ids - {"", model.last_retrain_id, model.published_retrain_id}:
             if retrain_id not in self.control.runnable_ids + self.control.waiting_ids:
                 self._writes[INPUT_PREFIX + retrain_id] = None
@@ -546,12 +546,12 @@ class RetrainQueue:
             elif record.is_reread:
                 self.withdraw(record.id, f"superseded by version {version}", now)
 
-    def _update_model(self, finished: RetrainRecord) -> None:
+    def _update_model(self, finished: RetrainRecord, *, is_last: bool = True) -> None:
         model = self.control.ensure_model(finished.model)
         update_newest_verdict(self.control, finished)
         # The partial model or its replacement is in service, so a failed automatic follow-up needs no operator.
         is_ignored = finished.is_automatic_follow_up and finished.state == RetrainState.FAILED
-        if finished.publish and finished.is_finished and not (is_ignored or finished.is_withdrawn):
+        if is_last and finished.publish and finished.is_finished and not (is_ignored or finished.is_withdrawn):
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
             is_failure = finished.state != RetrainState.PUBLISHED and finished.superseding_snapshot is None
             model.last_failure = _shorten_record(finished) if is_failure else None
@@ -569,7 +569,9 @@ class RetrainQueue:
         """Record that an operator has published the model of the retrain `source` as `version`."""
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
-            self._store_outcome(apply_publication(source, version))
+            last = self.records.get(self.control.get_model(source.model).last_retrain_id)
+            is_last = last is None or not is_older(source.snapshot, last.snapshot)
+            self._store_outcome(apply_publication(source, version), is_last=is_last)
         model = self.control.ensure_model(source.model)
         model.label = source.get_label() or model.label
         remove_verdict(self.control, source)

@@ -201,6 +201,8 @@ class ScheduleState(msgspec.Struct, kw_only=True):
     """The revision at which `preloaded_snapshot` was last set."""
     resolved_retrain_id: str | None = None
     """The id to which `last_retrain_id` leads, or None if that is unknown."""
+    stated_interval_seconds: float | None = None
+    """Of the last `override` that was not a plain pause, unless the configured settings have applied since."""
 
 
 class ModelRecord(msgspec.Struct, kw_only=True):
@@ -284,6 +286,11 @@ class ControlState(msgspec.Struct, kw_only=True):
     def advance_revision(self) -> int:
         self.revision += 1
         return self.revision
+
+
+def is_plain_pause(override: ScheduleSettings) -> bool:
+    """Return whether `override` is disabled, and has the `interval_seconds` of a body that omits it."""
+    return not override.enabled and override.interval_seconds == ScheduleSettings().interval_seconds
 
 
 def get_alias_key(retrain_id: str) -> str:

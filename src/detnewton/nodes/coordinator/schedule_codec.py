@@ -75,7 +75,7 @@ def is_model_reconciled(control: ControlState, model_name: str) -> bool:
 def _extract_firing(control: ControlState, model_name: str) -> Firing | None:
     """A backup lacks the queue, so a due time whose retrain may be unfinished must fire again."""
     state, model = control.get_schedule(model_name), control.get_model(model_name)
-    if not state.fired_due_times or state.last_retrain_id == model.published_retrain_id:
+    if not state.fired_due_times:
         return None
     # `state.last_retrain_id` may be an alias of a queued retrain, or be queued again after a failed attempt.
     queued_ids = control.runnable_ids + control.waiting_ids

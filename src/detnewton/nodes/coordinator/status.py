@@ -30,7 +30,7 @@ from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.expected_workers import merge_workers
 from detnewton.nodes.coordinator.leader import LiveState
 from detnewton.nodes.coordinator.problems import describe_resubmission, get_inherited_settings, list_problems
-from detnewton.nodes.coordinator.records import ControlState, RetrainRecord
+from detnewton.nodes.coordinator.records import ControlState, RetrainRecord, is_plain_pause
 from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.schedule import describe_schedule
 from detnewton.nodes.coordinator.stored_state import read_control, read_input, read_record, read_records
@@ -252,9 +252,13 @@ def _get_version(entry: Entry | None) -> int | None:
 
 def compute_max_age_seconds(config: DeploymentConfig, control: ControlState, name: str) -> float | None:
     """Return the age at which model `name` is stale, or None if it is neither configured nor scheduled."""
-    schedule = control.get_schedule(name).override or config.get_schedule(name)
+    state, configured = control.get_schedule(name), config.get_schedule(name)
+    schedule = state.override or configured
+    interval_seconds = schedule.interval_seconds
+    if is_plain_pause(schedule):
+        interval_seconds = state.stated_interval_seconds or configured.interval_seconds
     is_periodic = schedule.enabled or name in (DEFAULT_MODEL, *config.models)
-    return schedule.interval_seconds + config.timing.deadline_seconds if is_periodic else None
+    return interval_seconds + config.timing.deadline_seconds if is_periodic else None
 
 
 def _describe_model(replica: Replica, stored: StoredView, control: ControlState, name: str) -> ModelStatus:
