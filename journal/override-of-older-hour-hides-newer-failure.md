@@ -4,7 +4,7 @@
 
 **Symptom.** `hour-1` was rejected, and `hour-2` failed. After an override of `hour-1`, `status` had no problem, and the alert cleared.
 
-**Cause.** An override or a promotion made its retrain the model's last one.
+**Cause.** An override made its retrain the model's last one.
 
 **Fix.** It does so unless the last one has a newer snapshot.
 

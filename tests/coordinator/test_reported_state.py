@@ -22,7 +22,7 @@ def test_override_or_promotion_keeps_only_the_failure_of_a_newer_hour(state, fai
     queue.fail(failed_id := queue.submit(build_input(f"hour-{failed_hour}", l2=0.1), 0.0, 0), "corrupt", 0.0)
     queue.republish(queue.records[source_id], 9, 0.0)
     model = queue.control.get_model("default")
-    assert (model.last_outcome, model.published_retrain_id) == (expected, source_id)
+    assert (model.last_outcome, model.published_version) == (expected, 9)
     if expected == RetrainState.FAILED:
         assert model.last_retrain_id == failed_id and queue.take_writes()[INPUT_PREFIX + failed_id]
 
