@@ -5,13 +5,8 @@ volume or signal strength, follows a large hour. Another model then runs on ordi
 start. Each model is compared with the one in service by its true log-loss.
 """
 
-import argparse
-import math
 import shutil
 import tempfile
-from collections import Counter, defaultdict
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -20,12 +15,11 @@ import pyarrow.parquet as pq
 from scipy.optimize import brentq
 from scipy.special import expit
 
+from benchmarks.gate_study import MIN_ROW_COUNT, compute_volume_factor, format_ordinary_group, run_study
 from tests.support.cluster import RunningCluster
 
 POPULATION_SIZE = 100_000
 MAX_CELL_COUNT = 12_000_000
-MIN_ROW_COUNT = 60
-INCREASE_CLASSES = "up to 1%", "1 to 5%", "over 5%"
 USUAL_INPUTS = {"columns": ["price", "latitude", "campaign"], "categorical": ["campaign"], "offset": "prior"}
 CHANGES = {
     "rare categories": ({}, {}),
@@ -122,7 +116,7 @@ class Impressions:
 
 
 def run_setting(seed, hour_count):
-    """Return (group, is_published, true relative increase of the log-loss, description) for each compared retrain."""
+    """Return (group, is_published, true relative increase of the log-loss) for each compared retrain."""
     generator, results = np.random.default_rng(seed), []
     impressions, holdout_fraction = Impressions(generator), float(generator.choice([0, 0, 0.01, 0.2]))
     parameter_count = impressions.feature_count + impressions.campaign_count
@@ -146,8 +140,11 @@ def run_setting(seed, hour_count):
             before, after = (
                 impressions.compute_log_loss(cluster.client.get_model(s.version)) for s in (served, status)
             )
-            description = f"seed {seed}, {snapshot}, {row_count:.0f} of {max_row_count} rows: {status.reason}"
-            results.append((group, status.state == "published", after / before - 1, description))
+            is_published, increase = status.state == "published", after / before - 1
+            results.append((group, is_published, increase))
+            if increase > 0.03 if is_published else increase < 0:
+                description = f"seed {seed}, {snapshot}, {row_count:.0f} of {max_row_count} rows: {status.reason}"
+                print(f"{status.state} {increase:+.1%}, {group}, {description}", flush=True)
         return status if status.state == "published" else served
 
     with tempfile.TemporaryDirectory() as name:
@@ -165,43 +162,16 @@ def run_setting(seed, hour_count):
             impressions.set_strength(1.0)
             row_count = max_row_count / 10 ** generator.uniform(0.3, 1)
             click_ratio = row_count * min(impressions.click_share, 1 - impressions.click_share) / parameter_count
-            group = "ordinary, clicks per feature: " + (
-                "under 3" if click_ratio < 3 else "3 to 10" if click_ratio < 10 else "10+"
-            )
+            group = format_ordinary_group(click_ratio)
             write_hour("hour-100", row_count)
             served, churn = run_retrain("hour-100", "ordinary", {}), generator.choice([0, 0.02])
             for hour in range(1, 1 + hour_count * (served.state == "published")):
                 impressions.replace_campaigns(churn)
-                served = compare_hour(
-                    f"hour-{100 + hour}", row_count * (1 + 0.5 * math.sin(hour * math.pi / 12)), served, group, {}
-                )
+                served = compare_hour(f"hour-{100 + hour}", row_count * compute_volume_factor(hour), served, group, {})
         finally:
             cluster.stop()
     return results
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--settings", type=int, default=20)
-    parser.add_argument("--hours", type=int, default=168)
-    parser.add_argument("--processes", type=int, default=4)
-    arguments = parser.parse_args()
-    seeds, counts = range(arguments.first_seed, arguments.first_seed + arguments.settings), defaultdict(Counter)
-    with ProcessPoolExecutor(arguments.processes) as executor:
-        for results in executor.map(partial(run_setting, hour_count=arguments.hours), seeds):
-            for group, is_published, increase, description in results:
-                counts[group][INCREASE_CLASSES[(increase > 0.01) + (increase > 0.05)], is_published] += 1
-                if increase > 0.03 if is_published else increase < 0:
-                    print(
-                        f"{'Published' if is_published else 'Rejected'} {increase:+.1%}, {group}, {description}",
-                        flush=True,
-                    )
-    print("Published of all models, by the true increase of the log-loss:", ", ".join(INCREASE_CLASSES))
-    for group, items in sorted(counts.items()):
-        cells = (f"{items[name, True]} of {items[name, True] + items[name, False]}" for name in INCREASE_CLASSES)
-        print(f"| {group} | {' | '.join(cells)} |")
-
-
 if __name__ == "__main__":
-    main()
+    run_study(run_setting, __doc__, default_setting_count=20)

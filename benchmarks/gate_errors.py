@@ -4,22 +4,17 @@ For each random setting, a model of a large hour is followed by hours of up to 1
 compared with it. Another model then runs on ordinary traffic, whose volume swings threefold in a day.
 """
 
-import argparse
 import math
-from collections import Counter, defaultdict
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from benchmarks.gate_study import MIN_ROW_COUNT, compute_volume_factor, format_ordinary_group, run_study
 from detnewton.errors import InputError
 from tests.verdicts.population import Population
 from tests.verdicts.trainer import Trainer
 
 MAX_CELL_COUNT = 30_000_000
-MIN_ROW_COUNT = 60
-INCREASE_CLASSES = "up to 1%", "1 to 5%", "over 5%"
 
 
 def run_setting(seed, hour_count):
@@ -58,31 +53,11 @@ def run_setting(seed, hour_count):
     trainer = Trainer(**settings)
     row_count = math.exp(generator.uniform(math.log(max_row_count / 300), math.log(max_row_count / 4)))
     click_ratio = row_count / row_share * click_rate / feature_count
-    group = "ordinary, clicks per feature: " + (
-        "under 3" if click_ratio < 3 else "3 to 10" if click_ratio < 10 else "10+"
-    )
+    group = format_ordinary_group(click_ratio)
     for hour in range(hour_count):
-        run_hour(trainer, row_count * (1 + 0.5 * math.sin(hour * math.pi / 12)), group)
+        run_hour(trainer, row_count * compute_volume_factor(hour), group)
     return results
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--settings", type=int, default=40)
-    parser.add_argument("--hours", type=int, default=168)
-    parser.add_argument("--processes", type=int, default=4)
-    arguments = parser.parse_args()
-    seeds, counts = range(arguments.first_seed, arguments.first_seed + arguments.settings), defaultdict(Counter)
-    with ProcessPoolExecutor(arguments.processes) as executor:
-        for results in executor.map(partial(run_setting, hour_count=arguments.hours), seeds):
-            for group, is_published, increase in results:
-                counts[group][INCREASE_CLASSES[(increase > 0.01) + (increase > 0.05)], is_published] += 1
-    print("Published of all models, by the true increase of the log-loss:", ", ".join(INCREASE_CLASSES))
-    for group, items in sorted(counts.items()):
-        cells = (f"{items[name, True]} of {items[name, True] + items[name, False]}" for name in INCREASE_CLASSES)
-        print(f"| {group} | {' | '.join(cells)} |")
-
-
 if __name__ == "__main__":
-    main()
+    run_study(run_setting, __doc__, default_setting_count=40)
