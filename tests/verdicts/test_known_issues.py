@@ -62,10 +62,12 @@ def test_a_better_model_without_a_valuable_column_is_published_as_a_sale_starts(
     check_expectation(status.state == "published", status.reason)
 
 
-@expect_known_issue("a retrain without the gate stores nothing that values the offset")
-def test_an_offset_may_become_a_feature_after_a_retrain_without_the_gate(hours):  # noqa: F811
-    hours.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)
-    status, increase = hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
-    assert increase < 0.005
-    assert status.state == "published" or "cannot be compared" in status.reason, status.reason
+@expect_known_issue("without a stored constant, a fall in predictability counts as the offset's worth")
+def test_a_worthless_offset_without_a_stored_constant_may_be_dropped_in_a_less_predictable_hour(hours):  # noqa: F811
+    """The offset's mean is beyond the histogram, so that no constant is stored, as in earlier releases."""
+    traffic = {"prior_mean": -14.0, "intercept": 12.0, "prior_deviation": 0.01}
+    hours.run_retrain(100_000, traffic | {"slope": 1.5}, **PRIOR_OFFSET)
+    status, increase = hours.run_retrain(100_000, traffic, features=["x0"])
+    assert increase < 0
+    assert status.state == "published" or "omit its column 'prior'" in status.reason, status.reason
     check_expectation(status.state == "published", status.reason)

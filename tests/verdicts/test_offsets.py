@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.special import expit
 
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts.trainer import Hour, Trainer
 
 
@@ -170,19 +171,59 @@ def test_a_shifted_offset_in_the_second_hour_is_rejected():
     assert trainer.run_retrain([build_hour(1, lambda offsets: offsets + 4)]).violations
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A correct offset and a drifted feature have these rows.")
-def test_a_rescaled_offset_that_the_features_explain_is_rejected():
+@expect_known_issue("two correct hours and a shifted one have these rows")
+def test_a_correct_offset_is_accepted_after_two_first_hours_with_a_shifted_one():
     trainer = Trainer(window=1, offset="offset")
-    for number, factor in enumerate([1, 1, 3]):
-        hour = build_drifted_hour(number, 0.1, 1.0)
-        columns = hour.sites["site"]
-        columns["offset"] = factor * (columns["offset"] + 2.5 + columns["campaign"]) - 2.5
-        violations = trainer.run_retrain([hour]).violations
-    assert violations
+    for number in range(2):
+        assert trainer.run_retrain([build_hour(number, lambda offsets: offsets + 4)]).violations == []
+    violations = trainer.run_retrain([build_hour(2)]).violations
+    check_expectation(not violations, violations)
 
 
-@pytest.mark.xfail(strict=True, reason="A first window compares the click rates in the files, without their offsets.")
-def test_a_first_window_accepts_an_hour_whose_offset_corrects_for_another_sampling_rate():
-    hours = [build_hour(number, sampling_rates=(rate, rate)) for number, rate in enumerate([0.1, 1.0, 0.1])]
+def build_upstream_hour(number, factor=1.0, spread=1.0):
+    """The feature `campaign` explains 99% of the offset's variance. The clicks follow `spread`, but not `factor`."""
+    hour = build_drifted_hour(number, 0.1 * spread, spread)
+    columns = hour.sites["site"]
+    columns["offset"] = factor * (columns["offset"] + 2.5 + spread * columns["campaign"]) - 2.5
+    return hour
+
+
+@pytest.mark.parametrize("hour_count", [1, 2])
+@pytest.mark.parametrize("window", [1, 3])
+def test_a_rescaled_offset_that_the_features_explain_is_rejected(hour_count, window):
+    trainer, hours = Trainer(window=window, offset="offset"), [build_upstream_hour(n) for n in range(hour_count)]
+    for count in range(1, hour_count + 1):
+        trainer.run_retrain(hours[:count])
+    assert "has other units" in "; ".join(trainer.run_retrain([*hours, build_upstream_hour(2, factor=3)]).violations)
+    assert trainer.run_retrain([*hours, build_upstream_hour(3, spread=2)]).violations == []
+
+
+def test_an_offset_that_takes_over_the_effect_of_a_feature_is_accepted():
+    """The model in service counts that effect twice, as it does with a rescaled offset."""
+    trainer = Trainer(window=1, offset="offset")
+    for number in range(2):
+        trainer.run_retrain([build_drifted_hour(number, 0.1, 1.0)])
+    assert trainer.run_retrain([build_upstream_hour(2)]).violations == []
+
+
+@pytest.mark.parametrize("factor", [3, 10])
+@pytest.mark.parametrize("faulty_number", [0, 1])
+def test_the_labels_show_which_of_the_first_two_hours_has_a_rescaled_offset(factor, faulty_number):
+    trainer, hours = Trainer(window=1, offset="offset"), [build_hour(number) for number in range(3)]
+    hours[faulty_number] = build_hour(faulty_number, lambda offsets: factor * (offsets + 2.5) - 2.5)
+    rejections = [bool(trainer.run_retrain([hour]).violations) for hour in hours]
+    assert rejections == [False, faulty_number == 1, False]
+
+
+@pytest.mark.parametrize("rates", [(0.1, 1.0, 0.1), (1.0, 0.1, 1.0), (0.1, 0.1, 1.0), (0.1, 1.0), (1.0, 0.1)], ids=str)
+def test_a_first_window_accepts_an_hour_whose_offset_corrects_for_another_sampling_rate(rates):
+    hours = [build_hour(number, sampling_rates=(rate, rate)) for number, rate in enumerate(rates)]
     result = Trainer(window=3, offset="offset").run_retrain(hours)
     assert (result.violations, result.skipped) == ([], {})
+
+
+@pytest.mark.parametrize("lifts", [(0, -2, 0), (-2, 0), (-2, -2, 0, 0)], ids=str)
+def test_a_first_window_with_an_offset_skips_the_hours_that_have_lost_clicks(lifts):
+    hours = [build_hour(number, lift=lift) for number, lift in enumerate(lifts)]
+    result = Trainer(window=4, offset="offset").run_retrain(hours)
+    assert (result.violations, sorted(result.skipped)) == ([], [f"hour-{n}" for n, lift in enumerate(lifts) if lift])

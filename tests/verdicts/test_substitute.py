@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from scipy.special import expit
 
-from detnewton.formats.settings import TrainingSettings
-from detnewton.verdicts.baseline import ServedFit
-from detnewton.verdicts.omission import build_substitute
+from detnewton.storage.archive.offline import open_indexes
+from tests.history.replicas import flip_byte
+from tests.history.test_gate_commands import read_published_checkpoint
 from tests.support.shards import write_columns
 
 NUMERIC_NAMES = [f"x{index}" for index in range(30)]
@@ -16,7 +16,7 @@ class Hours:
     """Retrains on a cluster, each of which is compared with the model in service by its true log-loss."""
 
     def __init__(self, cluster):
-        self._cluster, self._generator, self._hour_count = cluster, np.random.default_rng(0), 0
+        self.cluster, self._generator, self._hour_count = cluster, np.random.default_rng(0), 0
 
     def generate_columns(
         self,
@@ -41,9 +41,9 @@ class Hours:
 
     def run_retrain(self, row_count, traffic, absent_column=None, missing_share=0.0, **settings):
         """Return the status, and the relative increase of the log-loss on new rows of `traffic`."""
-        client, snapshot = self._cluster.client, f"hour-{self._hour_count}"
+        client, snapshot = self.cluster.client, f"hour-{self._hour_count}"
         served = client.get_model() if self._hour_count else None
-        columns, directory = self.generate_columns(row_count, **traffic)[0], self._cluster.data_directory / snapshot
+        columns, directory = self.generate_columns(row_count, **traffic)[0], self.cluster.data_directory / snapshot
         columns["latitude"][: int(missing_share * row_count)] = np.nan
         columns.pop(absent_column, None)
         write_columns(directory / "shard-0.parquet", columns)
@@ -168,15 +168,28 @@ def test_more_predictable_clicks_do_not_hide_the_worth_of_an_offset_without_a_st
     assert increase > 0.03 and status.state == "rejected"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only the stored fit can value the merged categories.")
-def test_rare_categories_are_charged_without_the_stored_fit(start_cluster, tmp_path):
+def test_an_offset_may_become_a_feature_but_not_be_dropped_after_a_retrain_without_the_gate(hours):
+    assert hours.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)[0].gate is None
+    status, increase = hours.run_retrain(40_000, {}, features=["x0"])
+    assert increase > 0.05 and status.state == "rejected" and "expected log-loss" in status.reason
+    status, increase = hours.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    assert increase < 0.005 and status.state == "published"
+
+
+def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
-    cluster = start_cluster(tmp_path / "data", "--workers=1", replica_count=1)
-    hours, traffic = Hours(cluster), {"campaigns": range(500)}
-    statuses = [hours.run_retrain(row_count, traffic, **CATEGORY_SETTINGS)[0] for row_count in (40_000, 600)]
-    served, candidate = (cluster.client.get_model(status.version) for status in statuses)
-    shares = {"campaign": {str(campaign): 1 / 500 for campaign in range(500)}}
-    _, omission = build_substitute(
-        served, None, None, ServedFit(), TrainingSettings(), candidate.feature_names, candidate.encoding, shares
-    )
-    assert omission is not None
+    arguments, traffic = (tmp_path / "data", "--workers=1", "--curvature=pooled"), {"campaigns": range(500)}
+    hours = Hours(start_cluster(*arguments, replica_count=1))
+    settings = CATEGORY_SETTINGS | {"features": ["x0", "x1", "prior", "campaign"]}
+    hours.run_retrain(40_000, traffic, **settings)
+    hours.cluster.stop()
+    (index,) = open_indexes(hours.cluster.state_directory)
+    flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
+
+    hours.cluster = start_cluster(*arguments, replica_count=1)
+    status, increase = hours.run_retrain(600, traffic, **settings)
+    assert increase > 0.05 and status.state == "rejected" and "categories that it uses" in status.reason
+    status, increase = hours.run_retrain(40_000, traffic, **settings | {"features": ["x0", "x1", "campaign"]})
+    assert increase > 0.05 and status.state == "rejected"
+    status, increase = hours.run_retrain(40_000, traffic, **CATEGORY_SETTINGS)
+    assert increase < 0.005 and status.state == "published"

@@ -22,7 +22,10 @@ def build_task(state: OptimizerState) -> RoundTask:
     plan, settings = state.plan, state.settings
     if state.frame is None or state.moments is None:
         return RoundTask(kind=plan.kind, candidates=plan.candidates, snapshot_query=state.snapshot_query)
-    is_scored = (settings.gate or settings.holdout_fraction > 0) and plan.kind is not RoundKind.RENEWAL
+    has_score_ages = bool(state.snapshot_query and state.snapshot_query.score_ages)
+    is_scored = (
+        settings.gate or settings.holdout_fraction > 0 or has_score_ages
+    ) and plan.kind is not RoundKind.RENEWAL
     return RoundTask(
         kind=plan.kind,
         candidates=plan.candidates,

@@ -57,6 +57,11 @@ class ScoreSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """`compute_statistics` of the base, then of the model in service if there is one, with weights that sum to 1."""
     offset_moments: tuple[float, float] | None = None
     """The means of the rows' offsets and of their squares. None in the sums of format 4 and earlier."""
+    offset_regression: np.ndarray | None = None
+    """The log-loss's Hessian, then its negative gradient, at the base, with weights that sum to 1.
+
+    The regressors are 1, each model's margin without the offset, and the offset. None where `offset_moments` may be.
+    """
 
     def get_statistics(self) -> np.ndarray:
         return self.statistics.reshape(-1, SNAPSHOT_BINS.statistic_count).astype(np.float64)
@@ -92,6 +97,7 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
 
     def count_bytes(self) -> int:
         arrays = [item.statistics for item in self.scores.values()] + [item.values for item in self.columns.values()]
+        arrays += [item.offset_regression for item in self.scores.values() if item.offset_regression is not None]
         arrays += [item.click_shifts for item in self.columns.values() if item.click_shifts is not None]
         return sum(array.nbytes for array in (*arrays, *(self.losses.list_arrays() if self.losses else ())))
 
@@ -100,6 +106,8 @@ class SnapshotSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         arrays = [(item.statistics, (1 + has_current) * SNAPSHOT_BINS.statistic_count) for item in scores]
         arrays += [(item.values, _COLUMN_VECTOR_COUNT * feature_count) for item in columns]
         arrays += [(item.click_shifts, feature_count) for item in columns if item.click_shifts is not None]
+        regressions = (item.offset_regression for item in scores if item.offset_regression is not None)
+        arrays += [(values, (3 + has_current) * (4 + has_current)) for values in regressions]
         weight_sums = [item.weight_sum for item in scores] + [item.weight_sum for item in columns]
         model_count = candidate_count + has_current
         return (
@@ -122,7 +130,11 @@ def combine_scores(parts: list[ScoreSums]) -> ScoreSums:
     offset_moments = (
         tuple(np.average(moments, axis=0, weights=weights).tolist()) if len(moments) == len(parts) else None
     )
-    return ScoreSums(float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32), offset_moments)
+    regressions = [part.offset_regression for part in parts if part.offset_regression is not None]
+    regression = np.average(regressions, axis=0, weights=weights) if len(regressions) == len(parts) else None
+    return ScoreSums(
+        float(weights.sum()), (non_click_sum, click_sum), statistics.astype(np.float32), offset_moments, regression
+    )
 
 
 def combine_columns(parts: list[ColumnSums]) -> ColumnSums:
@@ -220,9 +232,22 @@ def _sum_scores(values: np.ndarray, offsets: np.ndarray, score_center: float) ->
     statistics = [compute_statistics(row, labels, weights / weight_sum, SNAPSHOT_BINS, score_center) for row in margins]
     squares = weights**2
     squared_weight_sums = float(squares @ (1 - labels)), float(squares @ labels)
+    regression = _sum_offset_regression(weights / weight_sum, labels, margins, offsets)
     offsets = np.clip(offsets, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
     offset_moments = float(weights @ offsets) / weight_sum, float(weights @ offsets**2) / weight_sum
-    return ScoreSums(weight_sum, squared_weight_sums, np.hstack(statistics, dtype=np.float32), offset_moments)
+    return ScoreSums(
+        weight_sum, squared_weight_sums, np.hstack(statistics, dtype=np.float32), offset_moments, regression
+    )
+
+
+def _sum_offset_regression(
+    weights: np.ndarray, labels: np.ndarray, margins: list[np.ndarray], offsets: np.ndarray
+) -> np.ndarray:
+    regressors = np.array([np.ones(len(labels)), *(row - offsets for row in margins), offsets])
+    regressors = np.clip(regressors, -_MAX_OFFSET_MAGNITUDE, _MAX_OFFSET_MAGNITUDE)
+    probabilities = (1 + np.tanh(margins[0] / 2)) / 2
+    factors = np.vstack([regressors * probabilities * (1 - probabilities), labels - probabilities])
+    return np.ravel((factors * weights) @ regressors.T)
 
 
 def _sum_magnitudes(rows: SplitRows) -> np.ndarray:

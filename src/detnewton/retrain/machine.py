@@ -25,6 +25,7 @@ from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
 from detnewton.optimizer.start import create_state, plan_renewal
+from detnewton.optimizer.state import OptimizerState
 from detnewton.retrain.commit import ClosedRound, CommitDraft
 from detnewton.retrain.exclusion import InvalidDataError
 from detnewton.retrain.instructions import (
@@ -41,7 +42,7 @@ from detnewton.retrain.inventories import choose_feature_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import LateFiles, ProfileRound
-from detnewton.retrain.records import Checkpoint, Parent, RoundRecord
+from detnewton.retrain.records import Checkpoint, Parent, RoundRecord, decode_stored
 from detnewton.retrain.round import Round
 from detnewton.retrain.supervisor import Assessment, Supervisor
 from detnewton.scheduler.comparison import keeps_authorities
@@ -364,7 +365,7 @@ class RetrainMachine:
             is_withdrawn = bool(start.review_context.withdrawn_snapshots)
             substitute, omission = build_substitute(
                 start.published_model,
-                previous.checkpoint.optimizer if previous else None,
+                previous.checkpoint.optimizer if previous else _decode_optimizer_state(start.previous_checkpoint),
                 previous.reference if previous else None,
                 decode_baseline(None if is_withdrawn else start.previous_checkpoint).served,
                 start.spec.get_requested_settings(),
@@ -466,6 +467,13 @@ class RetrainMachine:
     def _finish_retrain(self, outcome: Outcome) -> None:
         self._is_over = True
         self._instructions.append(Finish(outcome))
+
+
+def _decode_optimizer_state(checkpoint: bytes | None) -> OptimizerState | None:
+    """Unlike `_load_parent`, this succeeds if the checkpoint's reference is lost."""
+    with suppress(DetnewtonError, msgspec.DecodeError):
+        return decode_stored(checkpoint, Checkpoint).optimizer if checkpoint else None
+    return None
 
 
 def _load_parent(checkpoint: bytes | None, reference_blob: bytes | None) -> Parent | None:

@@ -42,12 +42,12 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
 def build_report(
     result: Convergence, settings: TrainingSettings, comparison: LossComparison | None, checks: list[FailedCheck]
 ) -> GateReport | None:
-    """Return None without validation rows. `checks` are those that have failed."""
+    """Return None without validation rows, or if `settings` ask for none. `checks` are those that have failed."""
     width = get_bins(settings.holdout_fraction > 0).statistic_count
     # Without its omitted columns or with a new offset, the scores of the model in service would mislead.
     model_count = 1 if comparison and comparison.has_changed_inputs else 2
     scores = {site: values[: model_count * width] for site, values in result.scores.items() if values[3:width].any()}
-    if not scores:
+    if not scores or not (settings.gate or settings.holdout_fraction):
         return None
     overall = _compare_models(sum_rows(np.array(list(scores.values()))).reshape(-1, width))
     expected_loss = overall.candidate.log_loss

@@ -36,6 +36,7 @@ from detnewton.verdicts.traffic import (
     Traffic,
     build_median_traffic,
     find_replication,
+    predict_rates_from_offsets,
 )
 from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_history, find_medoid, measure_scales
 
@@ -344,6 +345,8 @@ class _Judge:
             if age in self._totals and self._review.snapshots[age] not in self._verdicts
         }
         traffic = self._baseline.traffic
+        if self._settings.offset is not None and self._update.state.current_point is None and not traffic:
+            observations = predict_rates_from_offsets(observations)
         summaries = [item.summarize_traffic() for item in observations.values()]
         peers = older_peers = [] if traffic else [build_median_traffic(summaries)]
         # `train` never omits the newest snapshot, so that one breaks the median's ties if it has both labels.
@@ -412,6 +415,7 @@ class _Judge:
             totals=self._totals[age],
             sampling_rate=sampling_rate,
             predicted_rates={} if state.current_point is None else predicted_rates,
+            offset_means={site: item.offset_moments[0] for site, item in scores.items() if item.offset_moments},
             information=information,
             offset=offset,
             size_ratio=self._compute_size_ratio(age),

@@ -23,7 +23,7 @@ _MAX_RESCALED_MEAN_RISE = math.log(2.0)
 """Applies if the deviation has changed too, as both do when logits are multiplied by a factor."""
 _MAX_DEVIATION_RATIO = 1.5
 _MAX_DEVIATION_FALL = 5.0
-"""Beyond this ratio the offset is nearly constant, so even a candidate that lacks its signal is calibrated."""
+"""Beyond this ratio the offset is nearly constant, so the labels cannot show that it has lost its signal."""
 _MIN_DEVIATION = 0.05
 """Below it an offset counts as constant, and a ratio of deviations shows no factor on the mean."""
 _MAX_EXCESS_LOSS = 0.03
@@ -32,7 +32,9 @@ _OPTIMISM_FACTOR = 2.0
 _ISOTONIC_PARAMETER_COUNT = 30
 """A bound on the gain of an isotonic recalibration from noise, in units of one parameter's optimism."""
 _MIN_ACCEPTED_SNAPSHOT_COUNT = 2
-"""The first level is unchecked. As the whole range, a wrong one would get every healthy snapshot rejected."""
+"""Labels cannot confirm the first mean. As the whole range, a wrong one would get every healthy snapshot rejected."""
+_MIN_RESIDUAL_VARIANCE = 1e-9
+"""Exceeds the rounding error of an offset that is constant, or that the features determine."""
 _MIN_PEER_COUNT = 3
 _MAX_INTERCEPT_ERROR = 40.0
 _BISECTION_COUNT = 20
@@ -48,6 +50,15 @@ class OffsetLevel(msgspec.Struct, frozen=True, array_like=True):
     """The share of the log-loss that a model loses by more than its intercept, beyond sampling noise."""
     snapshot_count: int = 1
     """Above 1 for the median of a first window."""
+    coefficient: float = 1.0
+    """The offset's coefficient beside the features, if it were fitted: the value nearest to 1 that the labels allow.
+
+    A factor on the offset divides it, whereas a drift of the features or a real change of the offset leaves it as it is.
+    """
+
+    @property
+    def is_scale_confirmed(self) -> bool:
+        return self.deviation > _MIN_DEVIATION and self.coefficient == 1
 
 
 class OffsetFit(NamedTuple):
@@ -58,26 +69,27 @@ class OffsetFit(NamedTuple):
     """By how much the model's margins are too high, beyond sampling noise."""
     curvature: float
     """The relative increase of the log-loss from errors of variance 1 in the margins."""
-    calibration_loss: float
-    """The share of the log-loss that the candidate loses to its own isotonic recalibration, beyond sampling noise.
-
-    The candidate follows any drift of the features, but cannot fit the offset's coefficient.
-    """
 
     def find_change(self, accepted: Sequence[OffsetLevel | None]) -> FailedCheck | None:
         level = self.level
         levels = [item for item in accepted if item and item.column == level.column]
-        if sum(item.snapshot_count for item in levels) < _MIN_ACCEPTED_SNAPSHOT_COUNT:
+        is_established = sum(item.snapshot_count for item in levels) >= _MIN_ACCEPTED_SNAPSHOT_COUNT
+        if not (is_established or any(item.is_scale_confirmed for item in levels)):
             return None
         usual = _clip_to_range(level.deviation, [item.deviation for item in levels])
         smaller, larger = sorted([usual, level.deviation])
+        usual_coefficient = _clip_to_range(level.coefficient, [1.0, *(item.coefficient for item in levels)])
+        # The labels show the deviation that the offset should have. Is that nearer to the usual one than to its own?
+        fitted_deviation = level.coefficient * level.deviation
+        errors = [abs(fitted_deviation - usual_coefficient * deviation) for deviation in (usual, level.deviation)]
+        is_unfollowed = errors[0] < errors[1] or (is_established and usual > _MAX_DEVIATION_FALL * level.deviation)
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
-        if usual <= _MAX_DEVIATION_FALL * level.deviation:
-            explained_loss = min(explained_loss, self.calibration_loss)
         is_rescaled = larger > _MAX_DEVIATION_RATIO * smaller
-        if is_rescaled and explained_loss > _MAX_EXCESS_LOSS:
+        if is_rescaled and is_unfollowed and explained_loss > _MAX_EXCESS_LOSS:
             return self._build_check("standard deviation", level.deviation, usual)
+        if not is_established:
+            return None
         max_rise = _MAX_RESCALED_MEAN_RISE if is_rescaled and smaller > _MIN_DEVIATION else _MAX_MEAN_RISE
         usual = _clip_to_range(level.mean, [item.mean for item in levels])
         smaller, larger = sorted([level.mean - usual, self.intercept_error])
@@ -108,32 +120,50 @@ def measure_offset(
     histograms = scores.get_statistics()[:, 3:].reshape(-1, 2, SNAPSHOT_BINS.count)
     scored = histograms[-1 if uses_served_model else 0]
     shares, squared_shares = scored.sum(axis=1), np.divide(scores.squared_weight_sums, scores.weight_sum**2)
-    if scores.offset_moments is None or not shares.all():
+    if scores.offset_moments is None or scores.offset_regression is None or not shares.all():
         return None
     margins = score_center + SNAPSHOT_BINS.compute_midpoints()
-    (error, loss), (_, candidate_loss) = (_refit_intercept(item, margins) for item in (scored, histograms[0]))
+    error, loss = _refit_intercept(scored, margins)
     label_variance, intercept_variance = float(shares.prod()), float(np.sum(squared_shares / shares**2))
     isotonic_noise = _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
     calibrated_loss = compute_isotonic_loss(histograms[0].T) + isotonic_noise
     best_loss = min(compute_isotonic_loss(scored.T) + isotonic_noise, calibrated_loss + _OPTIMISM_FACTOR * optimism)
-    calibration_loss = max(0.0, candidate_loss / calibrated_loss - 1)
-    error = math.copysign(max(0.0, abs(error) - 3 * math.sqrt(intercept_variance)), error)
+    regression = scores.offset_regression.reshape(-1, 2 + len(histograms))
+    coefficient = _estimate_coefficient(regression, 1 + uses_served_model, label_variance * intercept_variance)
     mean, mean_square = scores.offset_moments
     deviation = math.sqrt(max(0.0, mean_square - mean**2))
+    excess_loss = max(0.0, loss / best_loss - 1)
     return OffsetFit(
-        OffsetLevel(column, mean + math.log(sampling_rate), deviation, max(0.0, loss / best_loss - 1)),
-        error,
+        OffsetLevel(column, mean + math.log(sampling_rate), deviation, excess_loss, coefficient=coefficient),
+        _subtract_noise(error, intercept_variance),
         label_variance / 2 / best_loss,
-        calibration_loss,
     )
+
+
+def _estimate_coefficient(regression: np.ndarray, model_count: int, noise_variance: float) -> float:
+    """Return `OffsetLevel.coefficient` after one Newton step. `noise_variance` is 1 over the effective row count.
+
+    The first `model_count` models' margins stand in for the features. If the candidate's coefficients cancel a factor on
+    the offset, its difference from the model in service is the part of the offset that the features explain.
+    """
+    count = 1 + model_count
+    projection = np.linalg.lstsq(regression[:count, :count], regression[:count, -1], rcond=1e-12)[0]
+    variance, slope = (regression[-2:, -1] - regression[-2:, :count] @ projection).tolist()
+    variance = max(variance, _MIN_RESIDUAL_VARIANCE)
+    return 1 + _subtract_noise(slope / variance, noise_variance / variance)
+
+
+def _subtract_noise(value: float, variance: float) -> float:
+    return math.copysign(max(0.0, abs(value) - 3 * math.sqrt(variance)), value)
 
 
 def build_median_level(levels: Sequence[OffsetLevel]) -> OffsetLevel | None:
     """Return None if `levels` are too few for a majority."""
     if len(levels) < _MIN_PEER_COUNT:
         return None
-    mean, deviation, loss = np.median([(item.mean, item.deviation, item.excess_loss) for item in levels], 0).tolist()
-    return OffsetLevel(levels[0].column, mean, deviation, loss, snapshot_count=len(levels))
+    values = [(item.mean, item.deviation, item.excess_loss, item.coefficient) for item in levels]
+    mean, deviation, loss, coefficient = np.median(values, axis=0).tolist()
+    return OffsetLevel(levels[0].column, mean, deviation, loss, len(levels), coefficient)
 
 
 def _refit_intercept(histograms: np.ndarray, margins: np.ndarray) -> tuple[float, float]:

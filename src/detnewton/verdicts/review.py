@@ -83,10 +83,14 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """By the round of each point that the optimizer may still verify, and by the last round."""
 
     def build_query(self, settings: TrainingSettings) -> SnapshotQuery:
-        """Ask for the newest snapshot, and for the older ones that have no verdict."""
+        """Ask for the newest snapshot, and for the older ones that have no verdict.
+
+        Without the gate, a model with an offset is still scored: a later retrain cannot measure that offset's worth.
+        """
+        ungated_ages = [0] if settings.offset is not None and not self.is_independent else []
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
 

@@ -1,9 +1,11 @@
 """Compares a snapshot's sites, click rates and information with those of accepted snapshots."""
 
+import dataclasses
 import math
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
+from statistics import median_high, median_low
 from typing import NamedTuple
 
 import msgspec
@@ -13,6 +15,7 @@ from detnewton.formats.gate_baseline import remove_sampling
 from detnewton.formats.reports import FailedCheck, GateMeasure
 from detnewton.verdicts.information import Information
 from detnewton.verdicts.offsets import OffsetFit, OffsetLevel, build_median_level
+from detnewton.verdicts.substitute import compute_logit
 from detnewton.verdicts.totals import SnapshotTotals, Totals
 
 RECENT_SNAPSHOT_COUNT = 24
@@ -85,6 +88,8 @@ class Observation:
     sampling_rate: float
     predicted_rates: dict[str | None, float]
     """The click rates in the files that the model in service predicts: by site, and under None for all sites."""
+    offset_means: dict[str | None, float]
+    """With the keys of `predicted_rates`."""
     information: Information | None
     offset: OffsetFit | None = None
     size_ratio: float = 1.0
@@ -255,6 +260,26 @@ def build_median_traffic(peers: Sequence[Traffic]) -> Traffic:
         find_median(information_levels) if information_levels else None,
         offset=build_median_level([peer.offset for peer in peers if peer.offset]),
     )
+
+
+def predict_rates_from_offsets(observations: dict[int, Observation]) -> dict[int, Observation]:
+    """In a first window, predict each click rate from its mean offset and the snapshots' median intercept.
+
+    Of two medians, the one farther from the snapshot's own intercept applies, so that a tie excuses nothing.
+    """
+    intercepts = defaultdict[str | None, dict[int, float]](dict)
+    for age, item in observations.items():
+        for site, mean in item.offset_means.items():
+            totals = item.totals.overall if site is None else item.totals.sites.get(site)
+            if totals and 0 < totals.click_rate < 1:
+                intercepts[site][age] = compute_logit(totals.click_rate) - mean
+    rates = defaultdict[int, dict[str | None, float]](dict)
+    for site, values in intercepts.items():
+        low, high = median_low(values.values()), median_high(values.values())
+        for age, intercept in values.items():
+            margin = observations[age].offset_means[site] + (high if intercept <= low else low)
+            rates[age][site] = 1 / (1 + math.exp(-margin))
+    return {age: dataclasses.replace(item, predicted_rates=rates[age]) for age, item in observations.items()}
 
 
 def _find_range(levels: Sequence[Bounds]) -> Bounds:
