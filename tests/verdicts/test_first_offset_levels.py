@@ -1,4 +1,4 @@
-"""Open bugs of the offset's accepted range: it ignores a first window, and includes an unchecked level."""
+"""The offset's first accepted levels. Labels can confirm their scale, but only other snapshots their mean."""
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +10,9 @@ from tests.verdicts.trainer import Trainer
 
 @FAULTS
 @pytest.mark.parametrize("window", [1, 3])
-@expect_known_issue("a first model adds one level, even if three snapshots of its window agree")
-def test_an_offset_with_other_units_is_rejected_in_the_second_retrain(transform, window):
+def test_an_offset_with_other_units_is_rejected_in_the_second_retrain(request, transform, window):
+    if window == 1 and not request.node.callspec.id.endswith(("times 10", "times 3", "probabilities")):
+        request.applymarker(expect_known_issue("the labels do not show which of two hours has the wrong offset"))
     trainer, hours = Trainer(window=window, offset="offset"), [build_hour(number) for number in range(3)]
     assert trainer.run_retrain(hours).violations == []
     violations = "; ".join(trainer.run_retrain([*hours, build_hour(3, transform)]).violations)

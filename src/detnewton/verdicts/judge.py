@@ -109,6 +109,9 @@ class _Judge:
         review, baseline, settings = self._review, self._baseline, self._settings
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
+        newest = observations[0].summarize_traffic()
+        if peers and peers[0].offset and not checks:  # The snapshots of a first window have confirmed their median.
+            newest = replace(newest, offset=peers[0].offset)
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
@@ -127,7 +130,7 @@ class _Judge:
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, observations[0].summarize_traffic()),
+            traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
