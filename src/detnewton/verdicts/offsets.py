@@ -53,7 +53,7 @@ class OffsetLevel(msgspec.Struct, frozen=True, array_like=True):
     coefficient: float = 1.0
     """The offset's coefficient beside the features, if it were fitted: the value nearest to 1 that the labels allow.
 
-    A factor on the offset divides it, whereas a drift of the features or a real change of the offset leaves it as it is.
+    A factor on the offset divides it, whereas a drift of the features or a real change of the offset does not.
     """
 
     @property
@@ -143,8 +143,8 @@ def measure_offset(
 def _estimate_coefficient(regression: np.ndarray, model_count: int, noise_variance: float) -> float:
     """Return `OffsetLevel.coefficient` after one Newton step. `noise_variance` is 1 over the effective row count.
 
-    The first `model_count` models' margins stand in for the features. If the candidate's coefficients cancel a factor on
-    the offset, its difference from the model in service is the part of the offset that the features explain.
+    The first `model_count` models' margins stand in for the features. If the candidate's coefficients cancel a factor
+    on the offset, its difference from the model in service is the part of the offset that the features explain.
     """
     count = 1 + model_count
     projection = np.linalg.lstsq(regression[:count, :count], regression[:count, -1], rcond=1e-12)[0]
