@@ -13,7 +13,7 @@ accepted range, and the clicks do not follow it:
   The upward limit is ln 2 if the deviation has changed too, as with decimal logarithms.
 - The deviation has changed 1.5-fold, and the model in service loses 3% more than usual after its intercept is fitted again. The
   comparison is with the better of the two models after an isotonic recalibration, so a sale does not count.
-  [The candidate must be miscalibrated too](gate-rejects-correct-offset-under-drift.md), unless the deviation has fallen over 5-fold.
+  [The offset's coefficient must have moved too](gate-publishes-rescaled-offset-of-upstream-model.md), unless the deviation has fallen over 5-fold.
 
 In a first window, and with a new offset column, the candidate stands in for the model in service. A window of one is not exempt:
 an offset's coefficient is fixed, so a model cannot adapt to its units.
@@ -34,7 +34,7 @@ the loss check covers. With factors from 1e-6 to 1e6 in a window of 3 without dr
 **Tests.** `tests/verdicts/test_offsets.py`.
 
 **Cost.** A lasting change that the clicks do not follow needs one override, and windows then mix both kinds of hour. The check
-[starts with the third model](gate-skips-offset-check-in-second-hour.md). Score sums and accepted traffic gain a field each. The time was not measured.
+[applies in full from the third model](gate-skips-offset-check-in-second-hour.md). Score sums and accepted traffic gain a field each. The time was not measured.
 
 **Still open.** A smaller shift passes. It has the rows of a changed click rate under a sampling rate that follows it, and the gate
 accepts that. At a click rate of 12%, a shift by 1 cost 12 to 18% with a window of one, and 1 to 2% with a window of 3. An offset that

@@ -11,5 +11,8 @@ accepted snapshot.
 
 **Test.** `test_an_offset_without_a_stored_constant_may_become_a_feature_but_not_be_dropped` in `tests/verdicts/test_substitute.py`.
 
-**Cost.** That estimate counts drift as the offset's worth, so it can reject such a change in a less predictable hour. Without the
-checkpoint of the model in service, or if that model was trained with `gate = false`, the change still needs an override.
+**Cost.** Without the checkpoint of the model in service, or if an earlier release trained it with `gate = false`, the change still needs an override.
+
+**Still open.** That estimate counts drift as the offset's worth, so it can reject such a change in a less predictable hour.
+[Ignoring drift](gate-publishes-dropped-offset-after-upgrade.md) published a worse model. Only loading the dropped column would measure its worth, which was not tried.
+The expected failures are in `tests/verdicts/test_known_issues.py`.

@@ -21,7 +21,7 @@ stored no cost of its model's offset, so [the lost information](gate-rejects-off
 
 **Not fixed.** A replaced column that has weakened more than the others looks like one that was replaced by a worse column, and is
 rejected: `test_gate_publishes_a_replaced_column_that_has_weakened_more_than_the_others` is expected to fail. Only loading the old column
-could tell them apart. If the stored Hessian of the model in service cannot be loaded, rare categories are not charged, which has an expected failure too.
+could tell them apart.
 
 **Failed attempts.** The fall of the candidate's information since the last snapshot counted drift as the worth of a column. The plain
 Newton step flattened the remaining coefficients of a strong model, which hid a fall in predictability.

@@ -10,5 +10,10 @@ hours were rejected for their units.
 [published and adopted wrong units](provisional-units-accept-bad-hour.md) in a minority of the rows, which look the same. The rejection
 was kept, since an override ends it.
 
+**No fix is possible.** Let the first hour have one unreadable file, and let one file of the second have prices that are 1,000 times larger.
+If the unreadable file had such prices too, the second hour is healthy. If it had the usual ones, the second hour is faulty. The readable bytes are the same.
+The same holds for a site that is down in the first hour and [returns with such prices](provisional-units-accept-bad-hour.md), and for the partial model
+itself, which predicts that site well or badly according to rows that no worker has read. Only `minimum_coverage = 1` avoids it, by publishing no partial model.
+
 **Test.** `test_complete_hours_are_accepted_if_the_first_lacked_the_only_file_of_a_site_in_another_currency` in
 `tests/verdicts/test_partial_first_hour.py` is expected to fail.

@@ -227,3 +227,11 @@ def test_a_first_window_with_an_offset_skips_the_hours_that_have_lost_clicks(lif
     hours = [build_hour(number, lift=lift) for number, lift in enumerate(lifts)]
     result = Trainer(window=4, offset="offset").run_retrain(hours)
     assert (result.violations, sorted(result.skipped)) == ([], [f"hour-{n}" for n, lift in enumerate(lifts) if lift])
+
+
+@expect_known_issue("the information includes what an offset that corrects for sampling predicts")
+def test_a_first_window_accepts_an_hour_beside_one_whose_sampling_rate_varies():
+    hours = [build_hour(n, spread=0.0, sampling_rates=rates) for n, rates in enumerate([(1.0, 0.05), (1.0, 1.0)])]
+    violations = Trainer(window=2, offset="offset").run_retrain(hours).violations
+    assert all("barely predict" in message for message in violations)
+    check_expectation(not violations, violations)
