@@ -1,6 +1,6 @@
 # A first window ignored an offset that corrects for sampling (partly open)
 
-A model found it while writing the check of the offset's units. One hour of a model's first window kept all non-clicks, and the others
+A model found it while fixing other bugs of the release gate. One hour of a model's first window kept all non-clicks, and the others
 a tenth. The offset corrected for that, but the hour was unfit for its click rate.
 
 **Cause.** The model in service predicts each snapshot's click rate with its offsets. A first window has no such model.

@@ -1,6 +1,6 @@
 # A lost Hessian hid that categories had become rare
 
-A model found it while writing the [substitute](gate-substitute.md). With one flipped byte in the stored Hessian of the model in service,
+A model found it while fixing other bugs of the [substitute](gate-substitute.md). With one flipped byte in the stored Hessian of the model in service,
 an hour of 600 rows and 500 campaigns was published 10% worse.
 
 **Cause.** The checkpoint's moments were loaded together with its Hessian, and omitted with it. The worth of merged categories needs only the moments.
