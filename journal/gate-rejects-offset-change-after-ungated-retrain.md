@@ -9,6 +9,9 @@ A model found it while checking the README's known issues against the tests. An 
 
 **Test.** `test_an_offset_may_become_a_feature_but_not_be_dropped_after_a_retrain_without_the_gate` in `tests/verdicts/test_substitute.py`.
 
+**Failed attempt.** Deriving this from the settings alone changed the requests of such retrains of earlier releases, which then failed the audit.
+The checkpoint now has a field for it, which `tests/verdicts/test_legacy_baseline.py` tests.
+
 **Cost.** The rounds of such a retrain do the scoring of one with the gate. The time was not measured. Its offset and its information join the
 accepted ranges, as its click rate did. A model that an earlier release trained without the gate still
 [needs an override](gate-rejects-offset-change-after-upgrade.md).

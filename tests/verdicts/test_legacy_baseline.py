@@ -4,9 +4,11 @@ import zlib
 
 import pytest
 
-from detnewton.formats.codec import encode_value
+from detnewton.formats.codec import decode_value, encode_value
+from detnewton.formats.settings import TrainingSettings
 from detnewton.formats.split_table import ShardRecord, SplitRecord, StoredSplitTable
 from detnewton.formats.splits import SplitSize
+from detnewton.verdicts.review import Review
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Trainer, summarize_rows
 
@@ -57,3 +59,9 @@ def test_the_hours_of_the_last_window_stay_unless_they_were_rewritten():
         hours.append(build_hour(number))
         result = trainer.run_retrain(hours)
         assert (result.violations, result.model.older_snapshots[-2:]) == ([], ["hour-2", "hour-0"])
+
+
+def test_the_audit_derives_no_scoring_for_an_earlier_ungated_retrain_with_an_offset():
+    stored = encode_value({"baseline": {}, "snapshots": ["hour-0"], "keys": ["key"]})
+    query = decode_value(stored, Review).build_query(TrainingSettings(gate=False, offset="prior"))
+    assert query.score_ages == []

@@ -74,6 +74,11 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     failed_check: FailedCheck | None = None
     is_independent: bool = False
     """For `failed_check` and `is_independent`, see `ReviewContext`."""
+    measures_offset: bool = False
+    """Score the rows even without the gate, since a later retrain that drops the offset cannot measure its worth.
+
+    It is stored because the audit derives each request from it, and earlier releases did not score such rows.
+    """
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -83,14 +88,10 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     """By the round of each point that the optimizer may still verify, and by the last round."""
 
     def build_query(self, settings: TrainingSettings) -> SnapshotQuery:
-        """Ask for the newest snapshot, and for the older ones that have no verdict.
-
-        Without the gate, a model with an offset is still scored: a later retrain cannot measure that offset's worth.
-        """
-        ungated_ages = [0] if settings.offset is not None and not self.is_independent else []
+        """Ask for the newest snapshot, and for the older ones that have no verdict."""
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else ungated_ages,
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [0] * self.measures_offset,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
 
@@ -172,4 +173,5 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
+        measures_offset=settings.offset is not None and not context.is_independent,
     )
