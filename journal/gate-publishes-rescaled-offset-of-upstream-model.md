@@ -32,7 +32,7 @@ added noise, or lost cells. Its 5 healthy hours are extreme: the offset's spread
 
 These hours follow three published models. The last six rows replay the newest snapshot's check on the recorded statistics, which gives 50 and 61 for
 the present rule. Each mechanism prevents one of the errors, so none was removed. Of the 61 rejections, 52 are
-[falls of over 5-fold](gate-rejects-correct-offset-under-drift.md). The other 9 have an offset whose true coefficient is not 1.
+[falls of over 5-fold](gate-rejects-correct-offset-under-drift.md). The other 9 have an offset with a true coefficient of 0.3 or 0.6, whose spread doubles or triples. That has an expected failure.
 In 2,037 retrains of ordinary traffic with six kinds of offset, the check rejected one, as it did before the fix: an upstream model's mean
 had risen by 1.2, and the clicks had not.
 

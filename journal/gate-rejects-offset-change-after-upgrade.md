@@ -1,4 +1,4 @@
-# After an upgrade, every change of the offset was rejected
+# After an upgrade, every change of the offset was rejected (partly open)
 
 A model that wrote none of the code found it, testing the latest changes to the release gate. An equally good model that moved or renamed
 the offset "cannot be compared" in the first retrain after an upgrade. So did one whose offset had a mean of -12.
@@ -15,4 +15,4 @@ accepted snapshot.
 
 **Still open.** That estimate counts drift as the offset's worth, so it can reject such a change in a less predictable hour.
 [Ignoring drift](gate-publishes-dropped-offset-after-upgrade.md) published a worse model. Only loading the dropped column would measure its worth, which was not tried.
-The expected failures are in `tests/verdicts/test_known_issues.py`.
+The expected failures of both cases are in `tests/verdicts/test_known_issues.py`.

@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from scipy.special import expit
 
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts.test_offsets import build_hour, start_trainer
-from tests.verdicts.test_substitute import PRIOR_FEATURE, PRIOR_OFFSET, hours  # noqa: F401
+from tests.verdicts.test_substitute import PRIOR_FEATURE, PRIOR_OFFSET, Hours, hours  # noqa: F401
+from tests.verdicts.trainer import Hour, Trainer
 
 
 def compute_log_loss(model, hour):
@@ -71,3 +73,31 @@ def test_a_worthless_offset_without_a_stored_constant_may_be_dropped_in_a_less_p
     assert increase < 0
     assert status.state == "published" or "omit its column 'prior'" in status.reason, status.reason
     check_expectation(status.state == "published", status.reason)
+
+
+@expect_known_issue("earlier releases score no rows without the gate, so nothing values the offset")
+def test_an_offset_may_be_replaced_after_an_ungated_retrain_of_an_earlier_release(start_cluster, tmp_path):
+    """An independent window is not scored without the gate either."""
+    (tmp_path / "data").mkdir()
+    arguments = tmp_path / "data", "--workers=1"
+    retrains = Hours(start_cluster(*arguments, "--set=snapshots.independent_windows=true", replica_count=1))
+    retrains.run_retrain(40_000, {}, gate=False, **PRIOR_OFFSET)
+    retrains.cluster.stop()
+    retrains.cluster = start_cluster(*arguments, replica_count=1)
+    status, increase = retrains.run_retrain(40_000, {}, **PRIOR_FEATURE)
+    assert increase < 0.005
+    assert status.state == "published" or "cannot be compared" in status.reason, status.reason
+    check_expectation(status.state == "published", status.reason)
+
+
+@expect_known_issue("the coefficient is biased toward 1 while the features explain the offset")
+def test_an_offset_with_a_small_true_coefficient_may_grow():
+    trainer, generator = Trainer(window=1, offset="offset"), np.random.default_rng(0)
+    for number, deviation in enumerate([0.8, 0.8, 2.4]):
+        relevance, noise = generator.normal(size=(2, 20_000))
+        offsets = deviation * (0.9 * relevance + 0.4 * noise)
+        labels = generator.random(20_000) < expit(0.3 * offsets + 0.5 * relevance - 2)
+        hour = Hour(number, {"site": {"relevance": relevance, "offset": offsets, "label": labels}})
+        served, result = trainer.model, trainer.run_retrain([hour])
+    assert compute_log_loss(result.model, hour) < compute_log_loss(served, hour)
+    check_expectation(not result.violations, result.violations)
