@@ -36,6 +36,7 @@ from detnewton.verdicts.traffic import (
     Traffic,
     build_median_traffic,
     find_replication,
+    predict_rates_from_offsets,
 )
 from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_history, find_medoid, measure_scales
 
@@ -108,6 +109,9 @@ class _Judge:
         review, baseline, settings = self._review, self._baseline, self._settings
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
+        newest = observations[0].summarize_traffic()
+        if peers and peers[0].offset and not checks:  # The snapshots of a first window have confirmed their median.
+            newest = replace(newest, offset=peers[0].offset)
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
@@ -126,7 +130,7 @@ class _Judge:
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, observations[0].summarize_traffic()),
+            traffic=append_traffic(traffic, newest),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
@@ -344,6 +348,8 @@ class _Judge:
             if age in self._totals and self._review.snapshots[age] not in self._verdicts
         }
         traffic = self._baseline.traffic
+        if self._settings.offset is not None and self._update.state.current_point is None and not traffic:
+            observations = predict_rates_from_offsets(observations)
         summaries = [item.summarize_traffic() for item in observations.values()]
         peers = older_peers = [] if traffic else [build_median_traffic(summaries)]
         # `train` never omits the newest snapshot, so that one breaks the median's ties if it has both labels.
@@ -412,6 +418,7 @@ class _Judge:
             totals=self._totals[age],
             sampling_rate=sampling_rate,
             predicted_rates={} if state.current_point is None else predicted_rates,
+            offset_means={site: item.offset_moments[0] for site, item in scores.items() if item.offset_moments},
             information=information,
             offset=offset,
             size_ratio=self._compute_size_ratio(age),

@@ -74,6 +74,11 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
     failed_check: FailedCheck | None = None
     is_independent: bool = False
     """For `failed_check` and `is_independent`, see `ReviewContext`."""
+    measures_offset: bool = False
+    """Score the rows even without the gate, since a later retrain that drops the offset cannot measure its worth.
+
+    It is stored because the audit derives each request from it, and earlier releases did not score such rows.
+    """
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -86,7 +91,7 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
         """Ask for the newest snapshot, and for the older ones that have no verdict."""
         return SnapshotQuery(
             len(self.keys),
-            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [],
+            self._list_ages(set(self.baseline.accepted_keys)) if settings.gate else [0] * self.measures_offset,
             self._list_ages(set(self.baseline.compatible_keys)) if settings.window > 1 else [],
         )
 
@@ -168,4 +173,5 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
+        measures_offset=settings.offset is not None and not context.is_independent,
     )
