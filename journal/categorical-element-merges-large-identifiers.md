@@ -8,6 +8,7 @@
 
 **Fix.** The profile of a split refuses a categorical element whose stored integers or decimals reach 2^53 in magnitude. The error
 names the element. Scoring and evaluation compute no profile, so stored models score as before.
+Long fractions needed [another fix](long-decimals-merge-into-one-category.md).
 
 **Rejected.** Exact elements would make stored models, whose categories are the rounded numbers, score those identifiers as unseen.
 Refusing only identifiers that collide would take every distinct value of all splits, and scoring could still merge unseen ones.

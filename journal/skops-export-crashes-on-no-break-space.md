@@ -8,4 +8,4 @@ Found by a model that wrote none of the code, testing the fixes of the readers. 
 
 **Test.** `tests/encoding/test_column_types.py::test_skops_matches_a_fraction_whose_padding_is_not_ascii`
 
-**Cost.** In that column, a `Decimal` fraction or a float that has rounded an identifier is unseen.
+**Cost.** In that column, a float that has rounded an identifier is unseen.

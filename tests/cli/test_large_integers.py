@@ -12,6 +12,7 @@ from tests.cli.test_partitioning import train_model
 ROW_COUNT = 300
 INDEXES = np.arange(ROW_COUNT)
 NARROW = (10**18 + INDEXES % 5).tolist()
+LONG_FRACTIONS = ["0", "0.100000000000000001", "0.100000000000000002", "1"] * (ROW_COUNT // 4)
 CONSTANT = [10**18 + 1] * ROW_COUNT
 TIMESTAMPS = (1_790_000_000 * 10**9 + INDEXES * 12_000_000_007).tolist()
 SPARK_TYPE = pa.struct(
@@ -114,6 +115,8 @@ def train_categorical_element(directory, cells, name):
         pytest.param([[Decimal(-value)] for value in NARROW], "id[0]", id="negative decimals"),
         pytest.param([[value] for value in (0, 2**53, 2**53 + 1) * (ROW_COUNT // 3)], "id[0]", id="wide range"),
         pytest.param(ENCODERS["spark_vector"](NARROW), "id[1]", id="spark vector"),
+        pytest.param([[Decimal(f"1234567890123456.0{index % 2}")] for index in INDEXES], "id[0]", id="large fractions"),
+        pytest.param([[Decimal(1), Decimal(value)] for value in LONG_FRACTIONS], "id[1]", id="within short bounds"),
     ],
 )
 def test_identifiers_in_a_categorical_element_are_not_merged(tmp_path, cells, name):
@@ -129,3 +132,22 @@ def test_categorical_element_that_float64_represents_is_trained_on(tmp_path, ide
     cells = pa.array(np.column_stack([identifiers, TIMESTAMPS]).tolist())
     model, errors = train_categorical_element(tmp_path, cells, "id[0]")
     assert model and len(model.encoding.columns[0].categories) == 5, errors
+
+
+def test_short_decimals_of_a_long_type_are_categories(tmp_path):
+    """The other element has long fractions, but is numeric."""
+    values = ["0", "1e-18", "0.3", "1234567890123.45", str(2**53 - 1)] * (ROW_COUNT // 5)
+    vectors = [list(map(Decimal, pair)) for pair in zip(values, LONG_FRACTIONS, strict=True)]
+    model, errors = train_categorical_element(tmp_path, pa.array(vectors, pa.list_(pa.decimal128(38, 18))), "id[0]")
+    assert model and len(model.encoding.columns[0].categories) == 5, errors
+
+
+def test_scalar_decimals_that_share_a_float64_are_distinct_categories(tmp_path):
+    model, errors = train_categorical_element(tmp_path, list(map(Decimal, LONG_FRACTIONS)), "id")
+    assert model and len(model.encoding.columns[0].categories) == 4, errors
+    scores = [
+        model.predict_proba({"id": [Decimal(text + zeros) for text in LONG_FRACTIONS[1:3]]}) for zeros in ("", "0")
+    ]
+    assert scores[0].tolist() == scores[1].tolist()
+    (term,) = model.scorer.category_terms
+    assert len({term.encoder.find_offset(Decimal(f"{text}0")) for text in LONG_FRACTIONS[1:3]}) == 2

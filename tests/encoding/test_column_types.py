@@ -169,10 +169,12 @@ def test_export_gives_nan_for_an_identifier_that_a_float_has_rounded(tmp_path, l
     assert np.isnan(predict_frame(exact[:2].astype(float))).tolist() == [False, True]
 
 
-@expect_known_issue("neither format can parse text, so an export scores NaN for a spelling that it does not list")
 @pytest.mark.parametrize("load_export", [load_onnx, load_skops])
-def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, load_export):
-    model, frame = build_category_model("7", "New York"), pd.DataFrame({"x": ["0000000007", "New   York"]})
+@pytest.mark.parametrize(
+    "cell", ["New   York", pytest.param("70e-1", marks=expect_known_issue("neither format can parse a number"))]
+)
+def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, load_export, cell):
+    model, frame = build_category_model("7", "New York"), pd.DataFrame({"x": ["0000000007", cell]})
     scores, expected = load_export(model, tmp_path)(frame), model.predict_proba(frame)
     check_expectation(not np.isnan(scores[1]), scores)
     np.testing.assert_allclose(scores, expected, rtol=1e-12)
@@ -183,9 +185,8 @@ def test_export_matches_text_with_a_spelling_that_it_does_not_list(tmp_path, loa
     [
         *product([("7", "-30", "1200"), ("0.1", "-2.5", "3"), ("New York", "Zürich", "7")], [load_onnx, load_skops]),
         (("New York", "0.1"), load_onnx),
-        pytest.param(
-            ("New York", "0.1"), load_skops, marks=expect_known_issue("a Decimal fraction has no key beside text")
-        ),
+        (("New York", "0.1"), load_skops),
+        (("New York", "1.1", "1.10", "-1e-07"), load_skops),
     ],
 )
 def test_export_scores_every_spelling_that_the_manual_lists(tmp_path, load_export, categories):
@@ -206,8 +207,8 @@ def test_export_scores_every_spelling_that_the_manual_lists(tmp_path, load_expor
 def test_export_recognizes_the_unlisted_spellings_of_long_categories(tmp_path, load_export):
     categories = [f"{index} " + "é " * 60 + "end" for index in range(50)]
     frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
-    scores = load_export(build_category_model(*categories), tmp_path)(frame)
-    assert np.isnan(scores).tolist() == [False] * 50 + [True] * 50
+    model = build_category_model(*categories)
+    np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
 
 
 def test_skops_matches_a_fraction_whose_padding_is_not_ascii(tmp_path):

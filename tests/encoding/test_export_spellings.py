@@ -33,6 +33,11 @@ def build_model(categories):
     )
 
 
+def check_scores(model, load_export, directory, cells):
+    frame = pd.DataFrame({"x": cells}, dtype=object)
+    np.testing.assert_allclose(load_export(model, directory)(frame), model.predict_proba(frame), rtol=1e-12)
+
+
 def list_spellings(category):
     spellings = [category, category.upper(), category.swapcase(), category.replace(" ", " \t ")]
     spellings += [unicodedata.normalize("NFD", category[:3]) + category[3:], category.replace("K", "\N{KELVIN SIGN}")]
@@ -69,6 +74,22 @@ def test_unseen_category_is_scored(tmp_path, load_export, name):
     np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
 
 
+@pytest.mark.parametrize("name", CATEGORIES)
+def test_padded_spelling_is_scored(tmp_path, load_export, name):
+    words = "", "Null", "nONe", "yEs", "nO", "n/A"
+    numbers = "+7", "7.000", "07", "0" * 30 + "1200", "+003.0", "0.10", "-2.500", "+0.00000010", "00", "-30.0"
+    unseen = "70", "0.1.0", "+-30", "0-30", "7 7", "New", "York", "New York New York", "x New York", "1 200"
+    texts = [*CATEGORIES[name], *(unicodedata.normalize("NFD", text) for text in CATEGORIES[name])]
+    texts += [*words, *numbers[1 if name == "integers" else 0 :], *unseen]
+    cells = [item.format(text.replace(" ", " \t")) for text in texts for item in ("{}", "\t{}", "   {}\r\n")]
+    check_scores(build_model(CATEGORIES[name]), load_export, tmp_path, cells)
+
+
+def test_boolean_and_integer_are_scored_as_two_categories(tmp_path, load_export):
+    cells = [True, False, 1, 0, 1.0, 0.0, Decimal("1.00"), "true", "1"]
+    check_scores(build_model(("0", "1", "false", "true")), load_export, tmp_path, cells)
+
+
 def test_integer_of_any_fixed_width_is_scored(tmp_path, load_export):
     model, frame = build_model(("7", "New York")), pd.DataFrame({"x": ["7".zfill(width) for width in range(1, 21)]})
     np.testing.assert_allclose(load_export(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
@@ -78,14 +99,13 @@ def test_every_whitespace_character_is_padding(tmp_path, load_export):
     characters = [item for item in map(chr, range(sys.maxunicode + 1)) if item.isspace() or item == "\0"]
     cells = [f"{item}a{item}{item}b" for item in characters]
     assert set(map(normalize_category, cells)) == {"a b"}
-    assert np.isnan(load_export(build_model(("a b",)), tmp_path)(pd.DataFrame({"x": cells}))).all()
+    check_scores(build_model(("a b",)), load_export, tmp_path, cells)
 
 
 @pytest.mark.parametrize("template", ["{}", "é " * 8 + "{}"])
 def test_many_categories_are_matched_without_log_output(tmp_path, capfd, load_export, template):
     categories = tuple(map(template.format, np.random.default_rng(0).choice(10**7, 600, replace=False)))
-    frame = pd.DataFrame({"x": [*categories, *(f"\t{category}" for category in categories)]})
-    assert np.isnan(load_export(build_model(categories), tmp_path)(frame)).tolist() == [False] * 600 + [True] * 600
+    check_scores(build_model(categories), load_export, tmp_path, [*categories, *(f"\t{text}" for text in categories)])
     assert not capfd.readouterr().err
 
 

@@ -7,6 +7,7 @@ from dataclasses import replace
 from functools import partial
 
 import numpy as np
+import pyarrow as pa
 
 from detnewton.cell_text import MISSING_CATEGORY
 from detnewton.data import cells
@@ -45,7 +46,7 @@ def profile_split(
     categorical_names = [name for name in counts if name in stored_names]
     numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
     role_names = [] if settings.weight is None else [settings.weight]
-    missing_columns, row_count, weight_sums = set(), 0, []
+    missing_columns, float32_columns, row_count, weight_sums = set(), set(), 0, []
     with translate_read_errors(f"file {table.path}"):
         check_columns(table, [*role_names, *numeric_names], categorical_names)
         for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
@@ -60,6 +61,8 @@ def profile_split(
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
                 check_categorical_element(name, part)
+                if getattr(column.type, "value_type", column.type) == pa.float32():
+                    float32_columns.add(name)
                 for category, count in _count_categories(*cells.factorize_categories(column, name, part)):
                     if category == MISSING_CATEGORY:
                         missing_columns.add(name)
@@ -79,6 +82,7 @@ def profile_split(
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
         typed_spellings={name: list(kept_counts[name]) for name in typed_names},
+        float32_columns=sorted(float32_columns),
     )
 
 

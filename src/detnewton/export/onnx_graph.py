@@ -5,18 +5,22 @@ the whole margin when a column's mean is large compared with its deviation. Only
 """
 
 import json
+import math
+from collections import defaultdict
 from functools import partial, reduce
 from typing import Any
 
 import numpy as np
 import onnx
+import pyarrow as pa
 import pyarrow.compute as pc
 from onnx import TensorProto, helper, numpy_helper
 from onnx.reference import ReferenceEvaluator
 from onnx.reference.op_run import OpRun
 
-from detnewton.export.spelling_patterns import build_spelling_patterns
+from detnewton.export.spelling_patterns import build_spelling_patterns, build_variant_patterns
 from detnewton.export.spellings import build_lookup_table
+from detnewton.export.variants import Variants, build_variants
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
 from detnewton.terms import CategoryTerm, NumericTerm
@@ -35,7 +39,7 @@ class RegexFullMatch(OpRun):
     op_domain = ""
 
     def _run(self, cells: np.ndarray, pattern: str) -> tuple[np.ndarray]:
-        return (np.array(pc.match_substring_regex(cells.tolist(), f"^(?:{pattern})$")),)
+        return (np.array(pc.match_substring_regex(pa.array(cells.tolist(), pa.string()), f"^(?:{pattern})$"), bool),)
 
 
 class _GraphBuilder:
@@ -79,10 +83,36 @@ def _add_category_term(builder: _GraphBuilder, index: int, term: CategoryTerm) -
     margins = builder.add_node("Gather", builder.add_constant([*table.values(), term.other_coefficient]), indices)
     if not (patterns := build_spelling_patterns(term, _MAX_PATTERN_LENGTH)):
         return margins
-    matches = [builder.add_node("RegexFullMatch", cells, pattern=pattern) for pattern in patterns]
     is_unlisted = builder.add_node("Equal", indices, builder.add_constant(len(table), np.int64))
-    is_refused = builder.add_node("And", is_unlisted, reduce(partial(builder.add_node, "Or"), matches))
-    return builder.add_node("Where", is_refused, builder.add_constant(np.nan), margins)
+    is_variant = builder.add_node("And", is_unlisted, _add_match(builder, cells, patterns))
+    rows = builder.add_node("Reshape", builder.add_node("NonZero", is_variant), builder.add_constant([-1], np.int64))
+    updates = _add_variant_lookup(builder, builder.add_node("Gather", cells, rows), build_variants(term, table))
+    return builder.add_node("ScatterElements", margins, rows, updates)
+
+
+def _add_match(builder: _GraphBuilder, cells: str, patterns: list[str]) -> str:
+    matches = [builder.add_node("RegexFullMatch", cells, pattern=pattern) for pattern in patterns]
+    return reduce(partial(builder.add_node, "Or"), matches)
+
+
+def _add_variant_lookup(builder: _GraphBuilder, cells: str, variants: Variants) -> str:
+    """Return the coefficient of each cell, or NaN if it matches no key.
+
+    No operator edits a string, and a match is only a boolean. So a key's index, from 1, is the sum of its two digits
+    in base sqrt(key count), and each value of a digit has a pattern of all keys with that value.
+    """
+    table = variants.texts | variants.numbers
+    base, groups = math.isqrt(len(table)) + 1, defaultdict(list)
+    for index, key in enumerate(table, 1):
+        for summand in filter(None, (index % base, index - index % base)):
+            groups[summand].append(key)
+    zero = builder.add_constant(0, np.int64)
+    indices = builder.add_node("Expand", zero, builder.add_node("Shape", cells))
+    for summand, keys in groups.items():
+        is_match = _add_match(builder, cells, build_variant_patterns(keys, variants.numbers, _MAX_PATTERN_LENGTH))
+        summands = builder.add_node("Where", is_match, builder.add_constant(summand, np.int64), zero)
+        indices = builder.add_node("Add", indices, summands)
+    return builder.add_node("Gather", builder.add_constant([np.nan, *table.values()]), indices)
 
 
 def _build_graph(model: Model) -> onnx.ModelProto:

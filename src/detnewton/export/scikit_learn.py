@@ -3,6 +3,8 @@
 import math
 import re
 import warnings
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -12,11 +14,13 @@ from sklearn.feature_extraction.text import CountVectorizer
 from sklearn.impute import KNNImputer, MissingIndicator
 from sklearn.linear_model import LogisticRegression
 from sklearn.pipeline import Pipeline, make_pipeline, make_union
-from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder, StandardScaler
+from sklearn.preprocessing import Binarizer, FunctionTransformer, OneHotEncoder, PolynomialFeatures, StandardScaler
 
 from detnewton.cell_text import normalize_category
+from detnewton.errors import InputError
 from detnewton.export.spelling_patterns import build_spelling_patterns
-from detnewton.export.spellings import build_lookup_table
+from detnewton.export.spellings import build_lookup_table, list_categories
+from detnewton.export.variants import NUMBER_KEY, WORD_PATTERN, Variants, build_variants
 from detnewton.export.verification import verify_scores
 from detnewton.model import Model
 from detnewton.objective.encoder import find_category_value
@@ -29,6 +33,8 @@ _ESCAPED_BYTES_PATTERN = r"""b['"].*\\(?:[^x]|x[017c-e]|xf[0-4]).*['"]"""
 _MAX_SHORT_BYTE_COUNT = 8
 """`OneHotEncoder` casts the cells to the type of a wider array of keys, which fails for text that is not ASCII."""
 _INFINITIES = {"inf": math.inf, "-inf": -math.inf}
+_PRODUCT_COEFFICIENTS = 0.0, 1.0, -1.0
+"""Of the outputs `is_listed`, `margin` and their product: a variant's margin counts only if the cell is not listed."""
 
 
 def convert_to_estimator(model: Model) -> LogisticRegression | Pipeline:
@@ -72,6 +78,7 @@ def _build_pipeline(model: Model) -> Pipeline:
         (_list_cell_bytes if needs_text else _list_cell_values)(term, text_table)
         for term, text_table, needs_text in zip(category_terms, text_tables, text_flags, strict=True)
     ]
+    variants = list(map(_list_variants, category_terms, text_tables))
     # The scaler only converts to floating point: `MissingIndicator` does not count None, and refuses booleans.
     indicators = make_pipeline(StandardScaler(with_mean=False, with_std=False), MissingIndicator(features="all"))
     transformers = [
@@ -86,18 +93,23 @@ def _build_pipeline(model: Model) -> Pipeline:
         # Fitting would reset the real steps. The placeholder's output has a zero, which makes the result sparse.
         transformers.append((f"categories{index}", make_pipeline(OneHotEncoder(categories=[["0", "1"]])), [term.name]))
         coefficients += [table.get(None, 0.0), *(table[key] for keys in _group_keys(table) for key in keys)]
-        coefficients += [0.0, math.nan]
+        coefficients += [0.0] * (1 + sum(map(len, variants[index]))) + [math.nan, *_PRODUCT_COEFFICIENTS]
     # In a sparse product, the NaN coefficient of a refused cell affects only its own rows.
     transformer = ColumnTransformer(transformers, sparse_threshold=1.0)
     transformer.fit(_build_frame(model, np.zeros((1, len(numeric_terms))), np.full((1, len(tables)), "0", object)))
-    for index, arguments in enumerate(zip(category_terms, tables, text_flags, strict=True)):
+    for index, arguments in enumerate(zip(category_terms, tables, variants, text_flags, strict=True)):
         transformer.named_transformers_[f"categories{index}"].steps = _build_category_pipeline(*arguments).steps
     intercept = model.intercept + sum(term.other_coefficient for term in category_terms)
     return make_pipeline(transformer, _build_classifier(model, coefficients, intercept))
 
 
-def _build_category_pipeline(term: CategoryTerm, table: dict[Any, float], needs_text: bool) -> Pipeline:
-    """Return a fitted pipeline whose outputs indicate NaN, each key of `table`, any spelling, and an unlisted one."""
+def _build_category_pipeline(
+    term: CategoryTerm, table: dict[Any, float], variants: Variants, needs_text: bool
+) -> Pipeline:
+    """Return a fitted pipeline with the outputs of `_PRODUCT_COEFFICIENTS` after some indicators.
+
+    Those are of NaN, each key of `table`, any spelling, each key of `variants`, and a spelling that has no key.
+    """
     import pandas as pd
 
     # Fitting would sort the categories, which have mixed types, so they are set afterwards.
@@ -107,7 +119,8 @@ def _build_category_pipeline(term: CategoryTerm, table: dict[Any, float], needs_
     steps = *conversions, FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), *encoders)
     lookup = "lookup", make_pipeline(*steps), [term.name]
     matcher = CountVectorizer(lowercase=False, token_pattern=_build_token_pattern(term), vocabulary=[""])
-    transformer = ColumnTransformer([lookup, ("matcher", matcher, term.name)], sparse_threshold=1.0)
+    vectorizers = [(*item, term.name) for item in (("matcher", matcher), *_build_variant_vectorizers(variants))]
+    transformer = ColumnTransformer([lookup, *vectorizers], sparse_threshold=1.0)
     transformer.fit(pd.DataFrame({term.name: ["0"]}, dtype=object))
     fitted_encoders = [encoder for _, encoder in transformer.named_transformers_["lookup"][-1].transformer_list[1:]]
     for encoder, keys in zip(fitted_encoders, _group_keys(table), strict=True):
@@ -116,13 +129,42 @@ def _build_category_pipeline(term: CategoryTerm, table: dict[Any, float], needs_
         encoder.categories = "auto"  # Otherwise the placeholders would be saved.
     if needs_text:  # A series keeps the integers of a nullable column exact. Its `pd.NA` can be compared only as text.
         transformer.transformers_[0] = *transformer.transformers_[0][:2], term.name
-    matcher.token_pattern = None
-    # The method of this name refuses every cell that is not text.
-    transformer.named_transformers_["matcher"].decode = str
+    for name, vectorizer, _ in vectorizers:
+        fitted = transformer.named_transformers_[name]
+        vectorizer.token_pattern = vectorizer.vocabulary = fitted.vocabulary = None  # Otherwise they are saved again.
+        fitted.decode = str  # The method of this name refuses every cell that is not text.
     # The match less the indicators is positive only for an unlisted spelling.
     difference = TruncatedSVD(1)
-    difference.components_ = np.array([[*[-1.0] * (1 + len(table)), 1.0]])
-    return make_pipeline(transformer, make_union(FunctionTransformer(), make_pipeline(difference, Binarizer())))
+    margins = [*variants.texts.values(), *variants.numbers.values()]
+    is_listed = [*[1.0] * (1 + len(table)), *[0.0] * (1 + len(margins))]
+    difference.components_ = np.array([[*[-1.0] * (1 + len(table)), 1.0, *[-1.0] * len(margins)]])
+    factors = TruncatedSVD(2)
+    factors.components_ = np.array([is_listed, [*[0.0] * (2 + len(table)), *margins]])
+    product = PolynomialFeatures(interaction_only=True, include_bias=False).fit(np.zeros((1, 2)))
+    outputs = FunctionTransformer(), make_pipeline(difference, Binarizer()), make_pipeline(factors, product)
+    return make_pipeline(transformer, make_union(*outputs))
+
+
+def _list_variants(term: CategoryTerm, text_table: dict[str, float]) -> Variants:
+    """Return `build_variants` less an unseen category's coefficient, without keys that may be the `repr` of bytes."""
+    texts, numbers = (
+        {key: value - term.other_coefficient for key, value in table.items() if not key.startswith(("b'", 'b"'))}
+        for table in build_variants(term, text_table)
+    )
+    return Variants(texts, numbers)
+
+
+def _build_variant_vectorizers(variants: Variants) -> Iterator[tuple[str, CountVectorizer]]:
+    """An n-gram joins words with single spaces. It is the whole cell if it has the empty tokens of both ends."""
+    if vocabulary := [" ".join(["", *text.split(), ""]) for text in variants.texts]:
+        token_counts = [text.count(" ") + 1 for text in vocabulary]
+        pattern, lengths = rf"\A|{WORD_PATTERN}|\Z", (min(token_counts), max(token_counts))
+        yield (
+            "texts",
+            CountVectorizer(lowercase=False, token_pattern=pattern, ngram_range=lengths, vocabulary=vocabulary),
+        )
+    if variants.numbers:
+        yield "numbers", CountVectorizer(token_pattern=NUMBER_KEY.pattern, vocabulary=list(variants.numbers))
 
 
 def _build_token_pattern(term: CategoryTerm) -> str:
@@ -157,7 +199,7 @@ def _list_cell_values(term: CategoryTerm, text_table: dict[str, float]) -> dict[
     """Return each value that a data frame may hold for a category, with its coefficient less an unseen one's."""
     values: dict[Any, float] = {None: term.find_coefficient(None)}
     # A number matches by value, so the long text of a decimal needs no key.
-    spellings = {*(term.column.categories or ()), *term.column.aliases}
+    spellings = {*list_categories(term), *term.column.aliases}
     for text, coefficient in text_table.items():
         if _is_short_text(text) or text in spellings or isinstance(find_category_value(text), str):
             values[text] = coefficient
@@ -170,13 +212,17 @@ def _list_cell_values(term: CategoryTerm, text_table: dict[str, float]) -> dict[
             with np.errstate(over="ignore"):
                 other_type = float(np.float32(number)) if isinstance(number, float) else bool(number)
             for value in number, other_type:
-                if term.encoder.find_offset(value) != term.encoder.other_offset:
-                    values.setdefault(value, term.find_coefficient(value))
+                with suppress(InputError):
+                    if term.encoder.find_offset(value) != term.encoder.other_offset:
+                        values.setdefault(value, term.find_coefficient(value))
+    for bit in 0, 1:  # A boolean equals an integer. If they are two categories, `Variants` has their texts.
+        if term.encoder.matches_values and term.find_coefficient(bit) != term.find_coefficient(bool(bit)):
+            values.pop(bit, None)
     return {value: coefficient - term.other_coefficient for value, coefficient in values.items()}
 
 
 def _list_category_values(term: CategoryTerm) -> list[int | float | str | None]:
-    categories = map(normalize_category, term.column.categories or ())
+    categories = map(normalize_category, list_categories(term))
     return [_INFINITIES.get(category, find_category_value(category)) for category in categories]
 
 
@@ -191,7 +237,7 @@ def _needs_text(term: CategoryTerm, text_table: dict[str, float]) -> bool:
     if not all(map(str.isascii, text_table)):  # `np.bytes_` cannot convert such a cell.
         return False
     is_large = any(isinstance(value, int) and abs(value) >= 2**53 for value in _list_category_values(term))
-    return float in types or is_large
+    return float in types or is_large or any(map(math.isnan, text_table.values()))
 
 
 def _list_cell_bytes(term: CategoryTerm, text_table: dict[str, float]) -> dict[Any, float]:

@@ -1,6 +1,7 @@
 """Regular expressions for every text that `Model` may match to a category. They are valid for both `re` and RE2.
 
-A lookup table is finite, so an export scores NaN for a text that matches one of them and is not in the table.
+A lookup table is finite, so an export scores NaN for a text that matches one of them and is neither in the table
+nor among its `Variants`.
 """
 
 import itertools
@@ -9,7 +10,7 @@ import re
 import sys
 import unicodedata
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Container, Iterable, Iterator, Sequence
 from decimal import ROUND_DOWN, Context, Decimal
 from functools import cache
 from typing import NamedTuple
@@ -17,11 +18,11 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.cell_text import AMBIGUOUS_MARKERS, BOOLEAN_WORDS, MISSING_CATEGORY, NULL_MARKERS, normalize_category
+from detnewton.export.spellings import list_categories
+from detnewton.export.variants import WHITESPACE
 from detnewton.objective.encoder import convert_to_category, find_category_value
 from detnewton.terms import CategoryTerm
 
-_WHITESPACE = "[\\x00\\t-\\r\\x1c- \x85\xa0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000]"
-"""What `normalize_category` strips."""
 _SEPARATOR = "[.,]"
 _SIGNIFICANT_DIGIT_COUNT = 15
 _MAX_FLOAT_DIGIT_COUNT = 17
@@ -46,8 +47,30 @@ def build_spelling_patterns(term: CategoryTerm, max_length: float = math.inf) ->
     """Return patterns of a whole cell, of about `max_length` each, or none if only exact spellings are matched."""
     if not term.encoder.matches_values:
         return []
-    categories = [*(term.column.categories or ()), *[MISSING_CATEGORY] * term.column.has_indicator]
+    categories = [*list_categories(term), *[MISSING_CATEGORY] * term.column.has_indicator]
     alternatives = {item for text in map(normalize_category, categories) for item in _list_alternatives(text)}
+    alternatives.update(map(_convert_to_alternative, term.encoder.float32_texts))
+    return _build_patterns(alternatives, max_length)
+
+
+def build_variant_patterns(keys: Iterable[str], number_keys: Container[str], max_length: float) -> list[str]:
+    """Return patterns of exactly the cells that match one of `keys`, which are those of `Variants`."""
+    alternatives = (
+        _Alternative(
+            "" if key[0] == "-" else r"\+?0*", "0*" if "." in key else r"(?:\.0+)?", tuple(map(re.escape, key))
+        )
+        if key in number_keys
+        else _convert_to_alternative(key)
+        for key in keys
+    )
+    return _build_patterns(alternatives, max_length)
+
+
+def _convert_to_alternative(text: str) -> _Alternative:
+    return _Alternative("", "", tuple(f"{WHITESPACE}+" if item == " " else re.escape(item) for item in text))
+
+
+def _build_patterns(alternatives: Iterable[_Alternative], max_length: float) -> list[str]:
     parts: list[_Alternative] = []
     patterns, length = [], 0
     for alternative in sorted(alternatives):
@@ -62,7 +85,7 @@ def build_spelling_patterns(term: CategoryTerm, max_length: float = math.inf) ->
 def _join_alternatives(alternatives: Iterable[_Alternative]) -> str:
     groups = itertools.groupby(alternatives, lambda item: (item.prefix, item.suffix))
     options = (prefix + _build_trie([item.atoms for item in items]) + suffix for (prefix, suffix), items in groups)
-    return f"{_WHITESPACE}*(?:{'|'.join(options)}){_WHITESPACE}*"
+    return f"{WHITESPACE}*(?:{'|'.join(options)}){WHITESPACE}*"
 
 
 def _build_trie(sequences: list[tuple[str, ...]], depth: int = _TRIE_DEPTH) -> str:
@@ -156,7 +179,7 @@ def _list_text_atoms(category: str) -> Iterator[str]:
             clusters[-1] += character
         else:
             clusters.append(character)
-    return (f"{_WHITESPACE}+" if cluster == " " else _build_cluster_pattern(cluster) for cluster in clusters)
+    return (f"{WHITESPACE}+" if cluster == " " else _build_cluster_pattern(cluster) for cluster in clusters)
 
 
 @cache

@@ -16,6 +16,11 @@ _PADDED_WIDTHS = range(2, 21)
 _DECIMAL_SCALES = range(39)
 
 
+def list_categories(term: CategoryTerm) -> list[str]:
+    """Return a spelling of each value that `term` matches, except that of a missing cell."""
+    return [*(term.column.categories or ()), *term.encoder.float32_spellings]
+
+
 def build_lookup_table(term: CategoryTerm) -> dict[str, float]:
     """Return the text of each cell that is not scored as unseen, with its coefficient.
 
@@ -23,8 +28,9 @@ def build_lookup_table(term: CategoryTerm) -> dict[str, float]:
     The coefficient is NaN for a cell that `Model` refuses.
     """
     cells: list[object] = [*NULL_MARKERS, *AMBIGUOUS_MARKERS, " ", "  ", *term.column.aliases]
+    cells += term.encoder.float32_texts
     numbers: list[object] = []
-    for category in term.column.categories or ():
+    for category in list_categories(term):
         text = normalize_category(category)
         cells += [category, text, f" {text}", f"{text} ", f" {text} ", unicodedata.normalize("NFD", text)]
         if isinstance(value := find_category_value(text), int | float):
@@ -53,7 +59,7 @@ def _list_typed_numbers(value: float, text: str) -> list[object]:
     single = np.float32(value)
     numbers: list[object] = [float(value), float(single)]
     # Without an exponent, the text of a float32 above 2**24 would also be that of a different float64.
-    numbers += [single] * ("e" in str(single))
+    numbers += [str(single)] * ("e" in str(single))
     decimals = [Decimal(str(value))]
     with suppress(InvalidOperation):
         decimals.append(Decimal(text))

@@ -11,6 +11,7 @@ import numpy as np
 from detnewton.cell_text import MISSING_CATEGORY, normalize_category, parse_category_value
 from detnewton.errors import InputError
 from detnewton.objective.encoding import Feature, FeatureKind, InputColumn
+from detnewton.objective.float32_integers import round_to_float32
 
 _WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 """How pandas writes the integers of a column that has nulls."""
@@ -57,6 +58,7 @@ class CategoryEncoder:
     """Finds the `Feature.offset` of the one feature that a cell sets.
 
     A cell belongs to the category with its normalized spelling, else to one with its value, else to `other`.
+    A spelling of the training data such as 1.2345679e+08 is a float32, so it has both of that number's values.
     Without `matches_values`, only the exact spelling counts.
     """
 
@@ -72,7 +74,46 @@ class CategoryEncoder:
         self._offsets_by_value = {find_category_value(item): self._offsets[item] for item in longest_first}
         integers = (value for value in self._offsets_by_value if isinstance(value, int))
         self._rounded_integers = {float(value) for value in integers if float(value) != value}
+        self._offsets_by_decimal = {
+            _convert_to_decimal(item): self._offsets[item]
+            for item in longest_first
+            if isinstance(find_category_value(item), int | float) and item[-1].isdigit()
+        }
+        self.float32_spellings: list[str] = []
+        """Matched by value, like the categories."""
+        self.float32_texts: list[str] = []
+        """Matched only in this notation, because the same value may be an unseen integer."""
+        self._ambiguous_floats: dict[object, object] = {}
+        """The category that may be the text of each float32."""
+        if matches_values:
+            self._link_float32_values([*categories, *map(normalize_category, column.aliases)])
+            self._add_float32_texts()
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
+
+    def _link_float32_values(self, spellings: list[str]) -> None:
+        for spelling in spellings:
+            if (single := round_to_float32(find_category_value(spelling))) and single.text == spelling:
+                values = single.list_values()
+                if offsets := [self._offsets_by_value[value] for value in values if value in self._offsets_by_value]:
+                    for value in values:
+                        self._offsets_by_value.setdefault(value, offsets[0])
+                    self.float32_spellings += single.list_spellings()
+
+    def _add_float32_texts(self) -> None:
+        """Handle the categories for which training left no evidence of a float32 column."""
+        may_be_float32 = True
+        for value, offset in self._offsets_by_value.items():
+            if not (single := round_to_float32(value)):
+                may_be_float32 &= not isinstance(value, str)
+            elif value not in single.list_values():
+                may_be_float32 = False
+            elif single.value not in self._offsets_by_value:
+                self._ambiguous_floats[single.value] = value
+            elif float(single.text) not in self._offsets_by_value:
+                self._offsets[single.text] = offset
+                self.float32_texts.append(single.text)
+        if not may_be_float32:
+            self._ambiguous_floats.clear()
 
     def find_offset(self, cell: Any) -> int:
         if type(cell) in (str, bytes) and len(cell) > _MAX_CACHED_TEXT_LENGTH:
@@ -95,7 +136,19 @@ class CategoryEncoder:
                 f"column {self._name!r} has the floating-point value {value:.17g}, but its categories are integers "
                 f"above {_MAX_EXACT_INTEGER}, which that type rounds: store the column as integers or text"
             )
-        return self._offsets.get(category, self._offsets_by_value.get(value, self.other_offset))
+        if isinstance(cell, float | np.floating) and value in self._ambiguous_floats:
+            raise InputError(
+                f"column {self._name!r} has the floating-point value {value:.17g}, which is either unseen or the "
+                f"float32 form of its category {self._ambiguous_floats[value]}: store the column as in training"
+            )
+        offset = self._offsets_by_value.get(value, self.other_offset)
+        if isinstance(value, float) and offset != self.other_offset:  # Long decimals can share a float64.
+            offset = self._offsets_by_decimal.get(_convert_to_decimal(category), offset)
+        return self._offsets.get(category, offset)
+
+
+def _convert_to_decimal(fraction: str) -> Decimal:
+    return Decimal(fraction.replace(",", "."))
 
 
 def compute_feature(feature: Feature, values: np.ndarray) -> np.ndarray:

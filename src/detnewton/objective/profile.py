@@ -3,6 +3,7 @@
 import heapq
 from collections import Counter, defaultdict
 from collections.abc import Mapping
+from decimal import Decimal
 from itertools import filterfalse
 
 import msgspec
@@ -14,6 +15,7 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
 from detnewton.objective.encoder import find_category_value
 from detnewton.objective.encoding import Encoding, InputColumn
+from detnewton.objective.float32_integers import round_to_float32
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""
@@ -31,6 +33,8 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     typed_spellings: dict[str, list[str]] = {}
     """By column: the spellings that occur only as numbers or booleans, never as text."""
+    float32_columns: list[str] = []
+    """The categorical columns that some file stores as float32."""
 
 
 def truncate_counts(counts: Mapping[str, int], limit: int) -> dict[str, int]:
@@ -49,6 +53,7 @@ class _Vocabulary:
         self._normalized: dict[str, str] = {}
         self._values: dict[str, object] = {}
         self.text_spellings: set[str] = set()
+        self.has_float32 = False
 
     def add_counts(self, counts: Mapping[str, int], typed_spellings: list[str]) -> None:
         for spelling in filterfalse(self.counts.__contains__, counts):
@@ -62,6 +67,23 @@ class _Vocabulary:
         self._normalized |= other._normalized
         self._values |= other._values
         self.text_spellings |= other.text_spellings
+        self.has_float32 |= other.has_float32
+
+    def find_float32_text(self, spelling: str) -> str | None:
+        """Return `Float32Integer.text` if `spelling` stands for a float32 whose text has another value."""
+        single = round_to_float32(value := self._values[self._normalized[spelling]])
+        if single and (self.has_float32 or single.text in self._values):
+            return single.text if value in (values := single.list_values()) and len(set(values)) > 1 else None
+        return None
+
+    def _list_literal_categories(self) -> list[str]:
+        """Return the texts, and the typed numbers that differ although they round to one float64."""
+        numbers: dict[object, set[str]] = defaultdict(set)
+        for category in map(self._normalized.__getitem__, self.counts.keys() - self.text_spellings):
+            if isinstance(self._values[category], int | float) and category[-1].isdigit():
+                numbers[self._values[category]].add(category)
+        distinct = (item for group in numbers.values() if len(set(map(Decimal, group))) > 1 for item in group)
+        return [*map(self._normalized.__getitem__, self.text_spellings), *distinct]
 
     def group_spellings(self) -> tuple[list[list[str]], list[str]]:
         """Return the spellings of each category, the most frequent first, and those of a missing cell.
@@ -70,13 +92,17 @@ class _Vocabulary:
         own, so it joins the text that has its value, if there is exactly one.
         """
         has_text = any(isinstance(value, str) for value in self._values.values())
+        values = dict(self._values)
+        for spelling, category in self._normalized.items():
+            if text := self.find_float32_text(spelling):
+                values[category] = float(text)
         texts_by_value: dict[object, set[str]] = defaultdict(set)
-        for category in map(self._normalized.__getitem__, self.text_spellings):
-            texts_by_value[self._values[category]].add(category)
+        for category in self._list_literal_categories():
+            texts_by_value[values[category]].add(category)
         groups: dict[object, list[str]] = defaultdict(list)
         for spelling in sorted(self.counts, key=lambda spelling: (-self.counts[spelling], spelling)):
             category = self._normalized[spelling]
-            texts = texts_by_value[value := self._values[category]]
+            texts = texts_by_value[value := values[category]]
             is_literal = has_text if value is None else len(texts) > 1 and category in texts
             groups[category if is_literal and category != MISSING_CATEGORY else value].append(spelling)
         missing_spellings = groups.pop(None, [])
@@ -96,6 +122,8 @@ class ProfileSum:
         self._row_count += profile.size.row_count or 0
         for name, counts in profile.category_counts.items():
             self._vocabularies[name].add_counts(counts, profile.typed_spellings.get(name, []))
+        for name in profile.float32_columns:
+            self._vocabularies[name].has_float32 = True
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
@@ -130,12 +158,15 @@ class ProfileSum:
         for _, spellings, name in heapq.nsmallest(spare_count, candidates):
             categories[name].append(spellings[0])
             aliases[name] += spellings[1:]
+        for name, spellings in categories.items():
+            texts = set(filter(None, map(self._vocabularies[name].find_float32_text, spellings))) - set(spellings)
+            aliases[name] = [*texts.union(aliases[name][:MAX_FEATURE_COUNT])]
         columns = (
             InputColumn(
                 name,
                 tuple(sorted(categories[name])) if name in categories else None,
                 name in missing_columns,
-                tuple(sorted(aliases.get(name, [])[:MAX_FEATURE_COUNT])),
+                tuple(sorted(aliases.get(name, []))),
             )
             for name in column_names
         )
@@ -172,4 +203,5 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         typed_spellings={
             name: sorted(counts[name].keys() - v.text_spellings) for name, v in total._vocabularies.items()
         },
+        float32_columns=sorted(name for name, v in total._vocabularies.items() if v.has_float32),
     )
