@@ -1,4 +1,4 @@
-# The exports scored an unlisted spelling of a category as unseen (partly open)
+# The exports scored an unlisted spelling of a category as unseen
 
 **Found by.** It was the open part of [an earlier bug](exports-score-training-categories-as-unseen.md).
 
@@ -31,4 +31,4 @@ With one column of 1,900 categories, in one run each on one core of a loaded mac
 **Failed attempts.** With patterns of 50,000 characters, RE2 had no memory for its DFA: ONNX Runtime logged an error for every cell,
 and took 14 s. A sparse projection matrix made the skops file need a trusted type.
 
-**Not done.** The exports refuse these spellings and do not score them. That would take a pattern for each bit of a category's index.
+Most of these spellings are scored since [a later fix](exports-score-nan-for-padded-spelling.md).
