@@ -21,11 +21,11 @@ from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture
-def paths(tmp_path):
+def paths(tmp_path, request):
     directory = tmp_path / "data/hour-1"
     paths = [
         write_columns(directory / f"{name}.parquet", build_columns(row_count, seed=row_count))
-        for name, row_count in (("large", 10_000), ("small", 500))
+        for name, row_count in getattr(request, "param", {"large": 10_000, "small": 500}).items()
     ]
     (directory / "_SUCCESS").touch()
     return paths
@@ -41,7 +41,8 @@ async def run_leader(config):
         task.cancel()
 
 
-async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(tmp_path, paths):
+@pytest.fixture
+def deployment(tmp_path, paths):
     def run_worker(name):
         return run_node("worker", "--config", directory / "deployment.toml", "--name", name)
 
@@ -58,30 +59,55 @@ async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(
         )
         config = replace(config, timing=replace(config.timing, disconnect_grace_seconds=0.2))
         client = Client(f"https://{address}", token.strip(), ca_file=directory / "credentials/ca.crt")
-        async with run_leader(config):
+        yield config, client, run_worker, wait_for_retrain
+
+
+async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(deployment, paths):
+    config, client, run_worker, wait_for_retrain = deployment
+    async with run_leader(config):
+        with run_worker("large"):
+            partial = await wait_for_retrain(await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01))
+    async with run_leader(config) as term:
+        assert await list_partial_retrains(term, deadline_seconds=0.001) == []
+        [listed] = await list_partial_retrains(term, deadline_seconds=600)
+        assert (listed.record.id, listed.retrain.spec.settings.l2) == (partial.id, 0.01)
+        follow_up_id = await submit_follow_up(term, partial.id)
+    async with run_leader(config) as term:
+        assert await submit_follow_up(term, partial.id) is None
+        status = await asyncio.to_thread(client.get_retrain, partial.id)
+        assert status == replace(partial, follow_up_id=follow_up_id)
+        with run_worker("small"):
+            while not (await asyncio.to_thread(client.get_status)).workers:
+                await asyncio.sleep(0.02)
             with run_worker("large"):
-                partial = await wait_for_retrain(await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01))
-        async with run_leader(config) as term:
-            assert await list_partial_retrains(term, deadline_seconds=0.001) == []
-            [listed] = await list_partial_retrains(term, deadline_seconds=600)
-            assert (listed.record.id, listed.retrain.spec.settings.l2) == (partial.id, 0.01)
-            follow_up_id = await submit_follow_up(term, partial.id)
-        async with run_leader(config) as term:
-            assert await submit_follow_up(term, partial.id) is None
-            status = await asyncio.to_thread(client.get_retrain, partial.id)
-            assert status == replace(partial, follow_up_id=follow_up_id)
-            with run_worker("small"):
-                while not (await asyncio.to_thread(client.get_status)).workers:
-                    await asyncio.sleep(0.02)
-                with run_worker("large"):
-                    follow_up = await wait_for_retrain(follow_up_id)
-            assert follow_up.gate.overall.current and follow_up.round_count < partial.round_count
-            model = await asyncio.to_thread(client.get_model)
-            assert (model.retrain_id, model.coverage, model.l2) == (follow_up_id, 1, 0.01)
-            assert compute_model_gap(model, paths) <= 1e-8
-            assert await list_partial_retrains(term, deadline_seconds=600) == []
-            assert await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01) == follow_up_id
-            assert term.queue.get_active() is None
+                follow_up = await wait_for_retrain(follow_up_id)
+        assert follow_up.gate.overall.current and follow_up.round_count < partial.round_count
+        model = await asyncio.to_thread(client.get_model)
+        assert (model.retrain_id, model.coverage, model.l2) == (follow_up_id, 1, 0.01)
+        assert compute_model_gap(model, paths) <= 1e-8
+        assert await list_partial_retrains(term, deadline_seconds=600) == []
+        assert await asyncio.to_thread(client.submit_retrain, "hour-1", l2=0.01) == follow_up_id
+        assert term.queue.get_active() is None
+
+
+@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
+async def test_automatic_follow_up_does_not_publish_less_coverage(deployment):
+    config, client, run_worker, wait_for_retrain = deployment
+
+    async def run_with_workers(name, submit_retrain):
+        with run_worker(name):
+            while not (await asyncio.to_thread(client.get_status)).workers:
+                await asyncio.sleep(0.02)
+            with run_worker("large"):
+                return await wait_for_retrain(await submit_retrain())
+
+    async with run_leader(config):
+        partial = await run_with_workers("small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1"))
+    async with run_leader(config) as term:
+        follow_up_id = await submit_follow_up(term, partial.id)
+        follow_up = await run_with_workers("tiny", lambda: asyncio.sleep(0, follow_up_id))
+        assert follow_up.state == "failed" and "coverage" in follow_up.reason
+        assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
 
 
 def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, start_cluster, paths):

@@ -62,7 +62,7 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
         # The partial model is the start even if the original request had another, or `warm_start` false.
         partial = term.log.get_channel(Channel.PUBLISHED, record.model)
         start = partial.decode_model() if partial and not retrain.spec.settings.warm_start else None
-        retrain = replace(retrain, initial_model=start, is_automatic_follow_up=True)
+        retrain = replace(retrain, initial_model=start, is_automatic_follow_up=True, keeps_coverage=True)
         try:
             follow_up_id = queue.submit_follow_up(record, retrain, time.time(), head_version)
             await term.save_changes()

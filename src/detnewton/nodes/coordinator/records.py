@@ -67,7 +67,7 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     name_cycle: NameCycle | None = None
     """Set by a schedule whose names wrap around."""
     keeps_coverage: bool = False
-    """Only another `change_digest` has caused it, so it must not publish less coverage than the model in service."""
+    """It repeats the model in service, perhaps with another `change_digest`, so it must not publish less coverage."""
     modified_at: float = 0.0
     """The latest Unix modification time of the newest snapshot's files, once it is listed."""
 

@@ -258,7 +258,7 @@ class RetrainRunner:
             raise ApiError(
                 ErrorCode.CONFLICT,
                 f"its coverage of {coverage:.4g} is below the {published_coverage:.4g} of version {published.version}, "
-                "and only its files' change times are new; repeat the request once the missing data is available",
+                "and at most its files' change times are new; repeat the request once the missing data is available",
             )
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher, keeps_coverage: bool) -> bool:
