@@ -126,8 +126,6 @@ The [manual](../README.md#documentation) describes the present product.
 
 ## Bugs
 
-"Open" bugs are among the [known issues](../README.md#known-issues). For a "partly open" one, some inputs are fixed, and the rest is a known issue.
-
 ### Consensus and recovery
 
 - [Suspected faults of the archive, tried on processes](archive-leads.md)
@@ -136,12 +134,15 @@ The [manual](../README.md#documentation) describes the present product.
 - [A corrupt database on a nearly full disk kept every replica at 503](corrupt-database-on-small-disk-blocks-all.md)
 - [A member that applied no entries was never replaced](corrupt-etcd-index-keeps-two-replicas-unready.md)
 - [A restarted replica discarded its good disk for a corrupt one](corrupt-etcd-value-spreads-to-restarted-replica.md)
+- [A disk that is lost while another replica rejoins stops the cluster (open)](disk-loss-during-rejoin-stops-cluster.md)
 - [One flipped bit in etcd's database elected two leaders (partly open)](diverged-etcd-revision-elects-two-leaders.md)
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
 - [A single replica with a full disk was ready until a write failed](full-disk-is-ready-until-write-fails.md)
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
+- [A leader that was cut off from a site kept its lease if the sites' shards had the same names](handover-ignores-site-with-same-shard-names.md)
+- [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size](nearly-full-disks-fail-ordinary-retrain.md)
@@ -156,7 +157,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
-- [A retrain that waits for disk space fills the disk that has room (open)](waiting-retrain-fills-healthy-disk.md)
+- [A retrain that waits for disk space fills the disk that has room](waiting-retrain-fills-healthy-disk.md)
 
 ### Backups, restores and the audit
 
@@ -175,6 +176,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
+- [After a restore, a revert was ignored and a published due time fired again](restore-changes-revert-and-due-time.md)
+- [A restore forgot stated sampling rates, and a window then mixed rates](restore-forgets-sampling-rate.md)
 - [A restore into one running replica stopped the others](restore-into-running-deployment.md)
 - [After a restore, another model's label became a feature](restore-makes-label-a-feature.md)
 - [`restore --skip-damaged` on only one replica gave it another history](restore-of-one-damaged-copy-diverges.md)
@@ -229,9 +232,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
-- [A categorical column of ids neither finishes nor is refused (open)](categorical-column-of-ids-never-finishes.md)
+- [A categorical column of ids exceeded the memory limit, and was not refused (partly open)](categorical-column-of-ids-never-finishes.md)
 - [A categorical element of a vector merged large identifiers](categorical-element-merges-large-identifiers.md)
-- [Long texts and compressed lists exceeded the memory limit (partly open)](compressed-list-batch-exceeds-memory-limit.md)
+- [Long texts and compressed lists exceeded the memory limit](compressed-list-batch-exceeds-memory-limit.md)
 - [Only the first of concatenated Arrow streams was read](concatenated-arrow-streams-lose-rows.md)
 - [Concatenated files were read as empty if the last one was](concatenation-ending-in-empty-file-loses-rows.md)
 - [A configured marker was read as data](configured-marker-is-read-as-data.md)
@@ -250,6 +253,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
+- [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
@@ -264,6 +268,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
+- [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit](unmeasured-batches-exceed-memory-limit.md)
 - [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
@@ -275,8 +280,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
+- [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
-- [The exports scored an unlisted spelling of a category as unseen (partly open)](exports-score-unlisted-spelling-as-unseen.md)
+- [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
+- [A float32 category above 2^24 scored as unseen in a CSV file (partly open)](float32-category-differs-in-csv.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
@@ -300,6 +307,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
+- [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
 - [A delayed copy published a cancelled hour](delayed-copy-restarts-cancelled-pending-retrain.md)
@@ -310,14 +318,15 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
-- [A healthy schedule reports another model's series as ignored (open)](healthy-schedule-reports-ignored-series.md)
+- [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited (partly open)](manual-hour-supersedes-scheduled-after-wraparound.md)
-- [The next due time replaces a promoted model with an older hour (open)](next-due-time-replaces-promotion.md)
+- [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
-- [An outage of the data root repeats a cancelled retrain of a constant name (open)](outage-repeats-cancelled-constant-name.md)
+- [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
+- [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
@@ -356,10 +365,12 @@ The [manual](../README.md#documentation) describes the present product.
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
+- [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
 - [The gate ignored the offset's units (partly open)](gate-ignores-offset-units.md)
+- [A lost Hessian hid that categories had become rare](gate-ignores-rare-categories-without-hessian.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
@@ -368,7 +379,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
 - [The gate published an overfitted hour (partly open)](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
-- [A rescaled offset is published if the features explain most of it (open)](gate-publishes-rescaled-offset-of-upstream-model.md)
+- [A rescaled offset was published if the features explained most of it (partly open)](gate-publishes-rescaled-offset-of-upstream-model.md)
 - [The gate published a small hour after a revert to an expired version](gate-publishes-small-hour-after-revert-to-expired-version.md)
 - [The gate published a small hour whose categories had become rare](gate-publishes-small-hour-with-categories.md)
 - [The gate published a small hour with sparse, heavy-tailed columns](gate-publishes-small-hour-with-sparse-columns.md)
@@ -380,11 +391,12 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate rejected an equal model whose feature had become the offset](gate-rejects-feature-moved-to-offset.md)
 - [Sampling weights got healthy hours rejected](gate-rejects-healthy-hours-with-sampling-weights.md)
 - [The gate rejected a better hour in which a placement had no clicks](gate-rejects-hour-with-clickless-placement.md)
-- [After an upgrade, every change of the offset was rejected](gate-rejects-offset-change-after-upgrade.md)
+- [After a retrain without the gate, every change of the offset was rejected](gate-rejects-offset-change-after-ungated-retrain.md)
+- [After an upgrade, every change of the offset was rejected (partly open)](gate-rejects-offset-change-after-upgrade.md)
 - [The gate rejected an equally good replacement of a feature](gate-rejects-replaced-feature.md)
 - [The gate's sample followed the order of the rows](gate-sample-aliases-with-row-order.md)
 - [The model in service was scored without excluded features](gate-scores-model-in-service-without-its-features.md)
-- [The offset is not checked in a model's second hour (open)](gate-skips-offset-check-in-second-hour.md)
+- [The offset was not checked in a model's second hour (partly open)](gate-skips-offset-check-in-second-hour.md)
 - [The substitute for the model in service (partly open)](gate-substitute.md)
 - [Skipped hours made older ones weigh too much](half-life-ignores-skipped-snapshots.md)
 - [The held-out log-loss counted no row above 600](held-out-log-loss-clips-margins.md)
@@ -403,7 +415,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [One hour with cross-site copies erased a site's history](one-replicated-hour-erases-site-history.md)
 - [After a restore, another model's mistaken sampling rate overrode the model's own](other-model-overrides-own-rate-after-restore.md)
 - [Another model's sampling rate made a window skip healthy hours](other-model-rate-empties-window.md)
-- [One experiment's sampling rate shortens another model's long window (open)](other-model-rate-shortens-long-window.md)
+- [One experiment's sampling rate shortens another model's long window](other-model-rate-shortens-long-window.md)
 - [A snapshot with another form of name erased the sampling rates](other-name-form-erases-sampling-rates.md)
 - [An outage of a small site got a healthy hour rejected](outage-of-small-site-gets-healthy-hour-rejected.md)
 - [A retrain that an override restarted was still rejected](override-during-retrain-is-ignored.md)
@@ -416,6 +428,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Retention let a repetition undo a revert if it kept an unfit hour (partly open)](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
+- [After a revert to an expired version, the gate judged by the withdrawn mistake (partly open)](revert-to-expired-version-keeps-withdrawn-baseline.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
@@ -441,10 +454,11 @@ The [manual](../README.md#documentation) describes the present product.
 ### The optimizer
 
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
+- [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
-- [The scoring round that measures pairs of columns takes most of a wide retrain (open)](pair-round-dominates-wide-retrain.md)
+- [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
 - [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
 - [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
 - [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
@@ -460,7 +474,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
 - [A hung file kept a round open past every timeout](hung-file-keeps-round-open-past-deadline.md)
 - [A hung listing blocked every model's retrains](hung-listing-blocks-queue-as-committing.md)
-- [CSV files that hung midway blocked their worker's other files (partly open)](hung-sector-blocks-healthy-csv-files.md)
+- [Parquet files that hung midway blocked their worker's other files](hung-parquet-files-block-healthy-files.md)
+- [CSV files that hung midway blocked their worker's other files](hung-sector-blocks-healthy-csv-files.md)
 - [Invalid files starved the profile round's queue](invalid-files-starve-profile-queue.md)
 - [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
 - [A late file with a null was refused](late-file-with-null-blocks-coverage.md)
@@ -470,7 +485,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
+- [A restart of a pool's largest worker failed a retrain, or shortened its window](restart-of-large-worker-fails-retrain.md)
 - [A paused worker was not readmitted when it resumed](resumed-worker-is-not-readmitted.md)
+- [A file that had been invalid was trained on without its categories](returning-large-worker-skips-profile.md)
 - [A panic of the S3 client hung the leader's tasks](s3-client-panic-hangs-leader.md)
 - [An error document with status 200 ended an S3 listing](s3-error-document-ends-listing.md)
 - [One S3 key with `//` kept every window pending](s3-key-with-double-slash-blocks-windows.md)
@@ -478,6 +495,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A reset in the body of an S3 listing was not retried](s3-listing-is-not-retried.md)
 - [An endpoint with a default port or capitals failed every listing](s3-listing-signs-another-host-header.md)
 - [A second model evicted a window far below the memory limit](second-model-evicts-window-below-memory-limit.md)
+- [Data that returned after a partial follow-up was never trained on](second-return-starts-no-follow-up.md)
 - [A slow shard made the model miss its deadline](slow-data-is-awaited-up-to-the-deadline.md)
 - [A standby's stale copy was trained on while the primary was still listing its disk (partly open)](slow-listing-lets-stale-standby-train.md)
 - [One worker's memory limit made a file invalid for the pool](small-worker-invalidates-large-pages.md)
@@ -508,6 +526,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A revert reset the client's model age](model-age-is-reset-by-revert.md)
 - [The model in service linked to a retrain that "published no model"](model-links-to-failed-attempt.md)
 - [A lost quorum raised the alert that advises a restore](no-model-alert-fires-without-quorum.md)
+- [An override of an older hour hid the newer hour's failure](override-of-older-hour-hides-newer-failure.md)
+- [A pause made a daily model stale after 70 minutes](pause-resets-interval-and-raises-stale-alert.md)
 - [A worker behind a relay stayed unresponsive for 25 s after it resumed](relayed-worker-stays-unresponsive.md)
 - [The advised command dropped a sampling rate](resubmission-command-drops-sampling-rate.md)
 - [The advised command waited for another marker](resubmission-command-ignores-schedule-marker.md)
