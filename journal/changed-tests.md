@@ -42,14 +42,14 @@ that were added in between.
 | `test_files_deleted_during_a_retrain_stay_in_its_table`, and the file that a complete listing lacks | Removed behaviour: a standby supplied a file whose rows may have moved. The file still counts as missing, and the old assertion remains for exact sizes | |
 | The 409s in `test_repeated_requests.py` and `test_changed_inputs.py` | Removed behaviour, with an upgrade step. As strict: they match the earlier id, the lost snapshot and the option, and the reverted model must still be in service | |
 | `test_repeated_submission_changes_nothing` | Removed behaviour: a request with the current `revision` now counts as a change. Copies must still write nothing, and otherwise only `confirmation_revision` may differ in the record | |
-| `test_recurring_identifiers_are_refused` | The assertion is unchanged, and became a strict expected failure when its fix was [undone](long-tail-category-is-refused.md) | |
+| `test_identifier_columns.py`, the refusal of recurring ids (since removed) | The assertion is unchanged, and became a strict expected failure when its fix was [undone](long-tail-category-is-refused.md) | |
 | Restores in `test_backup_sources.py` | Stricter: a skipped number names no model, one more version's records are retained, and restores of damaged and intact copies must start together | |
 | `test_copied_database.py`, a disk that ends before the copy | Removed behaviour, [with a sound argument](copied-database-blocks-restart.md) if the copy's index is that of its arrival. The start rule reads the copy's latest snapshot instead, which advances after 5,000 more entries. The test overrides that index. Not reproduced on real members | |
 | `test_sampling_rates.py`, a deleted case | Removed behaviour: a gap in another model's rates now skips a snapshot, which is the safe side | |
 | `test_predictions.py`, empty rows at the end | Removed behaviour, with a replacement as strict | |
 | `test_listing.py`, integer ranges | A removed function. `test_partitioning.py` tests the leader's check | |
 | `test_half_written_first_snapshot_is_incomplete`, the cut CSV part | Each expected failure keeps the input that still fails. The fixed inputs are in `test_listing_evidence.py` and `test_hadoop_checksums.py` | |
-| `test_incomparable_entry_of_format_version_3_refuses_a_request_only_after_a_revert` | Weaker: after a revert, a silent acceptance passed too. The case without a revert became an expected failure | The refusal is required again |
+| `test_incomparable_entry_of_format_version_3_refuses_a_request_unless_its_name_is_reused` | Weaker: after a revert, a silent acceptance passed too. The case without a revert became an expected failure | The refusal is required again |
 | `test_schedule_progress.py`, renamed snapshots | Its fix was undone. The original input is a strict expected failure again | |
 | `test_full_disks.py`, `test_own_rates_outrank_those_of_another_model` | Removed behaviour, with a replacement as strict: the commit is delayed and later succeeds, and another model's stated rate skips a snapshot | |
 | `test_retries_of_the_scoring_round_are_limited` | Weaker: a mock replaced its workload, of which one case now takes 6 scoring rounds against the limit of 5 | The workload is back beside it, with that case as an expected failure |
@@ -82,6 +82,30 @@ on the source before its fix, or with one rule removed. All failed that way, wit
 | `test_shard_that_loses_all_files_is_not_read_from_a_copy`, moved files | This case passes without its fix. The other one fails | None yet |
 | `test_continuous_member_behind_the_snapshot_does_not_resume_to_confirm_a_database`, no continuous majority | This case is of an earlier fix | None needed |
 
+## After 85a44dc
+
+A fourth such model read `git diff --diff-filter=MD 85a44dc 3f0e0b0 -- tests acceptance`, and ran most former tests whose input had changed on the new source.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `test_standby_with_only_the_marker_does_not_contradict_the_primary` | Weaker: its primary now has the shard's name, and the former input fails. That is [a fix's cost](emptied-shard-counts-rows-twice.md), which the README lacked | The former input is an expected failure, and a known issue |
+| `tests/worker/test_bad_files.py`, files that hang midway | Weaker: a hang at 10% replaced one at the last byte | Both positions run, and pass |
+| `test_the_scoring_round_samples_the_rows` | Weaker: it no longer counted the new sample for the shifts, with which 22,652 rows exceed its limit of 18,000. The limit still fits the sample that it was set for | The new sample has its own limit |
+| Acceptance, `commands` | Removed behaviour: 0 and -1 labels in one snapshot, whose refusal it now checks. But no CSV file had -1/+1 labels any more | One has them again |
+| `test_long_window_rates.py` | 5 hours and a shortened record replace 112 hours. Sound: the former test bypasses the code that has the fix, and the 112 hours passed once on real processes, in 32 s | |
+| `test_identifier_columns.py`, a deleted expected failure | Sound: it required a refusal that [also refuses healthy columns](long-tail-category-is-refused.md). `test_matrix_memory.py` has the open part | |
+| `test_repeated_requests.py`, windows with a gap | Removed behaviour, as strict: each former input must get the 409, and be queued with `--allow-older`. See the last section | |
+| `test_schedules.py`, a published due time | Removed behaviour: [it fired again](restore-changes-revert-and-due-time.md) | |
+| `test_cancelled_alias_does_not_fire_again_beside_a_queued_retrain`, and the rare categories of `test_substitute.py` | Their former set-ups build by hand the state that the fixes now supply. The queue or a real cluster builds it now, and the assertions are as strict | |
+| `test_long_texts_stay_within_the_memory_limit` | It was in two files. The one in `test_long_texts.py` remains, with the same limits | |
+| Padded spellings in the exports | Stricter: a score equal to `Model`'s replaces NaN | |
+| The other expected failures that were removed, and the rest | The same inputs and assertions or stricter ones, new cases, or new signatures | |
+
+It reproduced each known issue that had no test, and added an expected failure: a float32 category in CSV files, a lost retrain that `--allow-older`
+replaced, a backfill beside a copied series, a remote numeric page, a file that hangs after its probe, an offset that the features explain, and a
+large footer. Under a limit of 50 MB, one reader peaked at 296, 548 and 903 MB with 100,000, 300,000 and 600,000 column chunks (one run each), so
+the README's former figure of 100,000 was too low.
+
 ## Two outside scripts
 
 The second model also judged two scripts that were written against 0.3.0.
@@ -91,3 +115,15 @@ The second model also judged two scripts that were written against 0.3.0.
 | A checker of client histories: a revert to a renewal is no copy of its source | The checker is too narrow. It requires `source_version` to be the requested number, which neither manual promises. The value did [change](revert-to-renewal-keeps-overridden-baseline.md) from 0.3.0 | In all three reported reverts of one record, the new model equals the requested one in every key but `version` |
 | The same: a model of hours 16, 15 and 13 is 1.3e-3 from its optimum | The checker is wrong: it takes the ages from the indices. The manual of 0.3.0 says "every 6 snapshots of age", and today's adds "skipped ones included" | With the ages 0, 1 and 3, the checker's own solver gives the reported loss, 0.379736533463, to 5e-14. The settings were found among the checker's 32 combinations |
 | A script that pauses a starting replica: its revert without `revision` gets a 409 | The script's set-up is outdated. The manual of 0.3.0 gave a 409 to any write that could be a delayed copy, and the changelog has the upgrade step for a first revert | With only `revision` added, it passes with and without the pause, and still shows the lost version on 0.3.0 |
+
+## A request after the removal of a bad hour
+
+The fourth model judged [a tester's script](request-ignored-after-bad-hour-is-removed.md) that reverts to hour 2, deletes hour 3, and expects
+a request for hour 4 to be published. It gets a 409, so the script exits 1.
+
+**The refusal is right, and the script's expectation is outdated.** [The argument](retention-lets-repetition-undo-revert.md) holds. Retention that keeps the
+newest hour and the window of the model in service leaves the same files. `revision` does not separate the cases, because the client reads the current
+one for each call, also for a pipeline's repetition. One of the two cases must therefore be wrong, and only publishing undoes a confirmed revert.
+
+The bug that the script found is fixed: the request is no longer answered with the reverted retrain. With only `--allow-older` added, it exits 0,
+and the new window has hours 4, 2, 1 and 0. The manual and the changelog's upgrade steps state the rule.

@@ -33,6 +33,11 @@ def train_model(session: Session, snapshot: Snapshot, *options: object, source: 
     return exchange
 
 
+def write_csv(table: pa.Table, path: Path) -> None:
+    float64_schema = pa.schema([(name, pa.float64()) for name in table.column_names])
+    pyarrow.csv.write_csv(table.cast(float64_schema), path.with_suffix(".csv"))
+
+
 def rewrite_in_other_formats(session: Session, snapshot: Snapshot) -> None:
     """Store shards 1 to 3 as CSV, Arrow with boolean labels, and a Hive-style directory."""
     paths = [session.get_shard_path(snapshot, index) for index in (1, 2, 3)]
@@ -40,8 +45,7 @@ def rewrite_in_other_formats(session: Session, snapshot: Snapshot) -> None:
     for path in paths:
         path.unlink()
     label_index = csv_table.column_names.index("label")
-    float64_schema = pa.schema([(name, pa.float64()) for name in csv_table.column_names])
-    pyarrow.csv.write_csv(csv_table.cast(float64_schema), paths[0].with_suffix(".csv"))
+    write_csv(csv_table, paths[0])
     arrow_table = arrow_table.set_column(label_index, "label", arrow_table["label"].cast(pa.bool_()))
     pyarrow.feather.write_feather(arrow_table.select(arrow_table.column_names[::-1]), paths[1].with_suffix(".arrow"))
     partition_directory = paths[2].with_suffix("") / "hour=03"
@@ -70,12 +74,17 @@ def check_invalid_files(session: Session) -> None:
 
 
 def check_signed_labels(session: Session) -> None:
-    """A snapshot with -1/+1 labels is refused until all of its files have them."""
+    """A snapshot with -1/+1 labels is refused until all of its files have them. The second is a CSV file."""
     snapshot = session.write_snapshot(Snapshot("signed", session.seed, 4, (6000, 4000)))
     for index, (status, substrings) in enumerate([(2, ["both 0 and -1"]), (0, [])]):
         table = pq.read_table(path := session.get_shard_path(snapshot, index))
         labels = pa.array(2 * table["label"].to_numpy() - 1)
-        write_table(table.set_column(table.column_names.index("label"), "label", labels), path)
+        table = table.set_column(table.column_names.index("label"), "label", labels)
+        if index == 0:
+            write_table(table, path)
+        else:
+            path.unlink()
+            write_csv(table, path)
         train_model(session, snapshot).expect("exit_statuses", status, substrings)
 
 

@@ -10,6 +10,7 @@ from detnewton.nodes.coordinator.schedule import ScheduleRunner
 from detnewton.nodes.coordinator.snapshots import create_location
 from tests.coordinator.idle_leader import run_idle_leader
 from tests.coordinator.test_queue import build_input
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 COPIED_AT = 20_000 * 86400
 
@@ -45,3 +46,15 @@ async def test_series_of_another_model_is_not_reported(deployment, tmp_path, has
         for now in (0, 10):
             await runner._process_due_times(settings, now)
     assert ("'hour-2' is ignored" in problems.get("default", "")) != has_other_model
+
+
+@expect_known_issue("a renamed series has the same markers")
+@pytest.mark.parametrize("day_count", [1, 3])
+def test_backfill_is_not_reported_beside_a_series_without_a_known_interval(deployment, tmp_path, day_count):
+    marker_times = {f"day-{day}": COPIED_AT + day for day in range(day_count)}
+    marker_times |= {f"fill-{index}": COPIED_AT + 3600 + index for index in range(3)}
+    for name, marker_time in marker_times.items():
+        deployment.write_snapshot(name)
+        os.utime(tmp_path / "data" / name / "_SUCCESS", (marker_time, marker_time))
+    snapshot = find_ignored_snapshot(create_location(deployment.config.snapshots), "_SUCCESS", f"day-{day_count - 1}")
+    check_expectation(snapshot is None, snapshot)

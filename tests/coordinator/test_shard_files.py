@@ -307,6 +307,15 @@ def test_standby_with_only_the_marker_does_not_contradict_the_primary():
     assert not retrain.members.supervisor.exclusion.split_errors
 
 
+@expect_known_issue("only a worker's name shows that the empty disk is not a drained primary")
+def test_standby_with_only_the_marker_does_not_block_a_worker_without_the_shards_name():
+    retrain = Retrain()
+    retrain.set_files("a", CURRENT)
+    retrain.set_files("b", {})
+    check_expectation((readers := retrain.get_readers()) == {"s/new-0": ["a"], "s/new-1": ["a"]}, readers)
+    assert not retrain.members.supervisor.exclusion.split_errors
+
+
 def test_deleted_file_of_an_exact_shard_is_not_read_if_another_shard_may_have_received_it():
     retrain = Retrain(is_large_exact=False, is_upper_bound=False)
     retrain.set_files("a", CURRENT)

@@ -16,6 +16,7 @@ from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.profile import ProfileSum, merge_profiles
 from tests.support.exports import load_onnx, load_skops
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model
 
 IDENTIFIERS = np.array([7, 123456792, -223456784, 2**30, 1e11, 1.2345679e20], np.float32)
@@ -101,3 +102,15 @@ def test_model_without_aliases_matches_the_notation_of_a_float32(tmp_path):
     frame = pd.DataFrame({"x": ["1.2345679e+08", "\t1.2345679e+08"]})
     for predict_frame in model.predict_proba, load_onnx(model, tmp_path), load_skops(model, tmp_path):
         np.testing.assert_allclose(predict_frame(frame), model.predict_proba({"x": [123456792] * 2}), rtol=1e-12)
+
+
+@expect_known_issue("without a record of the type, a new integer id has the same cell")
+@pytest.mark.parametrize("names", [("pyarrow.csv", "digits.csv"), ("digits.csv", "pyarrow.csv")], ids=str)
+def test_float32_category_is_the_same_in_csv_files_without_exponents(tmp_path, names):
+    write_files(tmp_path, IDENTIFIERS[:3])
+    frame = pd.read_parquet(tmp_path / "rows.parquet")
+    frame.to_csv(tmp_path / "digits.csv", index=False, float_format="%.0f")
+    model = build_model(tmp_path, names[0])
+    expected, scores = (predict_file(model, tmp_path / name) for name in names)
+    assert len(set(expected)) == 3 and scores[0] == expected[0]
+    check_expectation(np.allclose(scores, expected, rtol=1e-12), scores)

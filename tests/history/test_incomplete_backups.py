@@ -57,3 +57,30 @@ def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(
         client.submit_retrain("hour-1")
     shutil.copytree(data_directory / "hour-1", data_directory / "hour-2", copy_function=shutil.copyfile)
     assert client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60).state == "published"
+
+
+@expect_known_issue("only a republication is checked for lost entries")
+def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lost(start_cluster, tmp_path):
+    data_directory = write_snapshots(tmp_path / "data", 3)
+    original = start_cluster(data_directory, replica_count=1)
+    index, versions = VersionIndex(original.state_directory / "replicas/replica-0"), []
+    for snapshot in ("hour-0", "hour-2"):
+        versions.append(publish_snapshot(original, snapshot).version)
+        wait_until(lambda: index.read_state().version > versions[-1])
+    replacement = original.client.wait_for_retrain(original.client.submit_retrain("hour-1", allow_older=True))
+    original.client.wait_for_retrain(original.client.submit_retrain("hour-2"))
+    assert original.client.get_model().snapshot == "hour-1"
+    original.stop()
+    for version in range(versions[0] + 2, versions[1] + 2):  # From the first round of `hour-2` to its renewal.
+        flip_byte(index.get_entry_path(version))
+    create_backup(original.state_directory, tmp_path / "backup", skips_damaged=True)
+    restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", replacement.version)
+
+    client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
+    assert client.get_model().snapshot == "hour-1"
+    try:
+        client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60)
+    except DetnewtonError as error:
+        assert "--allow-older" in str(error)
+    snapshot = client.get_model().snapshot
+    check_expectation(snapshot == "hour-1", snapshot)

@@ -7,6 +7,7 @@ import pytest
 from scipy.special import expit
 
 from detnewton.formats.settings import TrainingSettings
+from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.summation_orders import list_column_orders, list_orders
 from detnewton.optimizer import scoring_error
 from detnewton.optimizer.request import build_task
@@ -171,16 +172,23 @@ def test_epoch_seconds_among_many_columns_need_no_scoring_round():
 @pytest.mark.parametrize("weight", [1e-30, 1.0, 1e30])
 def test_the_scoring_round_samples_the_rows(weight, monkeypatch):
     row_counts, measure_chunk = [], scoring_error._measure_chunk
+    restored_counts, restore_column = [], RowBlock.restore_column
+
+    def record_restored_count(block, column):
+        restored_counts.extend([block.row_count] * (column == 0))
+        return restore_column(block, column)
 
     def record_row_count(query, point, block, probabilities):
         row_counts.append(block.row_count)
         return measure_chunk(query, point, block, probabilities)
 
     monkeypatch.setattr(scoring_error, "_measure_chunk", record_row_count)
+    monkeypatch.setattr(RowBlock, "restore_column", record_restored_count)
     features, labels = generate_epoch_rows(60_000, 10, 1.0)
     features[:, -1] += 2e11
     model = Driver().run_retrain(split_rows(features, labels, 3, np.full(len(labels), weight))).model
     assert model.converged and 15_000 < sum(row_counts) < 18_000
+    assert sum(restored_counts) - sum(row_counts) < 3 * 2300  # Each shard's sample for the coefficients' shifts.
     assert compute_largest_error(model, features, labels) <= model.gap_bound
 
 

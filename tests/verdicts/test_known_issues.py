@@ -101,3 +101,21 @@ def test_an_offset_with_a_small_true_coefficient_may_grow():
         served, result = trainer.model, trainer.run_retrain([hour])
     assert compute_log_loss(result.model, hour) < compute_log_loss(served, hour)
     check_expectation(not result.violations, result.violations)
+
+
+@expect_known_issue("an upstream model that has changed for good has the same rows")
+def test_a_rescaled_offset_that_the_features_explain_entirely_is_rejected():
+    def build_explained_hour(number, factor):
+        offsets, position = generator.normal(size=(2, 20_000))
+        labels = generator.random(20_000) < expit(offsets - position - 2.5)
+        columns = {"campaign": offsets, "position": position, "offset": factor * offsets - 2.5, "label": labels}
+        return Hour(number, {"site": columns})
+
+    trainer, generator = Trainer(window=1, offset="offset"), np.random.default_rng(0)
+    for number in range(3):
+        assert trainer.run_retrain([build_explained_hour(number, 1)]).violations == []
+    served, result = trainer.model, trainer.run_retrain([build_explained_hour(3, 3)])
+    next_hour = build_explained_hour(4, 1)
+    increase = compute_log_loss(result.model, next_hour) / compute_log_loss(served, next_hour) - 1
+    assert increase > 0.05
+    check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")

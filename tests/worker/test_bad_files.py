@@ -2,6 +2,7 @@
 
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pandas as pd
@@ -19,6 +20,7 @@ from detnewton.nodes.worker import profiler as profiler_module
 from detnewton.nodes.worker.profiler import Profiler
 from tests.data.test_memory_limit import COLUMNS, build_source, scan_sources, write_batches
 from tests.data.test_pipeline import start_pipeline, write_sources
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import build_columns
 from tests.support.waiting import wait_until
 
@@ -173,14 +175,15 @@ def test_buffers_of_hung_files_do_not_block_the_other_profiles(
 
 @pytest.mark.parametrize("is_profiled", [False, True], ids=["loads", "profiles"])
 @pytest.mark.parametrize("suffix", ["arrow", "csv", "parquet"])
+@pytest.mark.parametrize("hung_position", [0.1, 1.0])
 def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
-    tmp_path, monkeypatch, reads, is_profiled, suffix
+    tmp_path, monkeypatch, reads, is_profiled, suffix, hung_position
 ):
-    """Whoever reads the byte at 10% of one of the first six files blocks, with or without a parser."""
+    """Whoever reads the byte at `hung_position` of one of the first six files blocks, with or without a parser."""
     read_blocks = DataFile.read_blocks
 
     def read_controlled_blocks(file, start, stop):
-        if start <= file.size // 10 < stop:
+        if start <= int(hung_position * (file.size - 1)) < stop:
             reads.intercept_read(Path(file.path).stem)
         return read_blocks(file, start, stop)
 
@@ -218,6 +221,27 @@ def test_buffers_of_many_files_that_hang_midway_do_not_block_the_other_files(
             for gate in gates:
                 gate.set()
         wait_until(lambda: list_finished_splits() == list(sources))
+
+
+@expect_known_issue("a read that hangs after its probe keeps its buffers")
+def test_files_that_hang_after_their_probe_do_not_block_the_other_loads(tmp_path, monkeypatch, reads):
+    def list_loaded_splits():
+        return [index for index, state in pipeline.get_states().items() if state.summary]
+
+    gates = stall_files(monkeypatch, reads, 6, hangs_at_start=False)
+    paths = [write_batches(tmp_path / f"part-{index:03}.arrow", build_columns(100, 2), 50) for index in range(8)]
+    pipeline, sources = SplitPipeline(10**9, 2, lambda: None), list(map(build_source, paths))
+    pipeline.allocate_splits(dict(enumerate(sources[:6])), COLUMNS, ["hour"])
+    wait_until(lambda: list_loaded_splits() or len(reads.counts) >= 3)  # `get_states` starts further loads.
+    pipeline.allocate_splits(dict(enumerate(sources)), COLUMNS, ["hour"])
+    with suppress(AssertionError):
+        wait_until(lambda: list_loaded_splits() == [6, 7], timeout_seconds=3)
+    loaded_splits = list_loaded_splits()
+
+    for gate in gates:
+        gate.set()
+    wait_until(lambda: len(list_loaded_splits()) == len(paths))
+    check_expectation(loaded_splits == [6, 7], loaded_splits)
 
 
 def test_large_batch_waits_for_one_of_a_lower_priority(tmp_path, reads):
