@@ -50,9 +50,10 @@ def test_emptied_remote_part_is_refused(bucket):  # noqa: F811
     check_complete_or_refused(bucket.uri, 80)
 
 
-@expect_known_issue("only the first three pages of a remote chunk of numbers are measured")
-def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket):  # noqa: F811
+@expect_known_issue("only the first page of a remote chunk is measured")
+def test_remote_numeric_page_above_the_limit_is_refused_after_three_small_ones(tmp_path, bucket, monkeypatch):  # noqa: F811
     """The first three pages have only null vectors. The fourth has 240 MB."""
+    monkeypatch.setattr("detnewton.data.loading._MEASURED_REMOTE_FILE_BYTES", 0)
     row_count, path = 300_000, tmp_path / "a.parquet"
     vectors = pa.ListArray.from_arrays(100 * np.arange(row_count + 1, dtype=np.int32), np.zeros(100 * row_count))
     table = pa.table({"v": pa.chunked_array([pa.nulls(3 * row_count, vectors.type), vectors])})

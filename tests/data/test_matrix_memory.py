@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from detnewton.data.loading import check_batch_bytes
@@ -51,12 +52,41 @@ def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
     assert pipeline._row_capacity == capacity
 
 
-def test_batches_must_fit_beside_the_matrices(tmp_path):
-    columns = dict.fromkeys(["x0", "x1", "label"], np.zeros(2**23))
-    source = build_source(write_batches(tmp_path / "a.arrow", columns, 2**23, compression="zstd"))
-    assert check_batch_bytes(source, 4 * 10**8, []) > 2 * 10**8
-    with pytest.raises(MemoryLimitError, match="raise the limit to 423MB"):
-        check_batch_bytes(source, 4 * 10**8, [], matrix_byte_count=10**8)
+@pytest.mark.parametrize(
+    ("category_count", "memory_limit", "expected_limit"),
+    [(1000, 300e6, 323e6), (2000, 300e6, 549e6), (1000, 323e6, None), (2000, 2000e6, None)],
+)
+def test_limit_that_an_error_names_suffices_for_batches_and_matrices(
+    tmp_path, category_count, memory_limit, expected_limit
+):
+    """The batch needs 201 MB, most of it for a column that is not used."""
+    padding = pa.FixedSizeListArray.from_arrays(np.zeros(3 * 2**23), 3 * 2**16)
+    columns = build_columns(128, 1) | {"id": np.arange(128), "padding": padding}
+    source = build_source(write_batches(tmp_path / "a.arrow", columns, 128, compression="zstd"))
+    key = build_identifier_columns(category_count)
+    key = key._replace(settings=DataSettings(categorical=("id",), exclude=("padding",)))
+
+    def find_failure(limit):
+        pipeline = SplitPipeline(limit, 2, lambda: None)
+        pipeline.allocate_splits({0: source}, key, ["hour"])
+        row_count = sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0])))
+        return None if row_count == 128 else pipeline.get_states()[0].failure
+
+    if expected_limit:
+        memory_limit = find_failure(int(memory_limit)).error.required_memory_limit
+        assert memory_limit == pytest.approx(expected_limit, rel=0.01)
+    assert find_failure(int(memory_limit)) is None
+
+
+def test_limit_that_an_error_names_suffices_for_all_files_of_the_split(tmp_path):
+    small, large = (
+        build_source(write_batches(tmp_path / f"{count}.arrow", {"x0": np.zeros(count)}, count, compression="zstd"))
+        for count in (25 * 10**6, 30 * 10**6)
+    )
+    source = small._replace(files=small.files + large.files)
+    with pytest.raises(MemoryLimitError, match=r"30000000\.arrow: its record batches need 240 MB") as raised:
+        check_batch_bytes(source, 10**8, [])
+    assert check_batch_bytes(source, raised.value.required_memory_limit, []) > 0
 
 
 @pytest.mark.parametrize(("feature_count", "memory_limit"), [(2, 10**6), (1000, 10**6), (2000, 6 * 10**8)])

@@ -1,6 +1,7 @@
 """Batches and pages whose size neither the file's size nor its first bytes show are measured before they are read."""
 
 import re
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -20,9 +21,10 @@ from tests.data.test_long_texts import COLUMNS as NESTED_COLUMNS
 from tests.data.test_long_texts import WRITERS
 from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
-from tests.support.shards import build_columns
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 MEMORY_LIMIT = 10**8
+SAMPLED_REMOTE_FILE = expect_known_issue("a remote file is measured only above 20 MiB, and only by a sample")
 
 
 def upload_source(remote_bucket, path):
@@ -34,39 +36,57 @@ def upload_source(remote_bucket, path):
     )
 
 
+@pytest.fixture
+def create_source(request, monkeypatch):
+    """The parameter is "local", "remote", or "large remote" for a remote file that counts as one above 20 MiB."""
+    if request.param == "local":
+        return build_source
+    if request.param == "large remote":
+        monkeypatch.setattr("detnewton.data.loading._MEASURED_REMOTE_FILE_BYTES", 0)
+    return partial(upload_source, request.getfixturevalue("bucket"))
+
+
+def check_refusal(source, pattern, categorical_names=()):
+    with pytest.raises(InputError, match=pattern):
+        byte_count = check_batch_bytes(source, MEMORY_LIMIT, categorical_names)
+        check_expectation(False, f"accepted with a reservation of {byte_count} bytes")
+
+
 @WRITERS
-@pytest.mark.parametrize("small_batch_count", [0, 12])
-def test_compressed_batch_above_the_limit_is_refused_in_a_remote_file(
-    tmp_path,
-    bucket,  # noqa: F811
-    create_writer,
-    small_batch_count,
-):
+@pytest.mark.parametrize(
+    ("create_source", "small_batch_count"),
+    [
+        ("local", 0),
+        ("local", 12),
+        ("large remote", 0),
+        pytest.param("large remote", 12, marks=SAMPLED_REMOTE_FILE),
+        pytest.param("remote", 0, marks=SAMPLED_REMOTE_FILE),
+    ],
+    indirect=["create_source"],
+)
+def test_compressed_batch_above_the_limit_is_refused(tmp_path, create_source, create_writer, small_batch_count):
     """The small batches come first, and are stored larger."""
     names, path = ["x0", "x1", "label"], tmp_path / "a.arrow"
     small = pa.record_batch(dict.fromkeys(names, np.random.default_rng(0).random(2000)))
     with create_writer(path, small.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
         for batch in *[small] * small_batch_count, pa.record_batch(dict.fromkeys(names, np.zeros(2**23))):
             writer.write_batch(batch)
-    for source in build_source(path), upload_source(bucket, path):
-        with pytest.raises(InputError, match="its record batches need 201 MB"):
-            check_batch_bytes(source, MEMORY_LIMIT, [])
-
-
-@WRITERS
-@pytest.mark.parametrize("compression", [None, "lz4"])
-def test_many_small_remote_batches_are_measured_with_few_requests(tmp_path, bucket, create_writer, compression):  # noqa: F811
-    path = write_batches(tmp_path / "a.arrow", build_columns(200_000, 2), 200, create_writer, compression)
-    source = upload_source(bucket, path)
-
-    assert check_batch_bytes(source, MEMORY_LIMIT, []) == check_batch_bytes(build_source(path), MEMORY_LIMIT, [])
-    assert len(bucket.proxy.pop_requests()) <= 20  # For 1,000 batches.
-    assert scan_sources(SplitPipeline(MEMORY_LIMIT, 2, lambda: None), [source]) == 200_000
+    check_refusal(create_source(path), "its record batches need 201 MB")
 
 
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
-@pytest.mark.parametrize("lengths", [(1000, 1), (1, 1000), (1, 1, 1000, 1)], ids=["first", "last", "middle"])
-def test_page_above_the_limit_is_refused_at_any_position(tmp_path, bucket, monkeypatch, version, lengths):  # noqa: F811
+@pytest.mark.parametrize(
+    ("create_source", "lengths"),
+    [
+        ("local", (1000, 1)),
+        ("local", (1, 1000)),
+        ("local", (1, 1, 1000, 1)),
+        ("remote", (1000, 1)),
+        pytest.param("remote", (1, 1000), marks=SAMPLED_REMOTE_FILE),
+    ],
+    indirect=["create_source"],
+)
+def test_page_above_the_limit_is_refused_at_any_position(tmp_path, create_source, monkeypatch, version, lengths):
     """The page with texts of 1,000 characters has 250 MB, and a header above the first read. The others have 1.3 MB."""
     monkeypatch.setattr("detnewton.data.parquet_pages._PAGE_HEADER_BYTES", (500, 2**24))
     row_count, path = 250_000, tmp_path / "a.parquet"
@@ -75,9 +95,7 @@ def test_page_above_the_limit_is_refused_at_any_position(tmp_path, bucket, monke
     pq.write_table(
         pa.table({"text": pa.chunked_array(pages)}), path, compression="zstd", use_dictionary=False, **options
     )
-    for source in build_source(path), upload_source(bucket, path):
-        with pytest.raises(InputError, match=r"the pages of its columns need 25[12] MB"):
-            check_batch_bytes(source, MEMORY_LIMIT, ["text"])
+    check_refusal(create_source(path), r"the pages of its columns need 25[12] MB", ["text"])
 
 
 def test_large_page_counts_for_its_split_although_another_chunk_is_larger(tmp_path):
@@ -135,18 +153,21 @@ def test_batch_above_the_limit_is_not_read_for_the_length_of_lists_with_nulls(tm
 
 
 @pytest.mark.parametrize("name", ["x0", "label", "v"])
-def test_numeric_page_above_the_limit_is_refused_if_its_column_is_used(tmp_path, bucket, name):  # noqa: F811
+@pytest.mark.parametrize(
+    "create_source", ["local", "large remote", pytest.param("remote", marks=SAMPLED_REMOTE_FILE)], indirect=True
+)
+def test_numeric_page_above_the_limit_is_refused_if_its_column_is_used(tmp_path, create_source, name):
     values = pa.array(np.zeros(30 * 10**6))
     table = pa.table({name: pa.FixedSizeListArray.from_arrays(values, 100) if name == "v" else values})
     options = {"data_page_size": 2**28, "max_rows_per_page": len(table), "use_dictionary": False}
     pq.write_table(table, path := tmp_path / "a.parquet", len(table), compression="zstd", **options)
     columns = ColumnKey(DataSettings(), ("v[3]", "x0"))
-    for source in build_source(path), upload_source(bucket, path):
-        pipeline = SplitPipeline(MEMORY_LIMIT, 2, lambda: None)
-        pipeline.allocate_splits({0: source}, columns, ["hour"])
-        assert not list(pipeline.read_scan(pipeline.start_scan([0])))
-        assert re.search(r"the pages of its columns need 24\d MB", str(pipeline.get_states()[0].failure.error))
-        assert check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["other"]) == 0
+    source, pipeline = create_source(path), SplitPipeline(MEMORY_LIMIT, 2, lambda: None)
+    pipeline.allocate_splits({0: source}, columns, ["hour"])
+    assert not list(pipeline.read_scan(pipeline.start_scan([0])))
+    message = str(pipeline.get_states()[0].failure.error)
+    check_expectation(re.search(r"the pages of its columns need 24\d MB", message), message)
+    assert check_batch_bytes(source, MEMORY_LIMIT, [], numeric_names=["other"]) == 0
 
 
 @pytest.mark.parametrize(("page_row_count", "expected_bytes"), [(5 * 10**6, 40e6), (10**5, 0)])

@@ -34,6 +34,8 @@ _CODEC_SLOT = 4
 _CODECS = "lz4", "zstd"
 _DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
+_REMOTE_MESSAGE_COUNT = 8
+"""Examined of a remote file, where each takes two serial requests."""
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -178,10 +180,7 @@ class _BatchLayout:
 
 
 def _read_message(source: pa.NativeFile, offset: int, file_size: int) -> tuple[BatchMetadata | None, int]:
-    """Return the metadata of the message at `offset` if it is a whole batch, and the offset of the next message.
-
-    `file_size` is an argument because `source.size()` seeks, which discards a remote file's buffer.
-    """
+    """Return the metadata of the message at `offset` if it is a whole batch, and the offset of the next message."""
     prefix = source.read_at(8, offset)
     prefix_size = 8 if prefix.startswith(_CONTINUATION_MARKER) else 4
     metadata_size, offset = _read_integer(prefix, "I", prefix_size - 4), offset + prefix_size
@@ -219,26 +218,35 @@ def _read_blocks(source: pa.NativeFile, blocks: Iterable[tuple[int, ...]]) -> It
     return filter(None, (_read_message(source, offset, size)[0] for offset, *_ in blocks if 0 <= offset < size))
 
 
-def read_batch_metadata(source: pa.NativeFile) -> Iterator[BatchMetadata]:
-    """Yield that of each record batch in order, and of each dictionary. See `CORRUPTION_ERRORS`."""
+def read_batch_metadata(source: pa.NativeFile, *, is_remote: bool) -> Iterator[BatchMetadata]:
+    """Yield that of each record batch in order, and of each dictionary. See `CORRUPTION_ERRORS`.
+
+    If `is_remote`, only the first `_REMOTE_MESSAGE_COUNT` messages are examined.
+    """
+    max_count = _REMOTE_MESSAGE_COUNT if is_remote else None
     if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
-        for slot in _BATCHES_SLOT, _DICTIONARIES_SLOT:
-            yield from _read_blocks(source, _read_footer_blocks(source, slot)[0])
+        blocks = _read_footer_blocks(source)[0] + _read_footer_blocks(source, _DICTIONARIES_SLOT)[0]
+        yield from _read_blocks(source, blocks[:max_count])
         return
-    offset, size = 0, source.size()
-    while offset < size:
+    offset, count, size = 0, 0, source.size()
+    while offset < size and count != max_count:
         batch, offset = _read_message(source, offset, size)
+        count += 1
         if batch:
             yield batch
 
 
-def _select_measured_batches(source: pa.NativeFile) -> Iterable[BatchMetadata]:
-    """A writer compresses all batches or none, so the footer of an uncompressed file identifies its largest two."""
+def _select_measured_batches(source: pa.NativeFile, *, is_remote: bool) -> Iterable[BatchMetadata]:
+    """A writer compresses all batches or none, so the footer of an uncompressed file identifies its largest two.
+
+    Of a remote compressed file, the two that are stored largest stand for the others.
+    """
     if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
         largest = list(_read_blocks(source, heapq.nlargest(2, _read_footer_blocks(source)[0], key=itemgetter(2))))
-        if not any(batch.codec for batch in largest):
-            return itertools.chain(largest, _read_blocks(source, _read_footer_blocks(source, _DICTIONARIES_SLOT)[0]))
-    return read_batch_metadata(source)
+        if is_remote or not any(batch.codec for batch in largest):
+            blocks = _read_footer_blocks(source, _DICTIONARIES_SLOT)[0][: _REMOTE_MESSAGE_COUNT if is_remote else None]
+            return itertools.chain(largest, _read_blocks(source, blocks))
+    return read_batch_metadata(source, is_remote=is_remote)
 
 
 def _measure_batch(source: pa.NativeFile, batch: BatchMetadata, layout: _BatchLayout) -> int:
@@ -255,12 +263,14 @@ def _measure_batch(source: pa.NativeFile, batch: BatchMetadata, layout: _BatchLa
     return byte_count + sum(max(length, 0) for length in lengths)
 
 
-def measure_batch_bytes(source: pa.NativeFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
+def measure_batch_bytes(
+    source: pa.NativeFile, report_progress: Callable[[], None] = lambda: None, *, is_remote: bool = False
+) -> BatchSizes:
     """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report."""
     layout = _BatchLayout(open_batches(source)[0].types)
     byte_counts: dict[int | None, list[int]] = {}
     with suppress(*CORRUPTION_ERRORS):
-        for batch in _select_measured_batches(source):
+        for batch in _select_measured_batches(source, is_remote=is_remote):
             counts = byte_counts.setdefault(batch.dictionary_id, [0])
             counts.append(_measure_batch(source, batch, layout) + batch.is_delta * counts[-1])
             report_progress()

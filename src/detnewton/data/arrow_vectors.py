@@ -65,7 +65,7 @@ class _StoredArray(NamedTuple):
         return list(pa.Array.from_buffers(item_type, count, buffers).to_pylist())
 
 
-def find_vector_length(source: pa.NativeFile, name: str) -> int | None:
+def find_vector_length(source: pa.NativeFile, name: str, *, is_remote: bool) -> int | None:
     """Return `vectors.find_length` of column `name`, or None if it has no vectors or the metadata is corrupt."""
     schema = open_batches(source)[0]
     index = schema.get_field_index(name)
@@ -73,7 +73,7 @@ def find_vector_length(source: pa.NativeFile, name: str) -> int | None:
         return None
     preceding_types = schema.types[:index]
     with suppress(*CORRUPTION_ERRORS):
-        for batch in read_batch_metadata(source):
+        for batch in read_batch_metadata(source, is_remote=is_remote):
             column = _StoredArray(source, batch, data_type, preceding_types)
             if batch.dictionary_id is not None or (row := column.find_valid_row()) is None:
                 continue

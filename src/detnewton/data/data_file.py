@@ -99,8 +99,8 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
 
     def open_metadata_input(self) -> pa.NativeFile:
-        """Return an input for small reads at scattered offsets. Nothing is prefetched."""
-        return self.open_input() if self.is_local else ReadAhead(self, [], self.head, self.tail).open_buffered_input()
+        """Return an input for small reads at scattered offsets. Nothing is prefetched, so each may take a request."""
+        return self.open_input() if self.is_local else ReadAhead(self, [], self.head, self.tail).open_input()
 
     def open_stream(self) -> pa.NativeFile:
         """Return the content, decompressed if the name ends in a codec's suffix."""

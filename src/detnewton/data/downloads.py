@@ -7,7 +7,7 @@ import threading
 import weakref
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Protocol
+from typing import Protocol
 
 import numpy as np
 import pyarrow as pa
@@ -30,7 +30,6 @@ _SMALL_GAP_BYTES = 2**16
 _MAX_POOLED_BYTES = 2**23
 """Larger responses exchange their pages with the tiles, because the pool of buffers would keep few of them."""
 _PROGRESS_BYTES = 2**23
-_METADATA_REQUEST_BYTES = 2**20
 _receivers = ThreadPoolExecutor(128, "download")
 
 
@@ -165,10 +164,6 @@ class ReadAhead:
         self._skip_requests(start)
         return pa.PythonFile(_Input(self), "r")
 
-    def open_buffered_input(self) -> pa.NativeFile:
-        """Return a file for one thread, in which small reads that closely follow one another share a request."""
-        return pa.PythonFile(io.BufferedReader(_Input(self), _METADATA_REQUEST_BYTES), "r")
-
     def read_prefix(self, start: int, stop: int) -> memoryview:
         """Return a non-empty prefix of the range."""
         if start < len(self._head):
@@ -237,14 +232,6 @@ class _Input(io.RawIOBase):
 
     def readable(self) -> bool:
         return True
-
-    def seekable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        content = self.read_buffer(len(buffer))
-        buffer[: len(content)] = content
-        return len(content)
 
     def tell(self) -> int:
         return self._position

@@ -66,6 +66,8 @@ _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
+_MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
+"""Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
 _FLAT_TYPES = {*_EXACT_TYPES, pa.float64(), pa.int32(), pa.int64()}
 _PLAN_LOCK = threading.Lock()
@@ -133,32 +135,38 @@ def check_batch_bytes(
     report_progress: Callable[[], None] = lambda: None,
     matrix_byte_count: int = 0,
     numeric_names: Sequence[str] = (),
+    min_required_limit: int = 0,
 ) -> int:
     """Return the memory for the split's Arrow batches or large Parquet pages. Raise `MemoryLimitError` if too large.
 
-    `matrix_byte_count` of `memory_limit` is not available to them.
+    `matrix_byte_count` of `memory_limit` cannot be reserved for them. It is an upper estimate, so it causes no refusal.
+    The error names a limit that suffices for all of the split's files, and is at least `min_required_limit`.
     """
 
     def measure_file(file: DataFile) -> BatchSizes:
         if file.is_splittable:
-            return _measure_file_pages(file, source.split, categorical_names, numeric_names, report_progress)
+            names = numeric_names if _is_measurable(file) else ()
+            return _measure_file_pages(file, source.split, categorical_names, names, report_progress)
         return _measure_file_batches(file, report_progress)
 
     sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
-    for file, (byte_count, _) in zip(source.files, sizes, strict=True):
-        # Parquet needs no parser, so a page may also take that part of the process's overhead.
-        required_memory_limit = math.ceil((byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
-        required_memory_limit += matrix_byte_count
-        if byte_count > _PARSER_BYTES and required_memory_limit > memory_limit:
-            source.verify_files()
-            unit = "pages" if file.is_splittable else "batches"
-            subject = "the pages of its columns" if file.is_splittable else "its record batches"
-            raise MemoryLimitError(
-                f"file {file.path}: {subject} need {byte_count / 1e6:.0f} MB at once, which is too much for "
-                f"memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
-                f"{math.ceil(required_memory_limit / 1e6)}MB",
-                required_memory_limit,
-            )
+    # Parquet needs no parser, so a page may also take that part of the process's overhead.
+    required_limits = [
+        math.ceil((size.peak_byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
+        * (size.peak_byte_count > _PARSER_BYTES)
+        for file, size in zip(source.files, sizes, strict=True)
+    ]
+    if required_limits[index := int(np.argmax(required_limits))] > memory_limit:
+        source.verify_files()
+        file, required_memory_limit = source.files[index], max(required_limits[index], min_required_limit)
+        unit = "pages" if file.is_splittable else "batches"
+        subject = "the pages of its columns" if file.is_splittable else "its record batches"
+        raise MemoryLimitError(
+            f"file {file.path}: {subject} need {sizes[index].peak_byte_count / 1e6:.0f} MB at once, which is too much "
+            f"for memory_limit={memory_limit / 1e6:.0f}MB: write smaller {unit}, or raise the limit to "
+            f"{math.ceil(required_memory_limit / 1e6)}MB",
+            required_memory_limit,
+        )
     memory_limit -= matrix_byte_count
     # The first batch of a packed file is read while the last one of the previous file is referenced.
     byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
@@ -166,6 +174,10 @@ def check_batch_bytes(
     if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
         byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
     return min(byte_count, int(_MAX_BATCH_SHARE * memory_limit))
+
+
+def _is_measurable(file: DataFile) -> bool:
+    return file.is_local or len(file.head) == file.size or file.size > _MEASURED_REMOTE_FILE_BYTES
 
 
 def _choose_file_thread_count(source: SplitSource) -> int:
@@ -189,26 +201,26 @@ def _measure_file_pages(
                 set(map(table.resolve_name, names)).intersection(table.schema.names)
                 for names in (categorical_names, [*numeric_names, *vector_names])
             )
-            for pages in filter(None, (span.pages for span in read_split_spans(table, [], split))):
-                byte_counts.append(pages.layout.measure_numeric_pages(pages.row_groups, other_names - text_names))
-                for name in text_names:
-                    byte_counts.append(pages.layout.measure_text_pages(pages.row_groups, name))
-                    report_progress()
-                report_progress()
+            if spans := [span.pages for span in read_split_spans(table, [], split) if span.pages]:
+                layout, row_groups = spans[0].layout, [index for pages in spans for index in pages.row_groups]
+                byte_counts.append(layout.measure_numeric_pages(row_groups, other_names - text_names, report_progress))
+                byte_counts += (layout.measure_text_pages(row_groups, name, report_progress) for name in text_names)
+        report_progress()
     return BatchSizes(max(byte_counts))
 
 
 def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = lambda: None) -> BatchSizes:
     """Return zeros for invalid content, whose cause the reader reports."""
-    if file.format is FileFormat.ARROW:
+    if file.format is FileFormat.ARROW and _is_measurable(file):
         with suppress(InputError), translate_read_errors(f"file {file.path}"), file.open_metadata_input() as stream:
-            return measure_batch_bytes(stream, report_progress)
+            return measure_batch_bytes(stream, report_progress, is_remote=not file.is_local)
     return BatchSizes()
 
 
 def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
     """Return the file's features in file order, and False if it is known to have no rows."""
     with translate_read_errors(f"file {file.path}"):
+        file = file.buffer_ends() if file.format is FileFormat.ARROW else file
         table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)

@@ -25,11 +25,15 @@ def estimate_matrix_bytes(columns: ColumnKey, thread_count: int) -> int:
     return max(_count_bytes(columns, _MAX_MATRIX_COUNT + _THREAD_MATRIX_COUNT * thread_count) - _OVERHEAD_BYTES // 2, 0)
 
 
+def compute_required_memory_limit(columns: ColumnKey) -> int:
+    """Return the smallest limit that holds the lower estimate of the matrices."""
+    return math.ceil((_count_bytes(columns, _MIN_MATRIX_COUNT) - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
+
+
 def check_matrix_bytes(columns: ColumnKey, memory_limit: int) -> None:
     """Raise `MemoryLimitError` if even the lower estimate does not fit, so that no model that might is refused."""
-    byte_count = _count_bytes(columns, _MIN_MATRIX_COUNT)
-    required_memory_limit = math.ceil((byte_count - _OVERHEAD_BYTES) / MAX_MATRIX_SHARE)
-    if required_memory_limit > memory_limit:
+    if (required_memory_limit := compute_required_memory_limit(columns)) > memory_limit:
+        byte_count = _count_bytes(columns, _MIN_MATRIX_COUNT)
         features = group_feature_names(columns.feature_names, columns.encoding)
         name = max(features, key=lambda name: len(features[name]))
         count = len(features[name])

@@ -37,8 +37,6 @@ _TEXT_BATCH_GROWTH = 8
 _LARGE_CHUNK_BYTES = 16 * 2**20
 _LARGE_NUMERIC_PAGE_BYTES = 32 * 2**20
 """A smaller one fits in a decoding thread's buffers."""
-_REMOTE_NUMERIC_PAGE_COUNT = 3
-"""A dictionary, its first indices and the first plain values. The writer's limit makes later pages of numbers alike."""
 _PAGE_HEADER_BYTES = 2**14, 2**24
 """What is read first, and Arrow's limit. A header is long if its statistics have long cells."""
 _PAGE_COPY_COUNT = 4
@@ -87,41 +85,55 @@ class ParquetLayout:
         starts, sizes = jobs[:, :, Job.SOURCE_ADDRESS].ravel(), jobs[:, :, Job.BYTE_COUNT].ravel()
         return sorted(zip(starts.tolist(), (starts + sizes).tolist(), strict=True))
 
-    def measure_text_pages(self, row_groups: list[int], name: str) -> int:
+    def measure_text_pages(self, row_groups: list[int], name: str, report_progress: Callable[[], None]) -> int:
         """Return the memory for decoding the pages of a categorical column, or 0 if they are small.
 
         A data page of many cells is decoded in batches, which copy little of it. The dictionary is held meanwhile.
         """
-        leaf, byte_counts = self.leaf_indexes[name][0], [0.0]
-        for row_group, row_count, size in zip(row_groups, *self.get_chunk_sizes(row_groups, leaf), strict=True):
-            if size > _LARGE_CHUNK_BYTES:
-                pages = [
-                    page
-                    for page in self._read_pages(row_group, leaf, _LARGE_CHUNK_BYTES)
-                    if page.size > _TEXT_BATCH_BYTES
-                ]
-                dictionary_size = sum(page.size for page in pages if page.is_dictionary)
-                data_byte_counts = [
-                    max(page.size + page.stored_size, _count_batch_bytes(page.size, page.value_count))
-                    for page in pages
-                    if not page.is_dictionary
-                ]
-                data_byte_count = max([_count_batch_bytes(size, row_count), *data_byte_counts])
-                byte_counts += _PAGE_COPY_COUNT * dictionary_size, dictionary_size + data_byte_count
+        leaf = self.leaf_indexes[name][0]
+        row_counts, sizes = self.get_chunk_sizes(row_groups, leaf)
+        batch_byte_count = max(map(_count_batch_bytes, sizes * (sizes > _LARGE_CHUNK_BYTES), row_counts), default=0)
+        byte_counts = [batch_byte_count]
+        for chunk_pages in self._read_large_chunks(row_groups, [leaf], _LARGE_CHUNK_BYTES, report_progress):
+            pages = [page for page in chunk_pages if page.size > _TEXT_BATCH_BYTES]
+            dictionary_size = sum(page.size for page in pages if page.is_dictionary)
+            data_byte_counts = [
+                max(page.size + page.stored_size, _count_batch_bytes(page.size, page.value_count))
+                for page in pages
+                if not page.is_dictionary
+            ]
+            data_byte_count = max([batch_byte_count, *data_byte_counts])
+            byte_counts += _PAGE_COPY_COUNT * dictionary_size, dictionary_size + data_byte_count
         return int(max(byte_counts))
 
-    def measure_numeric_pages(self, row_groups: list[int], names: Iterable[str]) -> int:
+    def measure_numeric_pages(
+        self, row_groups: list[int], names: Iterable[str], report_progress: Callable[[], None]
+    ) -> int:
         """Return the memory for the largest page of these columns, or 0 if a thread's buffers hold it."""
-        leaves, byte_counts = [leaf for name in names for leaf in self.leaf_indexes[name]], [0]
+        leaves = [leaf for name in names for leaf in self.leaf_indexes[name]]
+        byte_counts = (
+            page.size * (1 + page.is_dictionary) + page.stored_size  # A dictionary's values are copied.
+            for pages in self._read_large_chunks(row_groups, leaves, _LARGE_NUMERIC_PAGE_BYTES, report_progress)
+            for page in pages
+            if page.size > _LARGE_NUMERIC_PAGE_BYTES
+        )
+        return max(byte_counts, default=0)
+
+    def _read_large_chunks(
+        self, row_groups: list[int], leaves: list[int], min_size: int, report_progress: Callable[[], None]
+    ) -> Iterator[list[_Page]]:
+        """Yield the pages of each chunk above `min_size` bytes.
+
+        Each header of a remote file takes a serial request, so the largest chunk's first page stands for the others.
+        """
         self.get_jobs()
         if self._uncompressed_sizes is None:
-            return 0
-        for row, column in np.argwhere(self._uncompressed_sizes[row_groups][:, leaves] > _LARGE_NUMERIC_PAGE_BYTES):
-            pages = self._read_pages(row_groups[row], leaves[column], _LARGE_NUMERIC_PAGE_BYTES)
-            for page in itertools.islice(pages, None if self.file.is_local else _REMOTE_NUMERIC_PAGE_COUNT):
-                if page.size > _LARGE_NUMERIC_PAGE_BYTES:  # A dictionary's values are copied.
-                    byte_counts.append(page.size * (1 + page.is_dictionary) + page.stored_size)
-        return max(byte_counts)
+            return
+        sizes, max_count = self._uncompressed_sizes[row_groups][:, leaves], None if self.file.is_local else 1
+        indexes = np.argwhere(sizes > min_size)[np.argsort(-sizes[sizes > min_size], kind="stable")]
+        for row, column in indexes[:max_count]:
+            yield list(itertools.islice(self._read_pages(row_groups[row], leaves[column], min_size), max_count))
+            report_progress()
 
     def _read_pages(self, row_group: int, leaf: int, min_byte_count: int) -> Iterator[_Page]:
         """Yield a chunk's pages until the rest has at most `min_byte_count`. The footer states no page sizes."""

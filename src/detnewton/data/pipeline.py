@@ -22,7 +22,12 @@ from detnewton.data.columns import get_role_columns
 from detnewton.data.downloads import READ_AHEAD_BYTES
 from detnewton.data.errors import DataUnavailableError
 from detnewton.data.loading import PARSER_SHARE, SplitReader, SplitSource, check_batch_bytes, estimate_parser_bytes
-from detnewton.data.matrix_memory import MAX_MATRIX_SHARE, check_matrix_bytes, estimate_matrix_bytes
+from detnewton.data.matrix_memory import (
+    MAX_MATRIX_SHARE,
+    check_matrix_bytes,
+    compute_required_memory_limit,
+    estimate_matrix_bytes,
+)
 from detnewton.data.probes import (
     MAX_STALLED_READ_COUNT,
     MAX_STALLED_READER_COUNT,
@@ -376,7 +381,6 @@ class SplitPipeline:
         )
         is_verified = False
         try:
-            check_matrix_bytes(cached.key.columns, self.memory_limit)
             source.verify_files()
             if not load.has_passed_checks:
                 self._check_files(load, source, parser_byte_count)
@@ -422,7 +426,9 @@ class SplitPipeline:
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=[*get_role_columns(settings), *column_names],
+                min_required_limit=compute_required_memory_limit(cached.key.columns),
             )
+        check_matrix_bytes(cached.key.columns, self.memory_limit)  # Last, so that its limit also holds the batches.
         with self._condition:
             reads = self._list_unprobed_reads()
         if has_many_stalls or needs_full_probe(

@@ -35,7 +35,7 @@ from detnewton.data.table_file import (
 from detnewton.data.vector_columns import expand_vectors
 from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
-from detnewton.formats.settings import MAX_FEATURE_COUNT, CsvDialect, DataSettings
+from detnewton.formats.settings import DETECTED_DIALECT, MAX_FEATURE_COUNT, CsvDialect, DataSettings
 from detnewton.vectors import find_length, is_vector
 
 __all__ = ["SOURCE_PATH_KEY", "SOURCE_ROW_KEY", "RowSpan", "TableFile", "count_rows", "open_stored_table", "open_table"]
@@ -193,16 +193,22 @@ def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
     """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
     with suppress(pa.ArrowInvalid, KeyError):
         if file.format is FileFormat.ARROW:
-            with file.open_metadata_input() as source:
-                return find_vector_length(source, field.name)
+            with (file := file.buffer_ends()).open_metadata_input() as source:
+                length = find_vector_length(source, field.name, is_remote=not file.is_local)
+            if length is not None or file.is_local:
+                return length
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
                 return length
     return None
 
 
-def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array]:
-    """Yield a Parquet column so that its first rows cost one page, not a row group."""
+def _read_in_batches(file: DataFile, name: str) -> Iterator[pa.Array | pa.ChunkedArray]:
+    """Yield a column so that its first rows cost one Parquet page, not a row group."""
+    if file.format is not FileFormat.PARQUET:
+        for span in open_stored_table(file, DETECTED_DIALECT).read_spans([name]):
+            yield from span.read_columns([name])
+        return
     footer, tail = _read_footer(file)
     with file.open_input() if file.is_local else ReadAhead(file, [], tail=tail).open_input() as source:
         reader = _open_parquet_reader(
