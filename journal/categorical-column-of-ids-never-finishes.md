@@ -30,5 +30,11 @@ with 75 row groups in one file, peak at 2,892 MB, which is still 92 MB above the
 That [refused healthy columns](long-tail-category-is-refused.md), so it was undone. A fixed threshold for glibc's `mmap` left 29 matrices' worth
 at 2,000 features, so the heap explains only a part of the range.
 
+The upper estimate, clipped to 3/4 of the limit, was added to the limit that a file's batches require. A model that wrote none of the code, comparing
+releases, found a Feather file with 2,000 features refused under 2 GB, although it had trained with a peak of 1,090 MB. The limit that the error named was
+refused too, because the clipped term grew with it. Batches and matrices are now checked separately, and an error names a limit that suffices for both
+and for all files of the split. The same model found `lbfgs` refused for 2,000 features under 400 MB, where it peaks at 494 MB. The estimates were measured with
+local Newton steps, so they now apply only to methods that take those.
+
 **Still open.** Between the two estimates, the worker accepts the model and can exceed its limit, which an expected failure shows. Refusing by
-the upper one would refuse models that fit. The estimates were measured with one site, and each further site adds a matrix.
+the upper one would refuse models that fit. Methods without local steps reserve nothing for their matrices. The estimates were measured with one site, and each further site adds a matrix.

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from detnewton.data.errors import DataUnavailableError
+from detnewton.data.errors import DataUnavailableError, translate_read_errors
 from detnewton.data.snapshots import find_files
 from detnewton.data.splitting import split_file
 from detnewton.data.synthetic.files import write_shard
@@ -158,8 +158,14 @@ def test_corrupt_buffer_length_names_the_file(tmp_path):
     path.write_bytes(
         path.read_bytes().replace((320).to_bytes(8, "little") + lz4_magic, (2**60).to_bytes(8, "little") + lz4_magic)
     )
-    with pytest.raises(DataUnavailableError, match=r"s\.arrow.*a length is corrupt"):
+    with pytest.raises(InputError, match=r"s\.arrow.*a length is corrupt"):
         load_shard(str(tmp_path), "s", DataSettings())
+
+
+@pytest.mark.parametrize("message", ["malloc of size 1048576 failed", ""])
+def test_allocation_that_may_succeed_later_is_not_invalid_content(message):
+    with pytest.raises(DataUnavailableError, match="memory is exhausted"), translate_read_errors("file a"):
+        raise MemoryError(message)
 
 
 def test_flipped_bit_in_a_generated_file_is_detected(tmp_path):

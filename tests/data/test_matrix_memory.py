@@ -41,6 +41,15 @@ def test_recurring_identifiers_are_refused_only_if_their_matrices_do_not_fit(tmp
     assert scan_identifiers(pipeline, tmp_path / "a.parquet", 4094, 100) == 100
 
 
+def test_method_without_local_steps_is_not_refused_and_keeps_its_rows(tmp_path):
+    source = build_source(write_columns(tmp_path / "a.parquet", build_columns(100, 1) | {"id": np.arange(100)}))
+    pipeline = SplitPipeline(400 * 10**6, 2, lambda: None)
+    capacity = pipeline.estimate_capacity()
+    pipeline.allocate_splits({0: source}, build_identifier_columns(2000), ["hour"], has_local_steps=False)
+    assert pipeline.estimate_capacity() == capacity
+    assert sum(rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))) == 100
+
+
 def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
     """The rows take 160 MB, which would fit without the matrices."""
     pipeline = SplitPipeline(400 * 10**6, 2, lambda: None)

@@ -8,6 +8,7 @@ import pytest
 from detnewton.data import loading
 from detnewton.data.arrow_batches import measure_batch_bytes
 from detnewton.data.cache import SplitCache
+from detnewton.data.loading import SplitReader
 from detnewton.data.pipeline import ColumnKey, SplitPipeline, SplitSource
 from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
@@ -138,3 +139,14 @@ def test_compressed_batch_of_lists_is_measured_with_its_elements(tmp_path):
     columns = {"x": pa.ListArray.from_arrays(np.arange(1001, dtype=np.int32) * 200, np.zeros(200_000, np.float32))}
     with pa.OSFile(str(write_batches(tmp_path / "a.arrow", columns, 1000, compression="zstd"))) as source:
         assert measure_batch_bytes(source).peak_byte_count >= 800_000
+
+
+@pytest.mark.parametrize(("max_byte_count", "expected_file_counts"), [(5 * 10**7, [4, 4, 2]), (10**10, [10])])
+def test_open_files_of_a_packed_chunk_follow_the_memory_limit(tmp_path, max_byte_count, expected_file_counts):
+    """Each open file takes 1.6 MB."""
+    pq.write_table(pa.table(build_columns(10, 400)), path := tmp_path / "a.parquet")
+    source = build_source(path)
+    split = Split(source.split.file, packed_files=source.split.files * 9)
+    names = [f"x{index}" for index in range(400)]
+    reader = SplitReader(source._replace(split=split, files=source.files * 10), DataSettings(), names)
+    assert [len(chunk.segments) for chunk in reader.read_chunks(max_byte_count)] == expected_file_counts

@@ -145,6 +145,17 @@ def test_chunks_of_hung_parquet_files_leave_memory_for_the_other_files(
     assert "exceeding memory_limit" not in caplog.text
 
 
+def test_row_group_is_probed_once_for_all_its_chunks_and_scans(tmp_path, monkeypatch):
+    pq.write_table(pa.table(build_columns(10**6, 2)), path := tmp_path / "a.parquet", row_group_size=500_000)
+    pipeline, probed_row_groups = SplitPipeline(10**7, 2, lambda: None), []
+    monkeypatch.setattr(pipeline_module, "probe_pages", lambda pages, _: probed_row_groups.extend(pages.row_groups))
+    pipeline.allocate_splits({0: build_source(path)}, COLUMNS, ["hour"])
+    for _ in range(2):
+        row_counts = [rows.row_count for _, _, rows in pipeline.read_scan(pipeline.start_scan([0]))]
+        assert sum(row_counts) == 10**6 and len(row_counts) > 4
+    assert probed_row_groups == [0, 1]
+
+
 def test_probe_of_a_parquet_split_reads_only_its_row_groups_and_columns(tmp_path, monkeypatch):
     pq.write_table(pa.table(build_columns(80_000, 3)), path := tmp_path / "a.parquet", 40_000)
     whole, ranges = build_source(path), []

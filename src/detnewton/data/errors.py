@@ -1,9 +1,11 @@
 """Classification of read failures into invalid content and temporary unavailability."""
 
 import errno
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from detnewton.data.system_memory import get_machine_memory_bytes
 from detnewton.errors import DetnewtonError, InputError
 
 FILE_CHANGED_MESSAGE = "it changed while it was being read, or since it was listed"
@@ -49,6 +51,8 @@ def translate_read_errors(context: str) -> Iterator[None]:
     except (InputError, DataUnavailableError) as error:
         raise type(error)(f"{context}: {error}") from None
     except MemoryError as error:
+        if (match := re.search(r"alloc of size (\d+)", str(error))) and int(match[1]) > get_machine_memory_bytes():
+            raise InputError(f"{context}: a length is corrupt, or exceeds this machine's memory: {error}") from error
         raise DataUnavailableError(f"{context}: memory is exhausted, or a length is corrupt: {error}") from error
     except (OSError, ValueError, LookupError, NotImplementedError) as error:  # The bases of Arrow's errors.
         if _is_storage_error(error):

@@ -50,8 +50,10 @@ _SPAN_DIVISOR = 6
 """Two spans are referenced at once, and the heaps of the parser threads hold about twice as much again."""
 _MIN_SPAN_BYTES = 8 * 2**20
 _PACKED_ROW_COUNT = 32_768
-_PACKED_COLUMN_COUNT = 2**14
-"""Of all files of a chunk. An open Parquet file takes over 1 KB for each column."""
+_MIN_PACKED_COLUMN_COUNT, _MAX_PACKED_COLUMN_COUNT = 2**11, 2**14
+"""Of all files of a chunk. An open Parquet file takes 4 KB for each column, and a load references two chunks' files."""
+_PACKED_COLUMN_BYTES = 2**16
+"""Of a chunk's maximum size for each such column, so that the open files take an eighth of that size."""
 _PARSER_BYTES = 160 * 2**20
 """The measured peak of the CSV blocks that are read ahead, their tables, and the heaps of the parser threads."""
 _PARSED_COLUMN_BYTES = 2 * _PACKED_ROW_COUNT * 14
@@ -272,7 +274,9 @@ class SplitReader:
             first_row += chunk.row_count
 
     def _group_segments(self, max_byte_count: int) -> Iterator[list[Segment]]:
-        max_count = 1 if len(self.source.files) == 1 else _PACKED_COLUMN_COUNT // (32 + len(self._feature_names))
+        column_count = max(max_byte_count // _PACKED_COLUMN_BYTES, _MIN_PACKED_COLUMN_COUNT)
+        column_count = min(column_count, _MAX_PACKED_COLUMN_COUNT)
+        max_count = 1 if len(self.source.files) == 1 else column_count // (32 + len(self._feature_names))
         max_held_bytes = min(choose_span_bytes(max_byte_count), SPAN_BYTES)
         group: list[Segment] = []
         row_count = byte_count = 0

@@ -101,7 +101,7 @@ class _Load:
     buffer_byte_count: int = 0
     """For decoding that chunk."""
     unprobed_byte_count: int = 0
-    """What that chunk reserves, if it reads local Parquet pages that were not probed."""
+    """What that chunk reserves, if it reads local Parquet pages that were neither probed nor read before."""
     needs_memory: bool = False
     progress_time: float = field(default_factory=time.monotonic)
 
@@ -138,6 +138,7 @@ class SplitPipeline:
         """Of `reserve_buffers`. Such a read may hang for as long as the loads that follow it run."""
         self._memory_ratio = _DEFAULT_MEMORY_RATIO
         self._rows_per_byte: float | None = None
+        self._has_local_steps = True
         self._reserve_matrices(0)
 
     def _reserve_matrices(self, byte_count: int) -> None:
@@ -148,11 +149,17 @@ class SplitPipeline:
         self._row_capacity = limit - self._reserve_byte_count
 
     def allocate_splits(
-        self, sources: Mapping[int, SplitSource], columns: ColumnKey, snapshots: Collection[str], model: str = ""
+        self,
+        sources: Mapping[int, SplitSource],
+        columns: ColumnKey,
+        snapshots: Collection[str],
+        model: str = "",
+        has_local_steps: bool = True,
     ) -> None:
         """Replace the allocation, given in loading order. An unchanged split keeps its load, its scan and its failure.
 
         `snapshots` is the window of `model`. Cached splits outside every model's window give up their memory first.
+        The matrix estimates apply only if `has_local_steps`, because other methods can need far fewer matrices.
         """
         with self._condition:
             previous, self._splits, self._snapshots = self._splits, {}, frozenset(snapshots)
@@ -167,7 +174,8 @@ class SplitPipeline:
                 self._leave_scan(split)
             for split in self._splits.values():
                 split.is_deferred &= not previous
-            self._reserve_matrices(estimate_matrix_bytes(columns, self.thread_count))
+            self._has_local_steps = has_local_steps
+            self._reserve_matrices(estimate_matrix_bytes(columns, self.thread_count) if has_local_steps else 0)
             self._apply_allocation()
 
     def get_states(self) -> dict[int, SplitState]:
@@ -426,9 +434,10 @@ class SplitPipeline:
                 report_progress,
                 matrix_byte_count=self.memory_limit - self._cache.memory_limit,
                 numeric_names=[*get_role_columns(settings), *column_names],
-                min_required_limit=compute_required_memory_limit(cached.key.columns),
+                min_required_limit=compute_required_memory_limit(cached.key.columns) if self._has_local_steps else 0,
             )
-        check_matrix_bytes(cached.key.columns, self.memory_limit)  # Last, so that its limit also holds the batches.
+        if self._has_local_steps:  # Last, so that the limit in its error also holds the batches.
+            check_matrix_bytes(cached.key.columns, self.memory_limit)
         with self._condition:
             reads = self._list_unprobed_reads()
         if has_many_stalls or needs_full_probe(
@@ -451,9 +460,9 @@ class SplitPipeline:
         cached, chunk_count = load.cached, 0
         reader.has_large_pages = bool(cached.batch_byte_count) and reader.source.files[0].is_splittable
         with self._condition:
-            # One chunk is loaded while another is evaluated, beside the parsers or the stalled reads.
+            # Half of the memory leaves room to load one chunk while another is evaluated.
             batch_share = (cached.batch_byte_count or 0) / self._row_capacity
-            share = (1 - max(PARSER_SHARE, batch_share)) / 2
+            share = (1 - max(PARSER_SHARE * bool(load.parser_byte_count), batch_share)) / 2
             cached.max_chunk_bytes = cached.max_chunk_bytes or int(share * self._count_usable_bytes(load.get_owner()))
             cached.max_chunk_bytes -= cached.max_chunk_bytes % choose_page_size(cached.max_chunk_bytes)
             if load.parser_byte_count:
@@ -490,7 +499,10 @@ class SplitPipeline:
             response_bytes = sum(segment.span.buffer_byte_count for segment in chunk.segments)
             byte_count += chunk.peak_byte_count + max(response_bytes - load.parser_byte_count, 0)
             byte_count = max(min(byte_count, load.cached.max_chunk_bytes), row_bytes)
-            pages = [item.span.pages for item in chunk.segments if item.span.pages and reader.source.files[0].is_local]
+            is_first_read = reader.source.files[0].is_local and index >= len(load.cached.chunk_summaries)
+            # A later slice of a row group reads the same pages as its first.
+            spans = [item.span for item in chunk.segments if is_first_read]
+            pages = [s.pages for s in spans if s.pages and (index == 0 or s.first_row == s.pages.first_row)]
             needs_probe = needs_full_probe(byte_count, self._list_unprobed_reads(), self._row_capacity)
             load.unprobed_byte_count = byte_count if pages and not needs_probe else 0
         for span_pages in pages if needs_probe else ():

@@ -18,6 +18,10 @@ def find_default_memory_limit(worker_count: int = 1, system_root: Path = Path("/
     return max(int(_DEFAULT_LIMIT_SHARE * total) - _PROCESS_BYTES, total // 4)
 
 
+def get_machine_memory_bytes() -> int:
+    return _read_memory_info(Path("/"))["MemTotal"]
+
+
 def is_memory_scarce() -> bool:
     """Return whether the machine has little memory left, which several workers can cause within their limits."""
     sizes = _read_memory_info(Path("/"))

@@ -51,6 +51,8 @@ class Assignment(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Those whose manifest has sampled fingerprints."""
     shard_fingerprint_snapshots: list[str] = []
     """Those whose manifest has only one fingerprint for a whole shard."""
+    has_local_steps: bool = True
+    """Whether workers may be asked for their own Newton steps, for whose matrices they reserve memory."""
 
 
 class Columns(msgspec.Struct, frozen=True, array_like=True):

@@ -89,10 +89,13 @@ class SplitHost:
             groups = [list(Division().build_splits(items)) for items in files]
         splits = [AllocatedSplit(split, age, is_backup=False) for age, group in enumerate(groups) for split in group]
         sources = dict(enumerate(map(self._build_own_source, splits), -len(splits)))
-        model = self._assignment.model
-        self._pipeline.allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))), snapshots, model)
+        self._allocate_splits(sources, ColumnKey(settings, tuple(sorted(names))))
         items = [(snapshots[age], item) for split, age, *_ in splits for item in (split, _remove_versions(split))]
         return {compute_split_key(*item): item for item in items}
+
+    def _allocate_splits(self, sources: dict[int, SplitSource], key: ColumnKey) -> None:
+        assignment = self._assignment
+        self._pipeline.allocate_splits(sources, key, assignment.snapshots, assignment.model, assignment.has_local_steps)
 
     def set_splits(self, request: RoundRequest, splits: dict[int, AllocatedSplit]) -> None:
         self._splits, self._unlisted, sources = splits, {}, {}
@@ -103,8 +106,7 @@ class SplitHost:
             except DetnewtonError as error:
                 self._unlisted[index] = describe_failure(error, SplitSize())
         columns, settings = _decode_columns(request.columns), self._assignment.data_settings
-        key, snapshots = ColumnKey(settings, columns.names, columns.encoding), self._assignment.snapshots
-        self._pipeline.allocate_splits(sources if request.task else {}, key, snapshots, self._assignment.model)
+        self._allocate_splits(sources if request.task else {}, ColumnKey(settings, columns.names, columns.encoding))
         if request.task:
             self._profiler = None
         else:
