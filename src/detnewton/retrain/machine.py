@@ -24,6 +24,7 @@ from detnewton.formats.settings import MAX_FEATURE_COUNT, RetrainSpec, TimingSet
 from detnewton.formats.splits import FileEntry, SplitSize
 from detnewton.model import Model
 from detnewton.objective.encoding import Encoding
+from detnewton.optimizer.methods import get_method
 from detnewton.optimizer.start import create_state, plan_renewal
 from detnewton.optimizer.state import OptimizerState
 from detnewton.retrain.commit import ClosedRound, CommitDraft
@@ -120,6 +121,7 @@ class RetrainMachine:
             suspicion_factor=timing.suspicion_factor,
             sampled_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_sampled_fingerprints],
             shard_fingerprint_snapshots=[c.snapshot for c in catalogs if c.has_shard_fingerprints],
+            has_local_steps=get_method(settings).uses_local_steps and not get_method(settings).always_pools,
         )
         comparisons = list(map(planner.create_comparison, catalogs))
         self.members = Members(self.assignment, planner, comparisons, timing, self._submit_time, now)
