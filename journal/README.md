@@ -143,6 +143,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
 - [A leader that was cut off from a site kept its lease if the sites' shards had the same names](handover-ignores-site-with-same-shard-names.md)
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
+- [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size](nearly-full-disks-fail-ordinary-retrain.md)
@@ -181,7 +182,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restore into one running replica stopped the others](restore-into-running-deployment.md)
 - [After a restore, another model's label became a feature](restore-makes-label-a-feature.md)
 - [`restore --skip-damaged` on only one replica gave it another history](restore-of-one-damaged-copy-diverges.md)
-- [After a restore, the schedule published an hour whose retrain had been cancelled (partly open)](restore-repeats-cancelled-scheduled-retrain.md)
+- [After a restore, the schedule published an hour whose retrain had been cancelled](restore-repeats-cancelled-scheduled-retrain.md)
 - [A restore resumed a paused schedule](restore-resumes-paused-schedule.md)
 - [A restore resumed a schedule that release 0.1.0 had paused](restore-resumes-schedule-paused-by-0-1.md)
 - [After a restore, a lost version's number named another model](restore-serves-other-model-under-lost-version.md)
@@ -210,6 +211,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
+- [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
@@ -322,7 +324,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
-- [A request for hour-23 failed the scheduled hour-00 that waited (partly open)](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
@@ -425,7 +427,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
-- [Retention let a repetition undo a revert if it kept an unfit hour (partly open)](retention-lets-repetition-undo-revert.md)
+- [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
 - [After a revert to an expired version, the gate judged by the withdrawn mistake (partly open)](revert-to-expired-version-keeps-withdrawn-baseline.md)

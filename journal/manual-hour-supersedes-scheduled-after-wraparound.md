@@ -1,4 +1,4 @@
-# A request for hour-23 failed the scheduled hour-00 that waited (partly open)
+# A request for hour-23 failed the scheduled hour-00 that waited
 
 A model that wrote none of the code found it while testing the previous fixes to requests. With the pattern `hour-%H`, the old
 hour stayed in service, and the schedule did not repeat the new one.

@@ -1,4 +1,4 @@
-# After a restore, the schedule published an hour whose retrain had been cancelled (partly open)
+# After a restore, the schedule published an hour whose retrain had been cancelled
 
 **Found by** a model that wrote none of the code, comparing a restore with a restart. It also saw that a window was one snapshot shorter after a
 restore for each rejected hour in it.

@@ -1,4 +1,4 @@
-# Retention let a repetition undo a revert if it kept an unfit hour (partly open)
+# Retention let a repetition undo a revert if it kept an unfit hour
 
 A model that wrote none of the code found it while testing repeated requests. A rejected hour was kept for an investigation while
 retention deleted a newer one, and the repeated request replaced the revert.

@@ -10,6 +10,9 @@ of the rows and stayed there, with every worker connected and 540 s left.
 That tester also saw in the code that a follow-up could replace a model of 99% coverage by one of 91%. An automatic one now fails instead
 (`test_automatic_follow_up_does_not_publish_less_coverage`).
 
+A further tester found two more ends of the chain. A follow-up that got a new id, after retention had changed its window, had no known predecessor; aliases are
+now followed. And a probe that ended on an invalid file was not repeated until the deadline; it now starts again after 30 s.
+
 **Rejected.** Allowing another only after a gain in coverage also ends the chain, but misses a worker that fails again and then returns for good.
 
 **Test.** `test_data_that_returns_after_a_partial_follow_up_starts_another` and the next test in `tests/coordinator/test_follow_up.py`.

@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 import math
+import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +13,7 @@ from msgspec.structs import replace
 from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
+from detnewton.nodes.coordinator import leader
 from detnewton.nodes.coordinator.follow_up import _find_request_time, list_partial_retrains, submit_follow_up
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainRecord
@@ -173,3 +177,23 @@ def test_follow_ups_share_the_deadline_of_their_request(first_index, expected_ti
         for index in range(first_index, 3)
     ]
     assert _find_request_time({record.id: record for record in records}, records[-1]) == expected_time
+
+
+def test_follow_up_that_gets_a_new_id_keeps_the_deadline():
+    fields = {"request": {"follow_up_id": "alias"}, "alias": {"resolved_id": "last"}, "last": {}}
+    records = {
+        name: RetrainRecord(
+            id=name, snapshot="hour", settings=None, submitted_at=100 + index, is_automatic_follow_up=index > 0, **item
+        )
+        for index, (name, item) in enumerate(fields.items())
+    }
+    assert _find_request_time(records, records["last"]) == 100
+
+
+async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(monkeypatch):
+    partial = SimpleNamespace(record=SimpleNamespace(id="partial"), deadline=time.time() + 600)
+    monkeypatch.setattr(leader, "RETURN_WATCH_SECONDS", 0.01)
+    monkeypatch.setattr(leader, "list_partial_retrains", AsyncMock(return_value=[partial]))
+    monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
+    replica = Mock(_use_driver=contextlib.nullcontext)
+    assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, None, None), 30) == "partial"

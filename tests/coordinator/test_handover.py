@@ -10,6 +10,7 @@ from detnewton.config.coordinator import SnapshotSettings
 from detnewton.nodes.coordinator import handover
 from detnewton.nodes.coordinator.leader import Leader
 from detnewton.retrain.messages import WorkerIdentity
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 async def count_probes_until_resignation(monkeypatch, coverage, peer_counts):
@@ -74,3 +75,9 @@ def test_workers_of_one_shard_name_count_once_unless_their_sites_have_other_file
 
 async def test_terms_grow_while_the_handover_fails_and_are_short_again_later(monkeypatch):
     assert await list_resignations(monkeypatch, 0.92, [3] * 25 + [2] * 75 + [3] * 3) == [3, 9, 21, 103]
+
+
+@expect_known_issue("replicas compare the numbers of their workers, not those workers' rows")
+async def test_delayed_leader_resigns_for_a_peer_with_fewer_workers_and_more_rows(monkeypatch):
+    monkeypatch.setattr(handover, "_is_delayed", lambda leader: True)
+    check_expectation(await list_resignations(monkeypatch, 1.0, [1] * 60), "the leader has not resigned")

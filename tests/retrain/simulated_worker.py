@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.fingerprints import format_fingerprint
@@ -97,6 +98,7 @@ class SimulatedWorker:
             self.session.handle_acknowledgement(message)
         elif isinstance(message, Rejection):
             self.session.handle_rejection(message)
+            self.session.set_inventory(replace(self._inventory, listing_request=self.session.listing_request))
         else:
             self.session.handle_request(*message, self._cluster.now)
         self._wake_at(self._cluster.now + 0.001)
@@ -155,20 +157,19 @@ class SimulatedWorker:
             )
             if age == 0:
                 names = cluster.get_rows(self.spec, 0, files[0]).get_feature_names() if files else None
-        self.session.set_inventory(
-            Inventory(
-                retrain_id=assignment.retrain_id,
-                assignment_number=assignment.number,
-                worker=self.spec.name,
-                holdings=holdings,
-                cached_keys=[key for key, item in self._memory.splits.items() if item in self._cache],
-                feature_names=names if assignment.needs_feature_names else None,
-                row_group_byte_count=cluster.row_group_byte_count,
-                thread_count=self.spec.thread_count,
-                capacity=round(self._capacity),
-                memory_limit=round(min(self.spec.memory_limit, 2**62)),
-            )
+        self._inventory = Inventory(
+            retrain_id=assignment.retrain_id,
+            assignment_number=assignment.number,
+            worker=self.spec.name,
+            holdings=holdings,
+            cached_keys=[key for key, item in self._memory.splits.items() if item in self._cache],
+            feature_names=names if assignment.needs_feature_names else None,
+            row_group_byte_count=cluster.row_group_byte_count,
+            thread_count=self.spec.thread_count,
+            capacity=round(self._capacity),
+            memory_limit=round(min(self.spec.memory_limit, 2**62)),
         )
+        self.session.set_inventory(self._inventory)
         self.session.add_fingerprints(
             {assignment.snapshots[age]: self._fingerprint_holding(age, h) for age, h in enumerate(holdings) if h.files}
         )

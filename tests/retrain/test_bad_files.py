@@ -313,3 +313,9 @@ def test_older_snapshot_that_needs_the_absent_large_worker_stays_in_the_window()
     faults.is_alive = DeadWorkers(["large"], end=30).is_alive
     result = simulation.run_retrain(files, older=[older], workers=workers, faults=faults, gate=False)
     assert result.outcome.state == "published" and len(result.model.older_snapshots) == 1, result.outcome.reason
+
+
+def test_worker_that_leaves_before_it_has_stated_its_limit_is_awaited():
+    limits = MemoryLimits()
+    limits.record_departure("large")
+    assert [limits.find_awaited_limit({}, 120, now) > 10**12 for now in (0, 120)] == [True, False]

@@ -418,7 +418,7 @@ class RetrainMachine:
         if np.array_equal(is_included, current.is_included):
             is_start = current.state.frame is None
             may_close = supervisor.may_close(assessment, current.state.plan.is_awaited, is_start, now)
-            if may_close and not self._copies.list_awaited_workers(now):
+            if may_close and self.members.confirm_files(now):
                 self._close_round(supervisor, current, now)
         elif current.change_splits(is_included):
             supervisor.set_included(is_included, now)

@@ -4,6 +4,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.collector import compare_tags
 from detnewton.retrain.copies import CopyCheck
 from detnewton.retrain.inventories import InventoryWait
+from detnewton.retrain.listing_check import ListingCheck
 from detnewton.retrain.messages import (
     Acknowledgement,
     Assignment,
@@ -49,6 +50,7 @@ class Members:
         self._assignment = assignment
         self._planner = planner
         self._timing = timing
+        self._listing_check = ListingCheck(comparisons, timing.minor_timeout_seconds)
         self._replies: list[Acknowledgement | Rejection] = []
 
     def connect_worker(self, identity: WorkerIdentity, now: float) -> None:
@@ -85,6 +87,10 @@ class Members:
     def take_replies(self) -> list[Acknowledgement | Rejection]:
         replies, self._replies = self._replies, []
         return replies
+
+    def confirm_files(self, now: float) -> bool:
+        """Return whether no worker may yet contradict the files of a round that could close."""
+        return not self.copies.list_awaited_workers(now) and self._listing_check.confirm_listings(self._replies, now)
 
     def update_verdicts(self, now: float) -> None:
         """A late verdict acts like a late inventory."""

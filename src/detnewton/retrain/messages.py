@@ -131,6 +131,8 @@ class RejectionReason(enum.StrEnum):
     """The leader lacks the worker's inventory, or the summary of a split. The worker sends them again."""
     UNVERIFIED_COPIES = "unverified_copies"
     """Its files of the snapshot in `Rejection.detail` are not those that the leader has listed. It hashes them."""
+    OUTDATED_LISTING = "outdated_listing"
+    """Other shards were listed since. It lists again, and sends `Rejection.detail` as `Inventory.listing_request`."""
     MALFORMED = "malformed"
     NON_FINITE = "non_finite"
     UNAUTHORIZED = "unauthorized"

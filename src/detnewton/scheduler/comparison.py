@@ -102,6 +102,8 @@ class SnapshotComparison:
         """Those whose complete listing has another row count than the manifest, so that other holders' files count."""
         self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
         """Otherwise no row count would show that a file which a complete listing lacks has moved to another shard."""
+        self.listing_change_count = 0
+        """How often a shard that only its workers' listings define has gained files."""
         self.is_planned = False
         """Whether the retrain has had a table."""
         self.outdated_workers: dict[Worker, bool] = {}
@@ -183,6 +185,8 @@ class SnapshotComparison:
             (self._shards_with_unused_files.add if new.has_unused_files else self._shards_with_unused_files.discard)(
                 name
             )
+            if new.lister and self.is_defined_by_listings(name) and not new.files.keys() <= old.files.keys():
+                self.listing_change_count += 1
             self._has_late_listing |= self.is_planned and bool(new.lister) and not old.listings
             for worker in self._copies[name]:
                 has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)
@@ -227,6 +231,16 @@ class SnapshotComparison:
         )
         fingerprints = {file.fingerprint for file in listed_files} - {""}
         return [file for file in deleted_files if file.fingerprint in fingerprints]
+
+    def is_defined_by_listings(self, name: str) -> bool:
+        """Otherwise an authority, or a row count, would show that the shard's files have moved to another."""
+        shard = self._shards[name]
+        return not (shard.files or shard.file_fingerprints or shard.fingerprint or self.has_exact_sizes)
+
+    def list_defining_workers(self) -> list[Worker]:
+        """Return those whose listing defines a shard, if there are several shards."""
+        names = filter(self.is_defined_by_listings, self.verdicts if len(self._shards) > 1 else ())
+        return [w for name in names for w in self._copies[name] if w.shard is not None and self.holdings[w].is_marked]
 
     def get_authority(self, file: FileEntry) -> str:
         """`file` is a table's. An unlisted one keeps the authority that the table was built with."""
@@ -351,8 +365,7 @@ class _ShardComparison:
     def compare(self, holders: dict[Worker, list[FileEntry]]) -> ShardVerdict:
         shard, verdict, copies, listings = self._shard, self._verdict, defaultdict(list), {}
         holders, conflict = dict(sorted(holders.items(), key=lambda item: item[0].name)), ""
-        # Otherwise an authority, or a row count, would show that files have moved to another shard.
-        if not (self._root_files or self._manifest or shard.fingerprint or self._snapshot.has_exact_sizes):
+        if self._snapshot.is_defined_by_listings(shard.shard):
             holders = self._withdraw_outdated_listings(holders)
             conflict = self._describe_empty_disk(holders)
         holders = {

@@ -48,7 +48,7 @@ class Readers:
         self.partly_held_splits: set[int] = set()
         """Packed splits of which a worker has only some files, as when they were planned in its absence."""
         self.awaited_memory_limit = 0
-        """That of a pool's worker which is absent, and may return."""
+        """That of a worker which is absent, and may return."""
         self._workers = workers
         self._volumes: dict[int, dict[Worker | str, Volume]] = {}
         """By age, then by worker or by site."""

@@ -76,7 +76,7 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
 
 def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainRecord) -> float:
     """Automatic follow-ups share the deadline of the retrain that was requested, which ends their chain."""
-    predecessors = {item.follow_up_id: item for item in records.values()}
+    predecessors = {item.resolved_id or item.follow_up_id: item for item in records.values()}
     while record.is_automatic_follow_up:
         if record.id not in predecessors:
             return -math.inf

@@ -104,6 +104,7 @@ class Leader:
         self._schedule_problems: dict[str, str] = {}
         self._runner: RetrainRunner | None = None
         self._driver: MachineDriver | None = None
+        self._planner = Planner()
 
     def handle_connect(self, worker: ConnectedWorker) -> None:
         if self.expected_workers:
@@ -114,6 +115,8 @@ class Leader:
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
             self.expected_workers.record_disconnect(worker)
+        if self.term and worker.identity.shard is None:
+            self._planner.memory_limits.record_departure(worker.identity.name)
         if self._driver:
             self._driver.add_event(lambda members, _: members.disconnect_worker(worker.identity.name))
 
@@ -202,7 +205,7 @@ class Leader:
             )
         finally:
             term.end("this replica is no longer the leader")
-            self.term = None
+            self.term, self._planner = None, Planner()
             self.hub.set_preload(None)
             self.hub.clear_references()
 
@@ -213,7 +216,7 @@ class Leader:
 
     async def _run_queue(self, term: LeaderTerm) -> None:
         """A retrain starts before its submission is saved. Its first commit follows that under the queue's lock."""
-        planner, listed_records = Planner(), deque[RetrainRecord](maxlen=1)
+        planner, listed_records = self._planner, deque[RetrainRecord](maxlen=1)
 
         def start_early(record: RetrainRecord) -> None:
             listed_records.append(record)
@@ -247,7 +250,7 @@ class Leader:
                         with suppress(DetnewtonError):
                             if await wait_for_return(term, self._config, driver, partial):
                                 return partial.record.id
-                        await asyncio.sleep(seconds)
+                        await asyncio.sleep(RETURN_WATCH_SECONDS)  # The cause of the probe's end may pass.
         return await asyncio.Future[str]()
 
     @contextmanager

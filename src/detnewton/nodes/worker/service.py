@@ -45,7 +45,7 @@ class WorkerService:
         self._loop = asyncio.get_running_loop()
         self._storage = storage
         self._preload = preload
-        self._state_changed, self._has_event, self._has_failure = asyncio.Event(), asyncio.Event(), asyncio.Event()
+        self._state_changed, self._has_event, self._needs_listing = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self._pipeline = SplitPipeline(memory_limit, thread_count, lambda: self._call_on_loop(self._has_event.set))
         self._has_new_files = asyncio.Event()
         self._fingerprints = FingerprintCache(lambda: self._call_on_loop(self._has_new_files.set))
@@ -92,6 +92,8 @@ class WorkerService:
         self._apply_event(lambda session: session.handle_rejection(rejection))
         if rejection.reason is RejectionReason.UNVERIFIED_COPIES:
             self._has_new_files.set()
+        if rejection.reason is RejectionReason.OUTDATED_LISTING:
+            self._needs_listing.set()
 
     def handle_acknowledgement(self, acknowledgement: Acknowledgement) -> None:
         self._apply_event(lambda session: session.handle_acknowledgement(acknowledgement))
@@ -142,7 +144,7 @@ class WorkerService:
             self._has_event.clear()
             had_failures, wake_time = host.has_failures, session.advance(time.monotonic())
             if host.has_failures and not had_failures:
-                self._has_failure.set()
+                self._needs_listing.set()
             await wait_for_event(self._has_event, None if math.isinf(wake_time) else wake_time - time.monotonic())
 
     async def _refresh_inventory(self, session: Session, host: SplitHost) -> None:
@@ -151,8 +153,8 @@ class WorkerService:
         if (cached_keys := self._find_cached_keys(host, False) if host.listing.snapshots else None) is not None:
             self._report_inventory(session, host, cached_keys)  # A new leader need not wait for another listing.
         while True:
-            self._has_failure.clear()
-            start_time = time.monotonic()
+            self._needs_listing.clear()
+            start_time, listing_request = time.monotonic(), session.listing_request
             listing = await run_in_daemon_thread(self._storage.list_window, assignment, host.listing, host.has_failures)
             if session is not self._session:
                 return
@@ -161,11 +163,13 @@ class WorkerService:
                 logger.warning("cannot list the snapshot: %s", describe_error(error))
             host.listing = listing
             cached_keys = self._find_cached_keys(host, True) if cached_keys is None else cached_keys
-            self._report_inventory(session, host, cached_keys)
+            self._report_inventory(session, host, cached_keys, listing_request)
             delay_seconds = _COMPLETE_LISTING_SECONDS if listing.is_complete else backoff.draw_delay()
-            await wait_for_event(self._has_failure, max(delay_seconds, pause_seconds))
+            await wait_for_event(self._needs_listing, max(delay_seconds, pause_seconds))
 
-    def _report_inventory(self, session: Session, host: SplitHost, cached_keys: list[int]) -> None:
+    def _report_inventory(
+        self, session: Session, host: SplitHost, cached_keys: list[int], listing_request: str = ""
+    ) -> None:
         listing, error = host.listing, host.listing.find_error()
         session.set_inventory(
             Inventory(
@@ -174,6 +178,7 @@ class WorkerService:
                 worker=self._storage.identity.name,
                 holdings=[item.holding for item in listing.snapshots.values()],
                 repeated_listings=listing.repeated_listings,
+                listing_request=listing_request,
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
                 schema_paths=listing.schema_paths,

@@ -89,6 +89,8 @@ class Session:
         while memory.unconfirmed_keys:
             memory.splits.pop(memory.unconfirmed_keys.pop(), None)
         self.assignment = assignment
+        self.listing_request = ""
+        """As in `Inventory`, for the next listing."""
         self.copied_snapshots: set[str] = set()
         """Those whose files are in the root's path, but of which the leader needs the fingerprints."""
         self._worker = worker
@@ -170,6 +172,8 @@ class Session:
             self._send_inventory()
         if reason is RejectionReason.UNVERIFIED_COPIES:
             self.copied_snapshots.add(rejection.detail)
+        if reason is RejectionReason.OUTDATED_LISTING:
+            self.listing_request = rejection.detail
         if reason is RejectionReason.DUPLICATE_WORKER:
             self.handle_acknowledgement(rejection)
         elif part and reason in (RejectionReason.NOT_ANNOUNCED, RejectionReason.STALE_ALLOCATION):
