@@ -16,3 +16,6 @@ need one of them sends it again. A fix in the leader alone would have left a fol
 **Test.** `tests/history/test_delayed_commit_blobs.py`. In the finder's case, the leader now keeps 6.8 MB of its 12 MB.
 
 **Cost.** Two passes of the collector on each replica for each retried commit (not measured).
+
+**Open.** A further tester gave the two live replicas room for one record but not two. An upload is refused while the previous attempt's blobs are there,
+so each replica accepts every second attempt, and their phases need not agree. Freeing the space of a second record ends the wait.

@@ -112,6 +112,9 @@ async def test_automatic_follow_up_does_not_publish_less_coverage(deployment):
         follow_up = await run_with_workers("tiny", lambda: asyncio.sleep(0, follow_up_id))
         assert follow_up.state == "failed" and "coverage" in follow_up.reason
         assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
+        assert await submit_follow_up(term, partial.id) == follow_up_id
+        await asyncio.to_thread(client.cancel_retrain, follow_up_id)
+        assert await list_partial_retrains(term, deadline_seconds=600) == []
 
 
 def test_operator_repeats_a_partial_retrain_whose_files_are_unchanged(tmp_path, start_cluster, paths):

@@ -7,6 +7,7 @@ from contextlib import ExitStack
 import pytest
 
 from tests.coordinator.test_authority import write_snapshot
+from tests.coordinator.test_shard_files import CURRENT, Retrain
 from tests.support.deployment import run_deployment, run_node
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns
@@ -44,3 +45,15 @@ def test_file_that_moves_between_two_listings_counts_once(tmp_path, source, targ
         model = client.get_model()
     assert (model.row_count, model.coverage) == (4 * len(build_columns()["label"]), 1)
     assert compute_model_gap(model, paths["early"] + paths["late"]) <= 1e-8
+
+
+def test_rewritten_file_requests_a_new_listing_of_the_other_disks():
+    retrain = Retrain()
+    retrain.set_files("s", CURRENT)
+    retrain.advance_time()
+    retrain.members.confirm_files(retrain.now)
+    now = retrain.now + 60
+    assert retrain.members.confirm_files(now)
+    retrain.set_files("large", {"large/0": "10000:merged"})
+    retrain.members.update_verdicts(now)
+    assert not retrain.members.confirm_files(now)

@@ -1,6 +1,6 @@
 """Shards are listed at different times, so a file that moves meanwhile can be in two listings, or in none.
 
-Before a round closes, each disk is therefore listed again after the last file has appeared in any listing.
+Before a round closes, each disk is therefore listed again after the last file has appeared or changed in any listing.
 """
 
 import math

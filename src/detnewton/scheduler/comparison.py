@@ -103,7 +103,7 @@ class SnapshotComparison:
         self.has_exact_sizes = not any(shard.is_upper_bound for shard in catalog.shards)
         """Otherwise no row count would show that a file which a complete listing lacks has moved to another shard."""
         self.listing_change_count = 0
-        """How often a shard that only its workers' listings define has gained files."""
+        """How often a shard that only its workers' listings define has gained a file, or a new version of one."""
         self.is_planned = False
         """Whether the retrain has had a table."""
         self.outdated_workers: dict[Worker, bool] = {}
@@ -124,6 +124,10 @@ class SnapshotComparison:
         self.revisit_worker(worker)
         if self.holdings.get(worker) == holding:
             return
+        if holding.is_marked and worker.shard is not None:
+            added_files = set(holding.files or ()).difference(self.holdings.get(worker, Holding()).files or ())
+            names = self._shards.keys() & {file.shard for file in added_files}
+            self.listing_change_count += any(map(self.is_defined_by_listings, names))
         old_counts = Counter[str]()
         for name in self._list_held_shards(worker):
             old_counts[name] = _sum_byte_counts(self._copies[name].pop(worker))
@@ -185,8 +189,6 @@ class SnapshotComparison:
             (self._shards_with_unused_files.add if new.has_unused_files else self._shards_with_unused_files.discard)(
                 name
             )
-            if new.lister and self.is_defined_by_listings(name) and not new.files.keys() <= old.files.keys():
-                self.listing_change_count += 1
             self._has_late_listing |= self.is_planned and bool(new.lister) and not old.listings
             for worker in self._copies[name]:
                 has_other_paths = old.verified_paths.get(worker) != new.verified_paths.get(worker)

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
+from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
@@ -84,8 +85,18 @@ def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainReco
     return record.submitted_at
 
 
+def _may_repeat(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> bool:
+    """Return whether its follow-up has trained and then failed by itself, as one does that loses other data."""
+    follow_up = records.get(partial.follow_up_id or "")
+    if follow_up is None or follow_up.state is not RetrainState.FAILED or not follow_up.is_automatic_follow_up:
+        return False
+    return follow_up.round_count > 0 and not (
+        follow_up.is_input_error or follow_up.is_withdrawn or follow_up.cancelled_revision
+    )
+
+
 def _is_eligible(term: LeaderTerm, record: RetrainRecord) -> bool:
-    if record.follow_up_id or term.queue.list_queued(record.model):
+    if (record.follow_up_id and not _may_repeat(term.queue.records, record)) or term.queue.list_queued(record.model):
         return False
     published = describe_published_model(term.log, record.model)
     if published is None or published.is_republished or record.id in term.refused_follow_up_ids:
