@@ -74,7 +74,7 @@ class ScoringQuery(msgspec.Struct, frozen=True, eq=False):
 
     @property
     def value_count(self) -> int:
-        return self.sum_count + (len(self.shift_query.max_shifts) if self.shift_query else 0)
+        return self.sum_count + (self.shift_query.value_count if self.shift_query else 0)
 
     @property
     def has_every_order(self) -> bool:

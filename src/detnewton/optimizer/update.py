@@ -17,7 +17,7 @@ from detnewton.numerics.summation import compute_dot, sum_rows
 from detnewton.optimizer import convergence, line_search, missing_splits, planning, precision, standard_errors, start
 from detnewton.optimizer.convergence import GAP_TOLERANCE
 from detnewton.optimizer.methods import get_method
-from detnewton.optimizer.quantization import build_shift_query, quantize_coefficients
+from detnewton.optimizer.quantization import add_random_shifts, build_shift_query, quantize_coefficients
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.request import EXACT_REJECTION_COUNT, build_task
 from detnewton.optimizer.responses import Responses, RoundInputs
@@ -210,18 +210,27 @@ class _RoundUpdate:
         offset_mean = None if self._state.settings.offset is None else self._moments.offset_mean
         return estimate_term_sizes(point.coefficients, squares, offset_mean)
 
-    def _choose_shifts(self, point: Point) -> np.ndarray:
-        """Return those that the largest part found in this round. A point that a restart gave is not shifted again."""
-        query, is_shifted = self._task.scoring_query, point.is_start and self._state.large_scoring_error_count != 1
-        if not (query and query.shift_query) or is_shifted:
-            return np.zeros(self._task.dimension - 1)
-        return np.asarray(self._responses.stack_curvatures()[self._responses.weights.argmax(), query.sum_count :])
+    def _get_shift_answer(self, query: ScoringQuery) -> np.ndarray:
+        """Return the largest part's result of `search_shifts` in this round.
+
+        The steps between two retries return to the same optimum, so a retry adds random shifts to get other last bits.
+        """
+        if not query.shift_query:
+            return np.zeros(2 * (self._task.dimension - 1))
+        answer = np.asarray(self._responses.stack_curvatures()[self._responses.weights.argmax(), query.sum_count :])
+        is_retry = (self._state.large_scoring_error_count or 0) > 1
+        return add_random_shifts(query.shift_query, answer, self._state.round_count) if is_retry else answer
 
     def _restart_quantized(self, point: Point) -> Update | None:
-        """The quantized point may have a slightly higher objective, so it can be accepted only as a new start."""
-        state = self._state
-        sizes, shifts, origins = self._estimate_term_sizes(point), self._choose_shifts(point), self._frame.basis.origins
-        quantized = quantize_coefficients(point.coefficients, sizes, self._moments, shifts, origins)
+        """The quantized point may have a slightly higher objective, so it can be accepted only as a new start.
+
+        A point is quantized in its scoring round, unless a restart gave it.
+        """
+        state, query = self._state, self._task.scoring_query
+        if not query or (point.is_start and state.large_scoring_error_count != 1):
+            return None
+        sizes, answer = self._estimate_term_sizes(point), self._get_shift_answer(query)
+        quantized = quantize_coefficients(point.coefficients, sizes, self._moments, answer, self._frame.basis.origins)
         if np.array_equal(quantized, point.coefficients):
             return None
         reason = "the coefficients of discrete and integer columns are rounded, so that their terms add exactly"

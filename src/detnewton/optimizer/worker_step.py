@@ -21,12 +21,11 @@ from detnewton.numerics.hessian import SliceHessian
 from detnewton.numerics.linear_solver import CholeskySolver, pack_symmetric
 from detnewton.numerics.moments import ColumnMoments, combine_moments
 from detnewton.numerics.parallel import map_in_threads
-from detnewton.numerics.row_block import RowBlock
 from detnewton.numerics.split_rows import RowSlice, SplitRows
 from detnewton.objective.basis import choose_origins
 from detnewton.optimizer.local_hessian import LocalHessian, LocalHessianSum, needs_bound
 from detnewton.optimizer.precision import choose_raw_damping
-from detnewton.optimizer.quantization import sample_rows, search_shifts
+from detnewton.optimizer.quantization import RowReservoir, search_shifts
 from detnewton.optimizer.reference import CurvatureModel, Reference
 from detnewton.optimizer.scoring_error import measure_changes
 from detnewton.optimizer.snapshot_sums import SnapshotAccumulator
@@ -54,8 +53,6 @@ class _SliceResult(NamedTuple):
     validation: SliceScores | None
     decay: float
     scoring_sums: np.ndarray | float
-    sampled_rows: RowBlock | None
-    """For `search_shifts`."""
 
 
 class WorkerStep:
@@ -152,6 +149,7 @@ class WorkerStep:
         owed_indices: set[int] = set()
         moment_parts: list[tuple[int, ColumnMoments]] = []
         slice_indices: list[int] = []
+        reservoir = RowReservoir()
 
         def list_slices() -> Iterator[_SliceArguments]:
             for index, rows, decay, age in ((item.index, item.rows, item.decay, item.age) for item in splits):
@@ -166,7 +164,7 @@ class WorkerStep:
                     yield part, rows.moments, decay, owed, add_margins, (index, position)
 
         def evaluate_slice(item: _SliceArguments) -> _SliceResult:
-            return _evaluate_slice(task, *item, row_count, hessian_sum)
+            return _evaluate_slice(task, *item, row_count, hessian_sum, reservoir)
 
         results = []
         for result in map_in_threads(evaluate_slice, list_slices(), self._thread_count):
@@ -187,7 +185,7 @@ class WorkerStep:
             terms += result.decay * result.terms
             terms[:, Term.MOVEMENT] = movements
         if task.scoring_query and (shift_query := task.scoring_query.shift_query):
-            samples = [result.sampled_rows for result in results if result.sampled_rows]
+            samples = reservoir.get_samples()
             scoring_sums = np.append(scoring_sums, search_shifts(shift_query, task.candidates[0], samples))
         sent_rows = [*range(len(task.points)), *(len(task.points) + index for index in sorted(owed_indices))]
         return terms[sent_rows], moments, [result.validation for result in results if result.validation], scoring_sums
@@ -232,6 +230,7 @@ def _evaluate_slice(
     seed: tuple[int, int],
     row_count: int,
     hessian_sum: LocalHessianSum | None,
+    reservoir: RowReservoir,
 ) -> _SliceResult:
     requests = {index: (point, task.hessian_point) for index, point in enumerate(task.points)}
     for index in owed_indices:
@@ -244,7 +243,7 @@ def _evaluate_slice(
         movement = part.measure_movement(evaluation, evaluations.get(id(hessian_point), evaluation))
         terms[row, : Term.GRADIENT] = part.weight_sum, evaluation.loss, movement
         terms[row, Term.GRADIENT : -1], terms[row, -1] = evaluation.products, evaluation.residual
-    hessian = validation = sampled_rows = None
+    hessian = validation = None
     if hessian_sum is not None:
         hessian = hessian_sum.builder.compute_hessian(part.block, evaluations[id(task.hessian_point)].margins, moments)
     if task.score_center is not None:
@@ -256,5 +255,5 @@ def _evaluate_slice(
     if task.scoring_query:
         margins = evaluations[id(task.candidates[0])].margins
         scoring_sums = measure_changes(task.scoring_query, task.candidates[0], part.block, margins, decay, seed)
-        sampled_rows = sample_rows(part.block, row_count, seed)
-    return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums, sampled_rows)
+        reservoir.add_block(part.block, seed)
+    return _SliceResult(terms, part.block.shifts, hessian, validation, decay, scoring_sums)
