@@ -218,7 +218,8 @@ class _RoundUpdate:
         if not query.shift_query:
             return np.zeros(2 * (self._task.dimension - 1))
         answer = np.asarray(self._responses.stack_curvatures()[self._responses.weights.argmax(), query.sum_count :])
-        is_retry = (self._state.large_scoring_error_count or 0) > 1
+        # The first two results are of the optimum, and of its quantization or its closer measurement.
+        is_retry = (self._state.large_scoring_error_count or 0) > 2
         return add_random_shifts(query.shift_query, answer, self._state.round_count) if is_retry else answer
 
     def _restart_quantized(self, point: Point) -> Update | None:
