@@ -8,8 +8,8 @@ Scores differed by up to 0.39. The reverse direction failed too, and training on
 **Cause.** Writers save a float32's shortest digits: `1.2345679e+08` in pandas, and `123456790` in pyarrow. Above 2^24 those are another
 integer than the float32's value, and categories were matched by value.
 
-**Fix.** The two integers are one category if training has evidence of float32: a file with that column type, or a text in pandas'
-notation. The profile reports the type, and the encoding stores the notation as an alias. Without that evidence:
+**Fix.** The two integers are one category if training has evidence of that float32: a cell of that type, or a text in pandas'
+notation, and [none of exact ids](float32-file-merges-integer-ids.md). The profile reports the evidence, and the encoding stores the notation as an alias. Without that evidence:
 
 | Category | Cell | Result |
 |---|---|---|
@@ -21,7 +21,7 @@ notation. The profile reports the type, and the encoding stores the notation as 
 **Tests.** `tests/encoding/test_float32_categories.py`, with `Model`, `predict` and both exports. The tester's script passes with and
 without `--control`.
 
-**Cost.** The model format is unchanged, with at most one more alias for each category. `SplitProfile` gains `float32_columns`. In a column that
+**Cost.** The model format is unchanged, with at most one more alias for each category. `SplitProfile` gains `float32_spellings`. In a column that
 has the error above, skops compares cells as text, so it raises an error for a cell that is not ASCII. Time was not measured.
 
 **Rejected.** Rounding every cell to float32, or refusing every float near a category: pandas stores integer ids with nulls as

@@ -16,7 +16,7 @@ a cell of another scale takes the category that equals it exactly.
 `test_short_decimals_of_a_long_type_are_categories` and `test_scalar_decimals_that_share_a_float64_are_distinct_categories`.
 
 **Cost.** The profile reads a vector twice if it has a categorical element and a decimal type of over 15 digits (time not measured). Long fractions are
-refused even if none collide, and must become a scalar column. A long decimal and its float64 in another file are now two categories.
+refused even if none collide, and must become a scalar column.
 Stored models are not checked, and score elements as before.
 
 **Rejected.** Comparing an element's bounds with its scale would refuse every DECIMAL(38, 18).

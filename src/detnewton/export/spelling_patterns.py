@@ -141,7 +141,7 @@ def _list_rounded_notations(sign: str, number: float) -> Iterator[_Alternative]:
     while (rounded := float(candidate)) <= number:
         if rounded == number:
             notations = _list_notations(sign, candidate.normalize(context), is_truncated=False)
-            yield from (item for item in notations if _SEPARATOR in item.atoms)
+            yield from (item for item in notations if _SEPARATOR in item.atoms or "[eE]" in item.suffix)
         candidate = context.next_plus(candidate)
 
 

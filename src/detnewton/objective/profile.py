@@ -2,7 +2,7 @@
 
 import heapq
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 from decimal import Decimal
 from itertools import filterfalse
 
@@ -13,9 +13,9 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
-from detnewton.objective.encoder import find_category_value
+from detnewton.objective.encoder import find_category_value, find_miscast_decimals
 from detnewton.objective.encoding import Encoding, InputColumn
-from detnewton.objective.float32_integers import round_to_float32
+from detnewton.objective.float32_integers import Float32Integer, round_to_float32
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""
@@ -33,8 +33,28 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     typed_spellings: dict[str, list[str]] = {}
     """By column: the spellings that occur only as numbers or booleans, never as text."""
-    float32_columns: list[str] = []
-    """The categorical columns that some file stores as float32."""
+    float_spellings: dict[str, list[str]] = {}
+    """By column: the spellings that occur only as floats, whose digits may have been rounded."""
+    float32_spellings: dict[str, list[str]] = {}
+    """By column: the spellings of the float32 cells above 2^24."""
+    exact_spellings: dict[str, list[str]] = {}
+    """By column: the result of `list_exact_spellings` for any file."""
+
+
+_SPELLING_FIELDS = "typed_spellings", "float_spellings", "float32_spellings", "exact_spellings"
+
+
+def list_exact_spellings(spellings: Iterable[str], is_typed: bool) -> list[str]:
+    """Return the spellings of one file that resemble the text of a float32, but are shown to be values of their own.
+
+    The evidence is a numeric type, a number that no float32 is written as, or two numbers that round to one float32.
+    """
+    values = {spelling: find_category_value(normalize_category(spelling)) for spelling in spellings}
+    singles = {spelling: single for spelling, value in values.items() if (single := round_to_float32(value))}
+    counts = Counter({normalize_category(spelling): single for spelling, single in singles.items()}.values())
+    forms = [spelling for spelling, single in singles.items() if values[spelling] in single.list_values()]
+    is_exact = is_typed or len(forms) < len(singles) or len(counts) < counts.total()
+    return [item for item in forms if counts[singles[item]] > 1 or (is_exact and values[item] != singles[item].value)]
 
 
 def truncate_counts(counts: Mapping[str, int], limit: int) -> dict[str, int]:
@@ -53,33 +73,46 @@ class _Vocabulary:
         self._normalized: dict[str, str] = {}
         self._values: dict[str, object] = {}
         self.text_spellings: set[str] = set()
-        self.has_float32 = False
+        self.non_float_spellings: set[str] = set()
+        self.float32_spellings: set[str] = set()
+        self.exact_spellings: set[str] = set()
 
-    def add_counts(self, counts: Mapping[str, int], typed_spellings: list[str]) -> None:
+    def add_column(self, profile: SplitProfile, name: str) -> None:
+        counts = profile.category_counts[name]
         for spelling in filterfalse(self.counts.__contains__, counts):
             self._normalized[spelling] = category = normalize_category(spelling)
             self._values[category] = find_category_value(category)
         self.counts.update(counts)
-        self.text_spellings |= counts.keys() - typed_spellings
+        self.text_spellings |= counts.keys() - profile.typed_spellings.get(name, [])
+        self.non_float_spellings |= counts.keys() - profile.float_spellings.get(name, [])
+        self.float32_spellings |= counts.keys() & profile.float32_spellings.get(name, [])
+        self.exact_spellings |= counts.keys() & profile.exact_spellings.get(name, [])
 
     def add_vocabulary(self, other: "_Vocabulary") -> None:
         self.counts.update(other.counts)
         self._normalized |= other._normalized
         self._values |= other._values
         self.text_spellings |= other.text_spellings
-        self.has_float32 |= other.has_float32
+        self.non_float_spellings |= other.non_float_spellings
+        self.float32_spellings |= other.float32_spellings
+        self.exact_spellings |= other.exact_spellings
 
-    def find_float32_text(self, spelling: str) -> str | None:
-        """Return `Float32Integer.text` if `spelling` stands for a float32 whose text has another value."""
-        single = round_to_float32(value := self._values[self._normalized[spelling]])
-        if single and (self.has_float32 or single.text in self._values):
-            return single.text if value in (values := single.list_values()) and len(set(values)) > 1 else None
-        return None
+    def find_float32_forms(self) -> dict[str, Float32Integer]:
+        """Return the float32 that each normalized spelling stands for, if any.
+
+        Some file must hold that float32, by type or in its notation, and no exact value may be confused with it.
+        """
+        singles = {category: single for category, value in self._values.items() if (single := round_to_float32(value))}
+        stored = {singles.get(self._normalized[spelling]) for spelling in self.float32_spellings}
+        stored |= {single for category, single in singles.items() if category == single.text}
+        stored -= {singles.get(self._normalized[spelling]) for spelling in self.exact_spellings}
+        stored -= {single for category, single in singles.items() if self._values[category] not in single.list_values()}
+        return {category: single for category, single in singles.items() if single in stored}
 
     def _list_literal_categories(self) -> list[str]:
-        """Return the texts, and the typed numbers that differ although they round to one float64."""
+        """Return the texts, and the exact numbers that differ although they round to one float64."""
         numbers: dict[object, set[str]] = defaultdict(set)
-        for category in map(self._normalized.__getitem__, self.counts.keys() - self.text_spellings):
+        for category in map(self._normalized.__getitem__, self.non_float_spellings - self.text_spellings):
             if isinstance(self._values[category], int | float) and category[-1].isdigit():
                 numbers[self._values[category]].add(category)
         distinct = (item for group in numbers.values() if len(set(map(Decimal, group))) > 1 for item in group)
@@ -92,13 +125,12 @@ class _Vocabulary:
         own, so it joins the text that has its value, if there is exactly one.
         """
         has_text = any(isinstance(value, str) for value in self._values.values())
-        values = dict(self._values)
-        for spelling, category in self._normalized.items():
-            if text := self.find_float32_text(spelling):
-                values[category] = float(text)
+        singles = self.find_float32_forms()
+        values = self._values | {category: single.value for category, single in singles.items()}
         texts_by_value: dict[object, set[str]] = defaultdict(set)
         for category in self._list_literal_categories():
-            texts_by_value[values[category]].add(category)
+            if category not in singles or category not in singles[category].list_spellings()[1:]:
+                texts_by_value[values[category]].add(category)
         groups: dict[object, list[str]] = defaultdict(list)
         for spelling in sorted(self.counts, key=lambda spelling: (-self.counts[spelling], spelling)):
             category = self._normalized[spelling]
@@ -120,10 +152,8 @@ class ProfileSum:
     def add_profile(self, profile: SplitProfile) -> None:
         self._missing_columns.update(profile.missing_columns)
         self._row_count += profile.size.row_count or 0
-        for name, counts in profile.category_counts.items():
-            self._vocabularies[name].add_counts(counts, profile.typed_spellings.get(name, []))
-        for name in profile.float32_columns:
-            self._vocabularies[name].has_float32 = True
+        for name in profile.category_counts:
+            self._vocabularies[name].add_column(profile, name)
 
     def add_sum(self, other: "ProfileSum") -> None:
         self._missing_columns |= other._missing_columns
@@ -159,7 +189,9 @@ class ProfileSum:
             categories[name].append(spellings[0])
             aliases[name] += spellings[1:]
         for name, spellings in categories.items():
-            texts = set(filter(None, map(self._vocabularies[name].find_float32_text, spellings))) - set(spellings)
+            forms = self._vocabularies[name].find_float32_forms()
+            singles = filter(None, map(forms.get, map(normalize_category, spellings)))
+            texts = {single.text for single in singles if len(set(single.list_values())) > 1} - set(spellings)
             aliases[name] = [*texts.union(aliases[name][:MAX_FEATURE_COUNT])]
         columns = (
             InputColumn(
@@ -167,6 +199,7 @@ class ProfileSum:
                 tuple(sorted(categories[name])) if name in categories else None,
                 name in missing_columns,
                 tuple(sorted(aliases.get(name, []))),
+                has_exact_values=bool(find_miscast_decimals(name, categories.get(name, []))),
             )
             for name in column_names
         )
@@ -179,13 +212,16 @@ def truncate_profile(profile: SplitProfile, max_byte_count: int) -> SplitProfile
         return profile
     counts: dict[str, dict[str, int]] = {name: {} for name in profile.category_counts}
     items = ((-count, text, name) for name, column in profile.category_counts.items() for text, count in column.items())
+    fields = {field: getattr(profile, field) for field in _SPELLING_FIELDS}
+    copy_counts = Counter((name, text) for field in fields.values() for name, texts in field.items() for text in texts)
     for count, spelling, name in sorted(items):
-        copy_count = 1 + bool(profile.typed_spellings.get(name))
+        copy_count = 1 + copy_counts[name, spelling]
         if (max_byte_count := max_byte_count - copy_count * len(encode_value((spelling, -count)))) < 0:
             break
         counts[name][spelling] = -count
-    typed = {name: sorted(counts[name].keys() & spellings) for name, spellings in profile.typed_spellings.items()}
-    return msgspec.structs.replace(profile, category_counts=counts, typed_spellings=typed)
+    for field, columns in fields.items():
+        fields[field] = {name: sorted(counts[name].keys() & spellings) for name, spellings in columns.items()}
+    return msgspec.structs.replace(profile, category_counts=counts, **fields)
 
 
 def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
@@ -196,12 +232,16 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
     for profile in profiles:
         total.add_profile(profile)
     counts = {name: truncate_counts(v.counts, MAX_PROFILED_CATEGORY_COUNT) for name, v in total._vocabularies.items()}
+
+    def select_spellings(get_spellings: Callable[[_Vocabulary], set[str]]) -> dict[str, list[str]]:
+        return {name: sorted(counts[name].keys() & get_spellings(v)) for name, v in total._vocabularies.items()}
+
     return SplitProfile(
         size=sum_sizes([profile.size for profile in profiles]),
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
-        typed_spellings={
-            name: sorted(counts[name].keys() - v.text_spellings) for name, v in total._vocabularies.items()
-        },
-        float32_columns=sorted(name for name, v in total._vocabularies.items() if v.has_float32),
+        typed_spellings=select_spellings(lambda v: v.counts.keys() - v.text_spellings),
+        float_spellings=select_spellings(lambda v: v.counts.keys() - v.non_float_spellings),
+        float32_spellings=select_spellings(lambda v: v.float32_spellings),
+        exact_spellings=select_spellings(lambda v: v.exact_spellings),
     )
