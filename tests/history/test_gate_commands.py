@@ -1,5 +1,7 @@
 """The release gate of a real cluster whose checkpoints are damaged or have expired."""
 
+import shutil
+
 import numpy as np
 import pytest
 
@@ -115,3 +117,26 @@ def test_revert_to_an_expired_version_withdraws_a_rewrite_of_its_own_snapshot(st
     cluster.client.revert_model(version)
     assert run_retrain(cluster, 2).state == "published"
     assert cluster.client.get_model().older_snapshots == ["hour-0"]
+
+
+@pytest.mark.parametrize("names", [["bootstrap", "hour-1", "hour-2"], ["latest"] * 3, ["hour-23", "hour-0", "hour-1"]])
+def test_revert_to_an_expired_version_does_not_depend_on_the_order_of_names(start_cluster, tmp_path, names):
+    options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
+    staging_directory = write_hours(tmp_path / "staging", 5, unfit_hours={2, 3})
+    (tmp_path / "data").mkdir()
+    cluster = start_cluster(tmp_path / "data", *options, "--workers=1", replica_count=1)
+    client = cluster.client
+
+    def train_hour(hour, name):
+        shutil.rmtree(tmp_path / "data" / name, ignore_errors=True)
+        (staging_directory / f"hour-{hour}/_SUCCESS").touch()
+        (staging_directory / f"hour-{hour}").rename(tmp_path / "data" / name)
+        return client.wait_for_retrain(client.submit_retrain(name, allow_older=True), timeout_seconds=120)
+
+    *_, healthy, mistake = [train_hour(hour, name) for hour, name in enumerate(names)]
+    client.override_gate(mistake.id)
+    (index,) = open_indexes(cluster.state_directory)
+    wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, healthy.version).digest))
+    client.revert_model(healthy.version)
+    assert "clicks are missing" in train_hour(3, "next-3").reason
+    assert train_hour(4, "next-4").state == "published"

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from detnewton.verdicts.baseline import WithdrawnSnapshots
 from detnewton.verdicts.review import ReviewContext
 from tests.verdicts.population import Population
 from tests.verdicts.trainer import Hour, Trainer
@@ -96,7 +97,8 @@ def test_row_count_stands_in_for_the_volume_after_a_revert_to_an_expired_version
     population, trainer = Population(10, 60, 0.1), Trainer()
     served = trainer.run_retrain([population.draw_hour(50_000)]).model
     trainer.run_retrain([population.draw_hour(50_000)])
-    trainer.model, trainer.context = served, ReviewContext(withdrawn_snapshots=["hour-2"], served_row_count=50_000)
+    withdrawn = WithdrawnSnapshots(served_version=1, indices=frozenset([1]))
+    trainer.model, trainer.context = served, ReviewContext(withdrawn_snapshots=withdrawn, served_row_count=50_000)
     result = trainer.run_retrain([population.draw_hour(row_count)])
     assert bool(result.violations) == (row_count == 2000) == (measure_increase(population, result, served) > 0.01)
 

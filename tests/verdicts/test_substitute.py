@@ -193,3 +193,31 @@ def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_c
     assert increase > 0.05 and status.state == "rejected"
     status, increase = hours.run_retrain(40_000, traffic, **CATEGORY_SETTINGS)
     assert increase < 0.005 and status.state == "published"
+
+
+@pytest.mark.parametrize("curvature", ["pooled", "determinantal"])
+def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_cluster, tmp_path, curvature):
+    """The other coefficients drift, which hides the loss from the measured change."""
+    generator, noise_names = np.random.default_rng(0), ["noise0", "noise1", "noise2"]
+    for hour, slope in enumerate([0.8, 1.2]):
+        columns = {name: generator.normal(size=40_000) for name in ("relevance", *noise_names)}
+        correlated = generator.normal(size=40_000) + 0.5 * generator.normal(size=(len(NUMERIC_NAMES), 40_000))
+        probabilities = expit(-3 + slope * columns["relevance"] + 0.8 * correlated.mean(axis=0))
+        columns |= dict(zip(NUMERIC_NAMES, correlated, strict=True))
+        columns["label"] = generator.random(40_000) < probabilities
+        write_columns(tmp_path / f"data/hour-{hour}/shard-0.parquet", columns)
+
+    def run_retrain(snapshot, **settings):
+        return cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot, **settings), timeout_seconds=120)
+
+    arguments = tmp_path / "data", "--workers=1", f"--curvature={curvature}"
+    cluster = start_cluster(*arguments, replica_count=1)
+    run_retrain("hour-0")
+    if curvature == "pooled":
+        cluster.stop()
+        (index,) = open_indexes(cluster.state_directory)
+        flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
+        cluster = start_cluster(*arguments, replica_count=1)
+    status = run_retrain("hour-1", exclude=NUMERIC_NAMES)
+    assert status.state == "rejected" and "the settings omit its column" in status.reason
+    assert run_retrain("hour-1", exclude=noise_names).state == "published"

@@ -2,7 +2,7 @@
 
 import math
 import zlib
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -64,6 +64,26 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     constant_offset: ConstantOffset | None = None
 
 
+class Widening(msgspec.Struct, frozen=True, eq=False, array_like=True):
+    """The last change of a column's deviation that entered `Baseline.scales` without passing the gate."""
+
+    version: int
+    """See `Traffic.version`."""
+    scales: list[ColumnScales] | None
+    """The units in use before it. None if they are unknown."""
+    previous_version: int = 0
+    """That of the widening before it."""
+
+
+class WithdrawnSnapshots(msgspec.Struct, frozen=True):
+    """How the model in service differs from the other model whose checkpoint is the published one."""
+
+    served_version: int
+    """That of the round that computed the model in service."""
+    indices: frozenset[int]
+    """The items of `Baseline.traffic` that the model in service may not have accepted."""
+
+
 class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
     label: str | None = None
     configured_sites: list[str] = []
@@ -91,33 +111,49 @@ class Baseline(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_default
     """`LegacyWindow.snapshot_sizes`, which stand in for `accepted_keys` in the first retrain after an upgrade."""
     is_lost: bool = False
     """A model is in service, but its accepted snapshots are unknown."""
+    widening: Widening | None = None
 
-    def withdraw_snapshots(self, snapshots: Collection[str]) -> "Baseline":
-        """Return what holds for an earlier model, which had accepted none of `snapshots`.
+    def withdraw_snapshots(self, withdrawn: WithdrawnSnapshots) -> "Baseline":
+        """Return what also holds for the model in service, whose own baseline has expired.
 
-        If the units have ever changed, nothing shows which of them that model has.
+        If the units have ever been replaced, or were widened twice after that model, nothing shows which it has.
         """
-        traffic = [item for item in self.traffic if item.snapshot not in snapshots]
-        if not traffic or len(self.scales) > 1:
+        if not withdrawn.indices:
+            return replace(self, effective_click_counts=[], served=ServedFit())
+        version, widening, scales = withdrawn.served_version, self.widening, self.scales
+        traffic = [
+            item.restore_sites(version) for index, item in enumerate(self.traffic) if index not in withdrawn.indices
+        ]
+        if not traffic or len(scales) > 1:
             return Baseline(is_lost=True)
+        if widening and widening.version > version:
+            if widening.scales is None or widening.previous_version > version:
+                return Baseline(is_lost=True)
+            scales, widening = widening.scales, Widening(widening.previous_version, None)
         return Baseline(
             label=self.label,
             configured_sites=self.configured_sites,
             traffic=traffic,
             feature_names=self.feature_names,
-            scales=self.scales,
+            scales=scales,
+            widening=widening,
             are_scales_stale=self.are_scales_stale,
             provisional_columns=self.provisional_columns,
         )
 
 
-def append_traffic(accepted: Sequence[Traffic], added: Traffic) -> list[Traffic]:
-    """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position."""
+def append_traffic(accepted: Sequence[Traffic], added: Traffic, has_passed: bool = True) -> list[Traffic]:
+    """A snapshot that is judged again, as one with excluded splits is in each window, keeps its position.
+
+    If it `has_passed` the checks, it also keeps its version, so that a revert does not withdraw it.
+    """
     number = accepted[-1].number + 1 if accepted else 0
     for index, item in enumerate(accepted):
         is_same_content = item.key == added.key if item.key else item.click_rate == added.click_rate
         if item.snapshot == added.snapshot and is_same_content:
-            return [*accepted[:index], replace(added, number=item.number), *accepted[index + 1 :]]
+            version = item.version if has_passed else added.version
+            added = replace(added, number=item.number, version=version, retirements=item.retirements)
+            return [*accepted[:index], added, *accepted[index + 1 :]]
     traffic = [*accepted, replace(added, number=number)]
     sampled = [item for item in traffic[:-RECENT_SNAPSHOT_COUNT] if item.number % _SAMPLED_SNAPSHOT_STRIDE == 0]
     return sampled[-_SAMPLED_SNAPSHOT_COUNT:] + traffic[-RECENT_SNAPSHOT_COUNT:]

@@ -20,7 +20,7 @@ from detnewton.optimizer.responses import Response
 from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import ServedFit, append_traffic
+from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
 from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
@@ -109,9 +109,11 @@ class _Judge:
         review, baseline, settings = self._review, self._baseline, self._settings
         observations, peers, traffic = self._judge_older_snapshots()
         checks = self._list_failed_checks(observations, 0, peers, traffic)
-        newest = observations[0].summarize_traffic()
+        newest = replace(observations[0].summarize_traffic(), version=review.first_version)
         if peers and peers[0].offset and not checks:  # The snapshots of a first window have confirmed their median.
             newest = replace(newest, offset=peers[0].offset)
+        if not settings.gate:  # Its rows are scored only for `ServedFit`. No check has confirmed these levels.
+            newest = replace(newest, information=None, offset=None)
         checks += filter(None, [self._columns.failed_check or review.failed_check])
         if self._update.state.current_point is not None and settings.gate:
             checks += self._judge_deviation_changes()
@@ -125,15 +127,19 @@ class _Judge:
             checks.insert(0, loss_check)
         report = build_report(self._update, settings, comparison, checks)
         absent_sites = {check.site for check in checks if check.measure is GateMeasure.SITE_SHARE}
-        traffic = [item.retire_sites(absent_sites) for item in traffic]
+        traffic = [item.retire_sites(absent_sites, review.first_version) for item in traffic]
+        widening = baseline.widening
+        if self._columns.deviation_changes and (checks or not settings.gate):
+            widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         baseline = replace(
             baseline,
-            traffic=append_traffic(traffic, newest),
+            traffic=append_traffic(traffic, newest, has_passed=not checks),
             accepted_keys=self._add_keys(baseline.accepted_keys, list(observations)),
             effective_click_counts=[*baseline.effective_click_counts, click_count][-RECENT_SNAPSHOT_COUNT:],
             scales=self._columns.scales,
+            widening=widening,
             provisional_columns=self._columns.provisional_columns,
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
@@ -365,7 +371,7 @@ class _Judge:
                 added = self._remove_closed_sites(observations[age].summarize_traffic(), age)
                 # Only a published model's newest snapshot adds an offset level. This one may have been rejected.
                 offset = next((item.offset for item in traffic if item.key == added.key), None)
-                traffic = append_traffic(traffic, replace(added, offset=offset))
+                traffic = append_traffic(traffic, replace(added, offset=offset, version=self._review.first_version))
             elif not is_excused:
                 depends_on_columns = any(check.measure is GateMeasure.COLUMN_SCALE for check in checks)
                 self._add_verdict(age, "; ".join(check.message for check in checks), depends_on_columns)

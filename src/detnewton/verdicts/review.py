@@ -22,7 +22,7 @@ from detnewton.optimizer.snapshot_sums import (
     combine_scores,
 )
 from detnewton.optimizer.update import Update
-from detnewton.verdicts.baseline import Baseline, Omission, decode_baseline
+from detnewton.verdicts.baseline import Baseline, Omission, WithdrawnSnapshots, decode_baseline
 from detnewton.verdicts.ledger import compute_snapshot_key
 from detnewton.verdicts.units import ColumnScales, DeviationChange
 
@@ -35,8 +35,10 @@ class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
     """The newest snapshot has failed it in an earlier attempt, against snapshots that the window now skips."""
     is_independent: bool = False
     """`snapshots.independent_windows`"""
-    withdrawn_snapshots: list[str] = []
-    """If the published checkpoint is that of a later model than the one in service: those that only it accepted."""
+    withdrawn_snapshots: WithdrawnSnapshots | None = None
+    """Set if the published checkpoint is that of another model than the one in service."""
+    first_version: int = 0
+    """See `Review`."""
     served_row_count: int | None = None
     sampling_rates: dict[str, float] = {}
     """The next `Baseline.sampling_rates`."""
@@ -79,6 +81,8 @@ class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=
 
     It is stored because the audit derives each request from it, and earlier releases did not score such rows.
     """
+    first_version: int = 0
+    """The log's next version when the retrain started. It exceeds that of each earlier model, but not its own."""
     scores: dict[int, list[RoundScores]] = {}
     """Oldest first. Each covers more of the snapshot than all later ones."""
     columns: dict[int, ColumnSums] = {}
@@ -155,6 +159,11 @@ def start_review(
     removed_sites = set(baseline.configured_sites).difference(context.configured_sites)
     input_columns = sorted(group_feature_names(feature_names, encoding)), settings.missing, settings.categorical
     column_digest = compute_digest(encode_value(input_columns))[:16] if settings.window > 1 else ""
+
+    def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
+        return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
+
+    widening = baseline.widening
     return Review(
         baseline=replace(
             baseline,
@@ -162,7 +171,8 @@ def start_review(
             configured_sites=context.configured_sites,
             traffic=[item.retire_sites(removed_sites) for item in baseline.traffic],
             feature_names=feature_names if settings.window > 1 or baseline.scales else [],
-            scales=[item.select_columns(baseline.feature_names, feature_names) for item in baseline.scales],
+            scales=select_columns(baseline.scales),
+            widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
             served=replace(baseline.served, omission=omission, row_count=context.served_row_count),
             sampling_rates=context.sampling_rates,
@@ -173,5 +183,6 @@ def start_review(
         snapshot_ages=snapshot_ages,
         failed_check=context.failed_check,
         is_independent=context.is_independent,
+        first_version=context.first_version,
         measures_offset=settings.offset is not None and not context.is_independent,
     )

@@ -34,6 +34,15 @@ Bounds = tuple[float, float]
 """A confidence interval of about 3 standard deviations on each side."""
 
 
+class Retirement(msgspec.Struct, frozen=True, array_like=True):
+    """What an override has removed from a `Traffic`."""
+
+    version: int
+    """See `Traffic.version`."""
+    site_shares: dict[str, float]
+    holder_counts: dict[str, int]
+
+
 class Traffic(msgspec.Struct, frozen=True, array_like=True):
     """What is remembered of an accepted snapshot. It describes the rows before their non-clicks were sampled."""
 
@@ -52,13 +61,30 @@ class Traffic(msgspec.Struct, frozen=True, array_like=True):
     holder_counts: dict[str, int] = {}
     """`SnapshotTotals.holder_counts` of the sites that shared rows with another."""
     offset: OffsetLevel | None = None
+    version: int = 0
+    """`Review.first_version` of the retrain that accepted it, or 0 if that is unknown."""
+    retirements: list[Retirement] = []
 
-    def retire_sites(self, sites: Collection[str | None]) -> "Traffic":
+    def retire_sites(self, sites: Collection[str | None], version: int = 0) -> "Traffic":
+        """With a `version`, `restore_sites` can undo it."""
+        shares = {site: share for site, share in self.site_shares.items() if site in sites}
+        counts = {site: count for site, count in self.holder_counts.items() if site in sites}
+        added = [Retirement(version, shares, counts)] if version and (shares or counts) else []
         return replace(
             self,
             site_shares={site: share for site, share in self.site_shares.items() if site not in sites},
             holder_counts={site: count for site, count in self.holder_counts.items() if site not in sites},
+            retirements=self.retirements + added,
         )
+
+    def restore_sites(self, served_version: int) -> "Traffic":
+        """Undo the retirements that came after `served_version`."""
+        shares, counts = self.site_shares, self.holder_counts
+        for item in self.retirements:
+            if item.version > served_version:
+                shares, counts = item.site_shares | shares, item.holder_counts | counts
+        retirements = [item for item in self.retirements if item.version <= served_version]
+        return replace(self, site_shares=shares, holder_counts=counts, retirements=retirements)
 
 
 class Replication(NamedTuple):

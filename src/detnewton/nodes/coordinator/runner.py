@@ -147,7 +147,7 @@ class RetrainRunner:
         """It writes nothing, so it may be cancelled."""
         term, record = self._term, self.record
         try:
-            await term.read_head_version()
+            head_version = await term.read_head_version()
             arguments = record.id, record.after_version, record.model, not record.publish
             resume, window = await asyncio.gather(
                 term.log.load_resume_state(*arguments, is_head_current=True), files.wait_for_window()
@@ -168,7 +168,8 @@ class RetrainRunner:
                 attempt=record.attempt,
                 review_context=ReviewContext(
                     configured_sites=sites,
-                    withdrawn_snapshots=list_withdrawn_snapshots(term.log, record.model, resume),
+                    withdrawn_snapshots=await list_withdrawn_snapshots(term.log, record.model, resume),
+                    first_version=head_version + 1,
                     served_row_count=resume.published_model.row_count if resume.published_model else None,
                     failed_check=retrain.failed_check,
                     is_independent=is_independent,

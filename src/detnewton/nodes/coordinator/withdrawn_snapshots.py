@@ -1,23 +1,37 @@
 """Corrects the gate's baseline after a revert to a version whose own checkpoint has expired."""
 
-from itertools import dropwhile
+from collections.abc import Sequence
 
 from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.log import ResumeState, VersionLog
-from detnewton.verdicts.baseline import decode_baseline
+from detnewton.verdicts.baseline import WithdrawnSnapshots, decode_baseline
+from detnewton.verdicts.traffic import Traffic
 
 
-def list_withdrawn_snapshots(log: VersionLog, model_name: str, resume: ResumeState) -> list[str]:
-    """Return the snapshots in the published checkpoint that the model in service may not have accepted."""
+async def list_withdrawn_snapshots(log: VersionLog, model_name: str, resume: ResumeState) -> WithdrawnSnapshots | None:
+    """Return None if the published checkpoint is that of the model in service."""
     published = log.get_channel(Channel.PUBLISHED, model_name)
     checkpoint = published.get_state(model_name).published_checkpoint if published else None
     if published is None or checkpoint is None or checkpoint.retrain_id == published.retrain_id:
-        return []
+        return None
     served, baseline = published.decode_model(), decode_baseline(resume.previous_checkpoint)
-    snapshots = [item.snapshot for item in baseline.traffic]
+    trained = await read_trained_entry(log, published)
+    version = trained.source_version or trained.version
     if served.label and baseline.label and served.label != baseline.label:
-        return snapshots
-    # They are in the order of acceptance, and a rewritten snapshot occurs again.
-    later = list(dropwhile(lambda name: name != served.snapshot and is_older(name, served.snapshot), snapshots))
-    return later[1:] if later[:1] == [served.snapshot] else later
+        return WithdrawnSnapshots(version, frozenset(range(len(baseline.traffic))))
+    return WithdrawnSnapshots(version, find_later_traffic(baseline.traffic, version, served.snapshot))
+
+
+def find_later_traffic(traffic: Sequence[Traffic], served_version: int, served_snapshot: str) -> frozenset[int]:
+    """Return the indices of the items that were accepted after the model in service was computed."""
+    names = [item.snapshot for item in traffic]
+    # Only names can order the items without a version, which are in the order of acceptance.
+    if any(0 < item.version <= served_version for item in traffic):
+        end = len(names)
+    elif served_snapshot in names:
+        end = names.index(served_snapshot) + 1
+    else:
+        end = next((index for index, name in enumerate(names) if is_older(served_snapshot, name)), len(names))
+    return frozenset(index for index, item in enumerate(traffic) if item.version > served_version or index >= end)

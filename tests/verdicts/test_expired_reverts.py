@@ -1,0 +1,100 @@
+"""A revert to a version whose checkpoint has expired withdraws exactly what later models added to the baseline."""
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.nodes.coordinator.withdrawn_snapshots import find_later_traffic
+from detnewton.verdicts.baseline import WithdrawnSnapshots, decode_baseline
+from detnewton.verdicts.traffic import Traffic
+from tests.verdicts.test_baseline_changes import override_hour
+from tests.verdicts.test_judge import SITES, build_hour
+from tests.verdicts.trainer import Trainer
+
+
+class VersionedTrainer(Trainer):
+    """Each retrain has one version."""
+
+    def __init__(self, **settings):
+        super().__init__(**settings)
+        self.models = {}
+
+    def run_retrain(self, hours):
+        self.context = replace(self.context, first_version=self.context.first_version + 1)
+        return super().run_retrain(hours)
+
+    def publish_result(self, result):
+        super().publish_result(result)
+        self.models[result.review.first_version] = result.model
+        self.context = replace(self.context, withdrawn_snapshots=None)
+
+    def revert_model(self, version):
+        self.model = self.models[version]
+        indices = find_later_traffic(decode_baseline(self.checkpoint).traffic, version, self.model.snapshot)
+        self.context = replace(self.context, withdrawn_snapshots=WithdrawnSnapshots(version, indices))
+
+
+def start_trainer():
+    trainer, hours = VersionedTrainer(window=3), [build_hour(number) for number in range(3)]
+    assert trainer.run_retrain(hours).violations == []
+    return trainer, hours
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_only_a_revert_to_before_its_retirement_requires_a_site_again(version):
+    trainer, hours = start_trainer()
+    hours += [build_hour(number, sites=SITES[:3]) for number in (3, 4, 5)]
+    override_hour(trainer, hours[:4], "site 'south' has no rows")
+    assert trainer.run_retrain(hours[:5]).violations == []
+    trainer.revert_model(version)
+    violations = "; ".join(trainer.run_retrain(hours).violations)
+    assert "site 'south' has no rows" in violations if version == 1 else not violations
+
+
+def build_rescaled_hour(number, factor=10):
+    hour = build_hour(number)
+    for columns in hour.sites.values():
+        columns["relevance"] *= factor
+    return hour
+
+
+def test_a_revert_undoes_the_override_of_a_tenfold_change_of_units():
+    trainer, hours = start_trainer()
+    hours += [build_rescaled_hour(3), build_rescaled_hour(4), build_hour(5)]
+    override_hour(trainer, hours[:4], "other units")
+    trainer.revert_model(1)
+    assert "other units" in "; ".join(trainer.run_retrain(hours[:5]).violations)
+    result = trainer.run_retrain(hours)
+    assert (result.violations, sorted(result.skipped)) == ([], ["hour-3", "hour-4"])
+
+
+def test_the_baseline_is_lost_if_two_changes_of_units_are_reverted():
+    trainer, hours = start_trainer()
+    for number, factor in (3, 10), (4, 40):
+        hours.append(build_rescaled_hour(number, factor))
+        override_hour(trainer, hours, "other units")
+    trainer.revert_model(1)
+    assert "cannot be read" in "; ".join(trainer.run_retrain([*hours[:3], build_hour(5)]).violations)
+
+
+def test_a_snapshot_that_a_withdrawn_model_has_judged_again_stays_accepted():
+    trainer, hour = VersionedTrainer(window=1), build_hour(0)
+    assert [trainer.run_retrain([hour]).violations for _ in range(2)] == [[], []]
+    trainer.revert_model(1)
+    assert trainer.run_retrain([build_hour(1)]).violations == []
+
+
+@pytest.mark.parametrize(
+    ("names", "versions", "served_snapshot", "expected"),
+    [
+        (["hour-23", "hour-0", "hour-1"], [1, 5, 9], "hour-0", {2}),
+        (["hour-23", "hour-7", "hour-1"], [0, 5, 9], "hour-0", {2}),
+        (["latest"] * 3, [1, 5, 9], "latest", {2}),
+        (["latest"] * 3, [0, 0, 0], "latest", {1, 2}),
+        (["bootstrap", "hour-1", "hour-2"], [0, 0, 0], "hour-1", {2}),
+        (["bootstrap", "hour-1", "hour-8", "hour-2"], [0, 0, 0, 9], "hour-3", {2, 3}),
+        (["hour-23", "hour-0", "hour-0"], [0, 0, 0], "hour-0", {2}),
+    ],
+)
+def test_names_order_only_the_traffic_without_a_version(names, versions, served_snapshot, expected):
+    traffic = [Traffic(name, (0, 1), {}, {}, None, version=item) for name, item in zip(names, versions, strict=True)]
+    assert find_later_traffic(traffic, 8, served_snapshot) == expected
