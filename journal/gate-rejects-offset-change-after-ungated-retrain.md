@@ -12,6 +12,6 @@ A model found it while checking the README's known issues against the tests. An 
 **Failed attempt.** Deriving this from the settings alone changed the requests of such retrains of earlier releases, which then failed the audit.
 The checkpoint now has a field for it, which `tests/verdicts/test_legacy_baseline.py` tests.
 
-**Cost.** The rounds of such a retrain do the scoring of one with the gate. The time was not measured. Its offset and its information join the
-accepted ranges, as its click rate did. A model that an earlier release trained without the gate still
+**Cost.** The rounds of such a retrain do the scoring of one with the gate. The time was not measured. Its offset and its information
+[stay out of the accepted ranges](ungated-hour-disables-later-checks.md). A model that an earlier release trained without the gate still
 [needs an override](gate-rejects-offset-change-after-upgrade.md).

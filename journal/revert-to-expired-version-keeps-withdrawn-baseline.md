@@ -10,7 +10,7 @@ change of label and started without any baseline. The columns' units were always
 with that reason until one is overridden.
 
 That tester then showed that an overridden rewrite of the reverted hour itself stayed accepted, because snapshots were withdrawn by the order of their names.
-They are now withdrawn by the order of acceptance, from the first that is not older than the model in service.
+A second rule on names failed too, so they are now [withdrawn by version](expired-revert-loses-baseline-of-unordered-names.md).
 
 **Rejected.** Keeping every published checkpoint would make the history's size unbounded. The stored history of units does not say at which
 snapshot they changed.

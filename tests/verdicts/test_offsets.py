@@ -198,6 +198,20 @@ def test_a_rescaled_offset_that_the_features_explain_is_rejected(hour_count, win
     assert trainer.run_retrain([*hours, build_upstream_hour(3, spread=2)]).violations == []
 
 
+@pytest.mark.parametrize(
+    "transform",
+    [
+        pytest.param(lambda offsets: 0.55 * (offsets[::-1] + 2.5) - 2.5, id="other rows"),
+        pytest.param(lambda offsets: 0.3 * (offsets[::-1] + 2.5) - 2.5, id="other rows, narrower"),
+        pytest.param(lambda offsets: -0.43 * (offsets + 2.5) - 2.5, id="negated"),
+    ],
+)
+def test_a_narrower_offset_that_the_clicks_contradict_is_rejected(transform):
+    trainer, hours = start_trainer(1)
+    assert "has other units" in "; ".join(trainer.run_retrain([*hours, build_hour(3, transform)]).violations)
+    assert trainer.run_retrain([*hours, build_hour(4, spread=0.4)]).violations == []
+
+
 def test_an_offset_that_takes_over_the_effect_of_a_feature_is_accepted():
     """The model in service counts that effect twice, as it does with a rescaled offset."""
     trainer = Trainer(window=1, offset="offset")

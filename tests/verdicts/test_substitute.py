@@ -195,7 +195,7 @@ def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_c
     assert increase < 0.005 and status.state == "published"
 
 
-@pytest.mark.parametrize("curvature", ["pooled", "determinantal"])
+@pytest.mark.parametrize("curvature", ["pooled", "lbfgs"])
 def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_cluster, tmp_path, curvature):
     """The other coefficients drift, which hides the loss from the measured change."""
     generator, noise_names = np.random.default_rng(0), ["noise0", "noise1", "noise2"]

@@ -24,6 +24,8 @@ _MAX_RESCALED_MEAN_RISE = math.log(2.0)
 _MAX_DEVIATION_RATIO = 1.5
 _MAX_DEVIATION_FALL = 5.0
 """Beyond this ratio the offset is nearly constant, so the labels cannot show that it has lost its signal."""
+_MAX_COEFFICIENT_FALL = 3.0
+"""Beyond this ratio the labels contradict the offset, as they do one of other rows or with the wrong sign."""
 _MIN_DEVIATION = 0.05
 """Below it an offset counts as constant, and a ratio of deviations shows no factor on the mean."""
 _MAX_EXCESS_LOSS = 0.03
@@ -83,6 +85,7 @@ class OffsetFit(NamedTuple):
         fitted_deviation = level.coefficient * level.deviation
         errors = [abs(fitted_deviation - usual_coefficient * deviation) for deviation in (usual, level.deviation)]
         is_unfollowed = errors[0] < errors[1] or (is_established and usual > _MAX_DEVIATION_FALL * level.deviation)
+        is_unfollowed |= level.coefficient < min(usual_coefficient, usual_coefficient / _MAX_COEFFICIENT_FALL)
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
         is_rescaled = larger > _MAX_DEVIATION_RATIO * smaller
