@@ -119,18 +119,3 @@ def test_a_rescaled_offset_that_the_features_explain_entirely_is_rejected():
     increase = compute_log_loss(result.model, next_hour) / compute_log_loss(served, next_hour) - 1
     assert increase > 0.05
     check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")
-
-
-@expect_known_issue("the coefficient is biased toward 1 while the features explain the offset")
-def test_an_offset_with_half_of_its_weight_may_triple_its_spread():
-    trainer, generator = Trainer(window=1, offset="offset"), np.random.default_rng(0)
-    for number, deviation in enumerate([1, 1, 3]):
-        relevance, position, noise = generator.normal(size=(3, 60_000))
-        offsets = deviation * (0.95 * relevance + 0.3 * noise)
-        labels = generator.random(60_000) < expit(0.5 * offsets + 0.7 * position - 3)
-        hour = Hour(
-            number, {"site": {"relevance": relevance, "position": position, "offset": offsets, "label": labels}}
-        )
-        served, result = trainer.model, trainer.run_retrain([hour])
-    assert compute_log_loss(result.model, hour) < compute_log_loss(served, hour)
-    check_expectation(not result.violations, result.violations)

@@ -249,3 +249,16 @@ def test_a_first_window_accepts_an_hour_beside_one_whose_sampling_rate_varies():
     violations = Trainer(window=2, offset="offset").run_retrain(hours).violations
     assert all("barely predict" in message for message in violations)
     check_expectation(not violations, violations)
+
+
+@pytest.mark.parametrize(("spread", "factor"), [(3, 1), (1, 3), (1, 2)])
+def test_a_real_widening_of_an_imperfect_offset_is_distinguished_from_a_factor(spread, factor):
+    """The offset's true coefficient is 0.55, and a feature explains 90% of its variance."""
+    trainer, generator = Trainer(window=1, offset="offset"), np.random.default_rng(0)
+    for number, (deviation, scale) in enumerate([(1, 1), (1, 1), (spread, factor)]):
+        relevance, position, noise = generator.normal(size=(3, 60_000))
+        offsets = deviation * (0.95 * relevance + 0.3 * noise)
+        labels = generator.random(60_000) < expit(0.55 * offsets + 0.7 * position - 3)
+        columns = {"relevance": relevance, "position": position, "offset": scale * offsets, "label": labels}
+        violations = "; ".join(trainer.run_retrain([Hour(number, {"site": columns})]).violations)
+        assert "has other units" in violations if scale > 1 else not violations

@@ -71,6 +71,11 @@ class OffsetFit(NamedTuple):
     """By how much the model's margins are too high, beyond sampling noise."""
     curvature: float
     """The relative increase of the log-loss from errors of variance 1 in the margins."""
+    served_coefficient: float = 0.0
+    """A lower bound on the offset's fitted coefficient beside the model in service alone, or 0 without that model.
+
+    A factor on the offset makes it the reciprocal of that factor, however well the clicks have followed the offset.
+    """
 
     def find_change(self, accepted: Sequence[OffsetLevel | None]) -> FailedCheck | None:
         level = self.level
@@ -84,7 +89,9 @@ class OffsetFit(NamedTuple):
         # The labels show the deviation that the offset should have. Is that nearer to the usual one than to its own?
         fitted_deviation = level.coefficient * level.deviation
         errors = [abs(fitted_deviation - usual_coefficient * deviation) for deviation in (usual, level.deviation)]
-        is_unfollowed = errors[0] < errors[1] or (is_established and usual > _MAX_DEVIATION_FALL * level.deviation)
+        is_widening_real = level.deviation > usual and self.served_coefficient > math.sqrt(usual / level.deviation)
+        is_unfollowed = errors[0] < errors[1] and not is_widening_real
+        is_unfollowed |= is_established and usual > _MAX_DEVIATION_FALL * level.deviation
         is_unfollowed |= level.coefficient < min(usual_coefficient, usual_coefficient / _MAX_COEFFICIENT_FALL)
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
@@ -140,6 +147,7 @@ def measure_offset(
         OffsetLevel(column, mean + math.log(sampling_rate), deviation, excess_loss, coefficient=coefficient),
         _subtract_noise(error, intercept_variance),
         label_variance / 2 / best_loss,
+        _bound_served_coefficient(regression, label_variance * intercept_variance) if uses_served_model else 0.0,
     )
 
 
@@ -154,6 +162,16 @@ def _estimate_coefficient(regression: np.ndarray, model_count: int, noise_varian
     variance, slope = (regression[-2:, -1] - regression[-2:, :count] @ projection).tolist()
     variance = max(variance, _MIN_RESIDUAL_VARIANCE)
     return 1 + _subtract_noise(slope / variance, noise_variance / variance)
+
+
+def _bound_served_coefficient(regression: np.ndarray, noise_variance: float) -> float:
+    """Return `OffsetFit.served_coefficient`, from the quadratic model of the loss at the candidate's margins."""
+    _, candidate, served, offset, residual = range(len(regression))
+    others, targets = [0, served], regression[[candidate, offset, residual]].sum(axis=0)
+    projection = np.linalg.lstsq(regression[np.ix_(others, others)], regression[others, offset], rcond=1e-12)[0]
+    variance = max(float(regression[offset, offset] - regression[offset, others] @ projection), _MIN_RESIDUAL_VARIANCE)
+    coefficient = float(targets[offset] - targets[others] @ projection) / variance
+    return _subtract_noise(coefficient, noise_variance / variance)
 
 
 def _subtract_noise(value: float, variance: float) -> float:
