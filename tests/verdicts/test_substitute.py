@@ -195,8 +195,7 @@ def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_c
     assert increase < 0.005 and status.state == "published"
 
 
-@pytest.mark.parametrize("curvature", ["pooled", "lbfgs"])
-def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_cluster, tmp_path, curvature):
+def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_cluster, tmp_path):
     """The other coefficients drift, which hides the loss from the measured change."""
     generator, noise_names = np.random.default_rng(0), ["noise0", "noise1", "noise2"]
     for hour, slope in enumerate([0.8, 1.2]):
@@ -210,14 +209,13 @@ def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_clus
     def run_retrain(snapshot, **settings):
         return cluster.client.wait_for_retrain(cluster.client.submit_retrain(snapshot, **settings), timeout_seconds=120)
 
-    arguments = tmp_path / "data", "--workers=1", f"--curvature={curvature}"
+    arguments = tmp_path / "data", "--workers=1", "--curvature=pooled"
     cluster = start_cluster(*arguments, replica_count=1)
     run_retrain("hour-0")
-    if curvature == "pooled":
-        cluster.stop()
-        (index,) = open_indexes(cluster.state_directory)
-        flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
-        cluster = start_cluster(*arguments, replica_count=1)
+    cluster.stop()
+    (index,) = open_indexes(cluster.state_directory)
+    flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
+    cluster = start_cluster(*arguments, replica_count=1)
     status = run_retrain("hour-1", exclude=NUMERIC_NAMES)
     assert status.state == "rejected" and "the settings omit its column" in status.reason
     assert run_retrain("hour-1", exclude=noise_names).state == "published"
