@@ -1,4 +1,6 @@
-"""What `status` and the alerts report after an override or a pause."""
+"""What `status` and the alerts report after an override, a pause or a restore."""
+
+from itertools import pairwise
 
 import pytest
 from msgspec.structs import replace
@@ -7,7 +9,8 @@ from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import INPUT_PREFIX, ControlState
+from detnewton.nodes.coordinator.records import INPUT_PREFIX, ControlState, decode_stored, encode_stored
+from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.nodes.coordinator.status import compute_max_age_seconds
 from tests.coordinator.idle_leader import run_idle_leader
 from tests.coordinator.test_queue import PUBLISHED, build_input
@@ -36,3 +39,15 @@ async def test_pause_keeps_the_interval_by_which_a_model_is_stale(deployment):
             await operations.set_schedule(term, config, "default", settings, term.queue.control.revision)
             max_age_seconds = compute_max_age_seconds(config, term.queue.control, "default")
             assert max_age_seconds == expected + config.timing.deadline_seconds
+            codec = ControlScheduleCodec()
+            restored = codec.insert_schedules(None, codec.extract_schedules(encode_stored(term.queue.control)))
+            assert compute_max_age_seconds(config, decode_stored(restored, ControlState), "default") == max_age_seconds
+
+
+def test_copy_with_the_last_failure_is_newer_although_no_version_follows_it():
+    queue, copies = RetrainQueue(ControlState(), {}), []
+    for hour, state in enumerate([RetrainState.PUBLISHED, RetrainState.FAILED, RetrainState.FAILED], 1):
+        queue.finish(queue.submit(build_input(f"hour-{hour}"), hour, 0), replace(PUBLISHED, state=state), hour)
+        copies.append(ControlScheduleCodec().extract_schedules(encode_stored(queue.control)))
+    for earlier, later in pairwise(copies):
+        assert later.is_newer_than(earlier) and not earlier.is_newer_than(later)

@@ -1,5 +1,6 @@
 """The repetition of a retrain that lacked data, and was rejected or is a candidate."""
 
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -7,12 +8,16 @@ from msgspec.structs import replace
 
 from detnewton.api import Action
 from detnewton.formats.reports import Outcome, RetrainState
-from detnewton.nodes.coordinator import problems
+from detnewton.nodes.coordinator import operations, problems
+from detnewton.nodes.coordinator import queue as limits
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.coordinator.test_repeated_requests import write_hour
+from tests.history.replicas import build_commit
 
 SHARD_ERRORS = {"shard-0": "its worker is disconnected"}
 
@@ -67,3 +72,35 @@ def test_status_names_the_missing_shards_of_a_rejected_retrain():
     (problem,) = problems._check_last_retrain(model, record, Action("submit it again:"))
     assert problem.cause == "clicks are missing; it lacked shard-0"
     assert problem.actions[0].text == "Once the missing data has returned, submit it again:"
+
+
+@pytest.mark.parametrize("repetition_count", [1, 2])
+def test_overridden_partial_model_gets_a_follow_up_after_rejected_repetitions(repetition_count):
+    queue, retrain, partial_id = finish_partial()
+    for _ in range(repetition_count):
+        outcome = Outcome(state=RetrainState.REJECTED, reason="", shard_errors=SHARD_ERRORS)
+        queue.finish(queue.submit(retrain, 0.0, 0), outcome, 0.0)
+    queue.republish(queue.records[partial_id], 9, 0.0)
+    published = PublishedModel(retrain_id=partial_id, snapshot="hour-3", is_republished=True, is_partial=True)
+    queue.submit(retrain, 0.0, 0, published=published)
+    assert queue.list_unfinished() == [], "the request precedes the override"
+    follow_up_id = queue.submit(replace(retrain, revision=queue.control.revision), 0.0, 0, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+
+
+async def test_repetition_finds_a_published_follow_up_whose_record_has_expired(deployment, monkeypatch):
+    monkeypatch.setattr(limits, "RETAINED_RECORD_COUNT", 1)
+    for hour in range(2):
+        write_hour(Path(deployment.config.snapshots.root), hour, seed=hour)
+    async with run_idle_leader(deployment.config) as term:
+        partial_id = await submit_snapshot(term, deployment, "hour-0")
+        commit = build_commit(1, state=RetrainState.REJECTED, retrain_id=partial_id)
+        outcome, model = replace(commit.outcome, shard_errors=SHARD_ERRORS), replace(commit.model, snapshot="hour-0")
+        async with term.lock_queue():
+            await term.save_commit(replace(commit, outcome=outcome, model=model), 0.0)
+        follow_up_id = await submit_snapshot(term, deployment, "hour-0")
+        await publish_active_retrain(term)
+        await operations.cancel_retrain(term, await submit_snapshot(term, deployment, "hour-1"), None)
+        assert follow_up_id not in (partial_id, *term.queue.records)
+        assert await submit_snapshot(term, deployment, "hour-0") == follow_up_id
+        assert term.queue.list_unfinished() == []

@@ -1,5 +1,7 @@
 """The order of requests and of scheduled retrains whose names wrap around."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -9,9 +11,11 @@ from detnewton.nodes.coordinator.admission import PublishedModel, check_publicat
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.queue import RetrainQueue
-from detnewton.nodes.coordinator.records import ControlState
+from detnewton.nodes.coordinator.records import ControlState, decode_stored, encode_stored
+from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from tests.coordinator.test_follow_up import run_leader
 from tests.coordinator.test_queue import PUBLISHED, build_input
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 MIDNIGHT = 20_000 * 86400.0
@@ -191,3 +195,87 @@ def test_override_of_an_hour_from_before_a_wraparound_is_refused():
     other.finish(rejected_id := other.submit(build_scheduled_input(-1, "hour-23"), MIDNIGHT - 3600, 0), REJECTED, 0.0)
     with pytest.raises(ApiError, match="'hour-23' is older than 'hour-00'"):
         check_publication(other.records[rejected_id], published, queue.control.models["default"])
+
+
+def build_due_input(hour, lag_hours, modified_hour):
+    """`hour` is the due time."""
+    retrain = build_scheduled_input(hour - lag_hours, f"hour-{(hour - lag_hours) % 24:02}")
+    cycle = replace(retrain.name_cycle, lag_seconds=3600.0 * lag_hours)
+    return replace(retrain, name_cycle=cycle, modified_at=get_modification_time(modified_hour))
+
+
+def get_modification_time(hour):
+    return 0.0 if hour is None else MIDNIGHT + 3600 * hour
+
+
+def build_request(queue, hour, modified_hour, **fields):
+    modified_at = get_modification_time(modified_hour)
+    return build_listed_input(hour, modified_at=modified_at, revision=queue.control.revision, **fields)
+
+
+def publish_input(queue, retrain, hour, published=None):
+    retrain_id = queue.submit(retrain, MIDNIGHT + 3600 * hour, 0, published=published)
+    queue.check_publication(retrain_id, published)
+    queue.finish(retrain_id, PUBLISHED, MIDNIGHT + 3600 * hour)
+    return PublishedModel(retrain_id=retrain_id, snapshot=retrain.spec.snapshot)
+
+
+@pytest.mark.parametrize(("stale_hour", "fresh_hour"), [(-7, 12.05), (11.9, 12.05), (-7, -8), (None, None)])
+def test_schedule_publishes_the_due_hour_after_its_lag_is_corrected(stale_hour, fresh_hour):
+    queue = RetrainQueue(ControlState(), {})
+    published = publish_input(queue, build_due_input(12, 1, stale_hour), 12)
+    assert publish_input(queue, build_due_input(13, 7, fresh_hour), 13, published).snapshot == "hour-06"
+
+
+@pytest.mark.parametrize("modified_hour", [-9, 12.1, None])
+def test_schedule_continues_after_a_request_for_an_hour_of_the_previous_cycle(modified_hour):
+    queue = RetrainQueue(ControlState(), {})
+    published = publish_input(queue, build_due_input(12, 3, 11.9), 12)
+    published = publish_input(queue, build_request(queue, 12, modified_hour, allows_older=True), 12.2, published)
+    assert publish_input(queue, build_due_input(13, 3, 12.9), 13, published).snapshot == "hour-10"
+
+
+@pytest.mark.parametrize("modified_hour", [11, pytest.param(12.9, marks=expect_known_issue("its files are newer"))])
+def test_schedule_keeps_a_requested_later_hour(modified_hour):
+    queue = RetrainQueue(ControlState(), {})
+    published = publish_input(queue, build_due_input(12, 3, 10), 12)
+    published = publish_input(queue, build_request(queue, 11, 12.1), 12.2, published)
+    with suppress(ApiError):
+        queue.submit(build_due_input(13, 3, modified_hour), MIDNIGHT + 13 * 3600, 0, published=published)
+    check_expectation(not queue.list_unfinished(), "hour-10 is queued")
+
+
+@pytest.mark.parametrize("modified_hour", [25, 1, None])
+def test_request_after_a_wraparound_is_newer_only_if_its_files_are(modified_hour):
+    queue = RetrainQueue(ControlState(), {})
+    published = publish_input(queue, build_due_input(24, 1, 23.9), 24)
+    if modified_hour == 25:
+        publish_input(queue, build_request(queue, 0, modified_hour), 25.1, published)
+    else:
+        with pytest.raises(ApiError, match="'hour-00' is older than 'hour-23'"):
+            publish_input(queue, build_request(queue, 0, modified_hour), 25.1, published)
+
+
+@pytest.mark.parametrize("allows_older", [False, True])
+def test_request_after_a_wraparound_supersedes_the_delayed_request(allows_older):
+    queue = RetrainQueue(ControlState(), {})
+    published = publish_input(queue, build_due_input(23, 1, 22.9), 23)
+    delayed_id = queue.submit(build_request(queue, 23, 24), MIDNIGHT + 24.1 * 3600, 0, published=published)
+    publish_input(queue, build_request(queue, 0, 25, allows_older=allows_older), 25.1, published)
+    assert queue.records[delayed_id].superseding_snapshot == "hour-00"
+
+
+def test_override_keeps_the_failure_of_the_hour_after_a_wraparound():
+    queue = RetrainQueue(ControlState(), {})
+    publish_input(queue, build_due_input(23, 1, 22.9), 23)
+    for hour in (24, 25):
+        queue.finish(queue.submit(build_due_input(hour, 1, hour), MIDNIGHT + hour * 3600, 0), REJECTED, 0.0)
+    queue.republish(queue.records[queue.control.finished_ids[-2]], 9, MIDNIGHT + 26 * 3600)
+    assert queue.control.models["default"].last_outcome == RetrainState.REJECTED
+
+
+def test_restore_keeps_the_cycle():
+    (queue, _, _), codec = publish_scheduled_hour(0), ControlScheduleCodec()
+    restored = codec.insert_schedules(None, codec.extract_schedules(encode_stored(queue.control)))
+    cycle = decode_stored(restored, ControlState).get_model("default").name_cycle
+    assert cycle == build_scheduled_input(0).name_cycle

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.name_cycle import SnapshotTimes
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.window_changes import WindowChange, classify_window_change
@@ -93,11 +94,12 @@ def check_order(record: RetrainRecord, published: PublishedModel | None, model: 
     """Snapshots are ordered by their names. Equal names, and names without an order, are ordered by their requests."""
     if published is None:
         return
-    if precedes_in_cycle(record, published.snapshot, model.published_name_time, model) and (
-        record.is_scheduled or not record.allows_older
-    ):
+    published_times, must_be_newer = model.get_published_times(published.snapshot), not record.allows_older
+    if record.is_scheduled:  # A wrong guess would stall the schedule, so its files must be the older ones too.
+        must_be_newer = record.is_finished or 0 < record.modified_at <= published_times.modified_at
+    if must_be_newer and precedes_in_cycle(record, published_times, model):
         raise _build_order_error(record.snapshot, published.snapshot)
-    if is_older(published.snapshot, record.snapshot):
+    if model.is_older_snapshot(published_times, record.snapshot_times):
         return
     if record.name_cycle and not record.is_finished and record.snapshot != published.snapshot:
         return
@@ -113,18 +115,12 @@ def check_order(record: RetrainRecord, published: PublishedModel | None, model: 
         )
 
 
-def precedes_in_cycle(record: RetrainRecord, snapshot: str, name_time: float, model: ModelRecord) -> bool:
-    """Return whether both names wrap around, and that of `record` stands for an earlier time than `snapshot`.
-
-    `name_time` is that of the retrain of `snapshot`.
-    """
-    if name_time > record.submitted_at and not record.is_finished:
+def precedes_in_cycle(record: RetrainRecord, other: SnapshotTimes, model: ModelRecord) -> bool:
+    """Return whether both names wrap around, and that of `record` stands for an earlier time than `other`."""
+    if other.name_time > record.submitted_at and not record.is_finished:
         return False  # That retrain would have superseded it, unless `name_time` is from a clock that was ahead.
-    if not (cycle := record.name_cycle or model.name_cycle) or not name_time or record.snapshot == snapshot:
-        return False
-    own_time = cycle.find_time(record.snapshot, record.name_time, record.is_listed)
-    other_time = cycle.find_time(snapshot, name_time)
-    return own_time is not None and other_time is not None and own_time < other_time
+    cycle = record.name_cycle or model.name_cycle
+    return cycle is not None and cycle.is_ordered(record.snapshot_times, other)
 
 
 def _build_order_error(snapshot: str, newer_snapshot: str) -> SupersededError:
@@ -201,6 +197,8 @@ class Admission:
     """Every stored record of the model's publishing retrains, or for a candidate, of its candidates. No aliases."""
     withdrawn: Sequence[RetrainRecord] = ()
     """The snapshot's retrains that have been in service, as the version log has them."""
+    predecessor_ids: Sequence[str] = ()
+    """The retrains of which `record` is a follow-up, directly or through others."""
     is_accepted: bool
     """The request was accepted earlier under another id, because its snapshot was incomplete or has changed."""
     current_revision: int
@@ -280,9 +278,11 @@ class Admission:
         return self.retrain.allows_older or (published.snapshot == previous.snapshot and not published.is_republished)
 
     def is_follow_up_needed(self) -> bool:
-        """Return whether an operator repeats the partial retrain that is in service."""
+        """Return whether an operator repeats the partial retrain in service, or its rejected partial follow-up."""
         published, revision = self.published, self.retrain.revision
-        if published is None or not published.is_partial or published.retrain_id != self.record.id:
+        is_retry = self.previous is not None and self.previous.is_unpublished_partial
+        retrain_ids = [self.record.id, *(self.predecessor_ids if is_retry else ())]
+        if published is None or not published.is_partial or published.retrain_id not in retrain_ids:
             return False
         if self.retrain.is_scheduled or self.queued or not self.record.publish:
             return False
@@ -319,8 +319,10 @@ class Admission:
                 self._check_order()
             if record.is_scheduled or not record.allows_older:
                 for other in self.queued:
-                    if precedes_in_cycle(record, other.snapshot, other.name_time, self.model):
+                    if precedes_in_cycle(record, other.snapshot_times, self.model):
                         raise _build_order_error(record.snapshot, other.snapshot)
+            if record.is_scheduled and self.published and self._is_superseded_by(self.published):
+                raise _build_order_error(record.snapshot, self.published.snapshot)
             if not record.allows_label_change:
                 label = get_pending_label(self.queued) or get_label_in_service(self.published, self.model)
                 _check_label(record, label or (get_pending_label(self.history) if record.is_scheduled else None))
@@ -341,12 +343,30 @@ class Admission:
             if self.previous is not None:
                 self._check_later_changes(self.previous)
 
-    def _check_order(self) -> None:
+    def _list_superseding_snapshots(self) -> set[str | None]:
         snapshot = self.record.snapshot
-        superseding_snapshots = {other.superseding_snapshot for other in self.history if other.snapshot == snapshot}
-        for other in (item.snapshot for item in (*self.queued, self.published) if item is not None):
-            if other != snapshot and (is_older(snapshot, other) or other in superseding_snapshots):
-                raise _build_order_error(snapshot, other)
+        return {other.superseding_snapshot for other in self.history if other.snapshot == snapshot} - {snapshot}
+
+    def _is_superseded_by(self, published: PublishedModel) -> bool:
+        """Return whether the wrapping name has already been superseded, as it has for an earlier due time."""
+        return published.snapshot in self._list_superseding_snapshots() and self._precedes_published_name()
+
+    def _list_current_snapshots(self) -> list[SnapshotTimes]:
+        """Return those that are queued or in service."""
+        published = [self.model.get_published_times(self.published.snapshot)] if self.published else []
+        return [*(other.snapshot_times for other in self.queued), *published]
+
+    def _precedes(self, other: SnapshotTimes) -> bool:
+        return self.model.is_older_snapshot(self.record.snapshot_times, other)
+
+    def _follows(self, other: SnapshotTimes) -> bool:
+        return self.model.is_older_snapshot(other, self.record.snapshot_times)
+
+    def _check_order(self) -> None:
+        snapshot, superseding_snapshots = self.record.snapshot, self._list_superseding_snapshots()
+        for other in self._list_current_snapshots():
+            if self._precedes(other) or other.snapshot in superseding_snapshots:
+                raise _build_order_error(snapshot, other.snapshot)
         for queued in self.queued:
             if queued.name_cycle and queued.name_cycle.is_earlier(snapshot):
                 raise _build_order_error(snapshot, queued.snapshot)
@@ -366,20 +386,21 @@ class Admission:
             return
         change = f"the published version of model {record.model!r} has changed"
         yield model.decision_revision, change
-        if is_older(record.snapshot, published.snapshot) or self._precedes_published_name():
+        published_times = model.get_published_times(published.snapshot)
+        if self._precedes(published_times) or self._precedes_published_name():
             yield model.service_revision, change
-        elif not is_older(published.snapshot, record.snapshot) and model.request_id != record.request_id:
+        elif not self._follows(published_times) and model.request_id != record.request_id:
             yield max(model.request_revision, model.confirmation_revision), change
 
     def _precedes_published_name(self) -> bool:
         snapshot = self.published.snapshot if self.published else self.record.snapshot
-        return precedes_in_cycle(self.record, snapshot, self.model.published_name_time, self.model)
+        return precedes_in_cycle(self.record, self.model.get_published_times(snapshot), self.model)
 
     def _would_undo(self, unfinished: RetrainRecord) -> bool:
         """A newer snapshot ordinarily follows an older one, whichever request arrives first."""
-        if is_older(unfinished.snapshot, self.record.snapshot):
+        if self._follows(unfinished.snapshot_times):
             return unfinished.allows_older or unfinished.allows_label_change
-        return unfinished in self.queued or not is_older(self.record.snapshot, unfinished.snapshot)
+        return unfinished in self.queued or not self._precedes(unfinished.snapshot_times)
 
     def _find_possibly_later_change(self) -> str | None:
         """Without a revision, a first copy cannot be told from a new request, so it may only move the model forward."""
@@ -388,9 +409,9 @@ class Admission:
         if not self.record.publish:
             return None
         snapshot, published = self.record.snapshot, self.published
-        for other in (*self.queued, published):
-            if other is not None and is_older(snapshot, other.snapshot):
-                return f"the newer snapshot {other.snapshot!r} is published or queued"
+        for current in self._list_current_snapshots():
+            if self._precedes(current):
+                return f"the newer snapshot {current.snapshot!r} is published or queued"
         if published is not None and self._precedes_published_name():
             return f"the newer snapshot {published.snapshot!r} is published or queued"
         if published is not None and published.is_republished:

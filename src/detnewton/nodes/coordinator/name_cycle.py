@@ -3,6 +3,7 @@
 import math
 import time
 from functools import lru_cache
+from typing import NamedTuple
 
 import msgspec
 
@@ -12,6 +13,17 @@ _OFFSET_SECONDS = sorted(
     {count * unit for unit in _UNIT_SECONDS for count in range(-_MAX_UNIT_COUNT, _MAX_UNIT_COUNT + 1)},
     key=lambda offset: (abs(offset), offset),
 )
+
+
+class SnapshotTimes(NamedTuple):
+    """What bounds the time for which a wrapping name stands in one retrain."""
+
+    snapshot: str
+    name_time: float
+    """The Unix time at which the name was chosen, or 0 if that is unknown."""
+    modified_at: float
+    """The latest Unix modification time of the files, or 0 if that is unknown."""
+    is_listed: bool = True
 
 
 class NameCycle(msgspec.Struct, frozen=True):
@@ -34,6 +46,17 @@ class NameCycle(msgspec.Struct, frozen=True):
         cycle = NameCycle(self.pattern, submitted_at - self.lag_seconds, self.interval_seconds)
         offset = _find_offset(cycle, snapshot, max_offset)
         return None if offset is None else cycle.named_at + offset
+
+    def is_ordered(self, first: SnapshotTimes, second: SnapshotTimes) -> bool:
+        """Return whether the latest time for which `first` can stand precedes the earliest for `second`.
+
+        Files that were written before their name was chosen may be of a previous cycle.
+        """
+        if first.snapshot == second.snapshot or not (first.name_time and second.name_time):
+            return False
+        first_time = self.find_time(first.snapshot, first.name_time, first.is_listed)
+        second_time = self.find_time(second.snapshot, min(second.name_time, second.modified_at or math.inf))
+        return first_time is not None and second_time is not None and first_time < second_time
 
     def is_earlier(self, snapshot: str) -> bool:
         """Return whether the nearest time that has the name `snapshot` precedes `named_at`."""

@@ -27,7 +27,7 @@ from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import list_retrain_files
 from detnewton.nodes.coordinator.identity import adopt_issued_id, read_expired_record, reserve_requested_labels
 from detnewton.nodes.coordinator.problems import describe_label_mismatch
-from detnewton.nodes.coordinator.queue import QueueFullError
+from detnewton.nodes.coordinator.queue import QueueFullError, derive_follow_up
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, is_plain_pause
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.snapshots import FirstSnapshotAbsentError, IncompleteSnapshotError
@@ -111,6 +111,8 @@ async def _enqueue_retrain(
     retrain_id = retrain.spec.compute_id()
     head_version, expired = await term.read_head_version(), await read_expired_record(term, retrain_id)
     known = term.queue.records.get(retrain_id, expired)
+    follow_ups = await _read_follow_ups(term, retrain) if known else []
+    known = follow_ups[-1] if follow_ups else known
     is_new = not waiting_reason and (
         known is None or known.state == RetrainState.FAILED or known.is_unpublished_partial
     )
@@ -118,12 +120,24 @@ async def _enqueue_retrain(
     before_submit()
     published, previous = describe_published_model(term.log, retrain.spec.model), term.queue.get_active()
     retrain_id = term.queue.submit(
-        retrain, time.time(), head_version, waiting_reason, published, expired, origin, withdrawn
+        retrain, time.time(), head_version, waiting_reason, published, expired, origin, withdrawn, follow_ups
     )
     active = term.queue.get_active()
     if active is not None and active.id == retrain_id and (previous is None or previous.id != retrain_id):
         term.on_listed(active)
     return retrain_id
+
+
+async def _read_follow_ups(term: LeaderTerm, retrain: RetrainInput) -> list[RetrainRecord]:
+    """Return the chain of follow-ups before the first that has failed, from the queue or else the version log."""
+    follow_ups: list[RetrainRecord] = []
+    while True:
+        retrain = derive_follow_up(retrain)
+        retrain_id = retrain.spec.compute_id()
+        record = term.queue.records.get(retrain_id) or await read_expired_record(term, retrain_id)
+        if record is None or record.state == RetrainState.FAILED:
+            return follow_ups
+        follow_ups.append(record)
 
 
 async def resolve_waiting_retrains(term: LeaderTerm, config: SnapshotSettings) -> None:

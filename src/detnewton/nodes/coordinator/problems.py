@@ -10,7 +10,7 @@ from detnewton.api import Action, ClusterStatus, ConnectionState, ModelStatus, P
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState, WorkerState
 from detnewton.formats.settings import DEFAULT_MODEL, TrainingSettings
-from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
+from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, is_plain_pause
 from detnewton.retrain.progress import list_names
 
 
@@ -192,10 +192,11 @@ def _check_published_model(model: ModelStatus) -> Iterator[Problem]:
         return
     subject, schedule = f"Version {published.version}{_qualify_model(model.name)}", model.schedule.settings
     if model.is_stale:
+        interval = "last interval" if is_plain_pause(schedule) else f"interval of {schedule.interval_seconds:g} s"
         yield Problem(
             severity=Severity.CRITICAL if schedule.enabled else Severity.WARNING,
             message=f"{subject} of {published.snapshot} is in service, and is stale.",
-            cause=f"it is older than the schedule's interval of {schedule.interval_seconds:g} s plus the deadline",
+            cause=f"it is older than the schedule's {interval} plus the deadline",
             actions=[Action("Check that new snapshots arrive complete, and that their retrains are submitted.")],
             model=model.name,
         )

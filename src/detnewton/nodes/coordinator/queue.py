@@ -25,6 +25,7 @@ from detnewton.nodes.coordinator.records import (
     INPUT_PREFIX,
     RECORD_PREFIX,
     ControlState,
+    ModelRecord,
     RetrainInput,
     RetrainRecord,
     Sampling,
@@ -126,12 +127,14 @@ class RetrainQueue:
         expired: RetrainRecord | None = None,
         origin: RetrainRecord | None = None,
         withdrawn: Sequence[RetrainRecord] = (),
+        follow_ups: Sequence[RetrainRecord] = (),
     ) -> str:
         """Queue a retrain, unless it is a repetition that needs no new attempt, and return its id.
 
         `published` is its model in service. `expired` is the record of its id, if only the version log has one.
         `origin` is the record under which the request was accepted, if its files have appeared or changed since.
         For `withdrawn`, see `Admission`. The repetition of a retrain that has follow-ups is that of the newest one.
+        `follow_ups` must include those that only the version log has.
         """
         if origin is not None:
             retrain = replace(
@@ -141,11 +144,14 @@ class RetrainQueue:
                 is_scheduled=origin.is_scheduled,
                 revision=origin.request_revision,
             )
-        while (follow_up := self._find_follow_up(retrain)) and follow_up.state != RetrainState.FAILED:
-            retrain = _derive_follow_up(retrain)
+        records = {item.id: item for item in (expired, *follow_ups) if item} | self.records
+        predecessor_ids = []
+        while (follow_up := _find_follow_up(records, retrain)) and follow_up.state != RetrainState.FAILED:
+            predecessor_ids.append(retrain.spec.compute_id())
+            retrain = derive_follow_up(retrain)
         spec = retrain.spec
         retrain_id = spec.compute_id()
-        previous = self.records.get(retrain_id, expired)
+        previous = records.get(retrain_id)
         record = self._create_record(retrain, now, head_version, waiting_reason or "queued", previous, origin)
         admission = Admission(
             retrain=retrain,
@@ -156,6 +162,7 @@ class RetrainQueue:
             queued=self.list_queued(spec.model),
             history=[r for r in self.records.values() if _get_target(r) == _get_target(record) and not r.resolved_id],
             withdrawn=withdrawn,
+            predecessor_ids=predecessor_ids,
             is_accepted=origin is not None,
             current_revision=self.control.revision,
         )
@@ -240,7 +247,7 @@ class RetrainQueue:
         origin: RetrainRecord | None = None,
     ) -> str:
         """Queue `retrain`, the input of the finished retrain `partial`, under a new id, and return that."""
-        failed, retrain = self._find_follow_up(retrain), _derive_follow_up(retrain)
+        failed, retrain = _find_follow_up(self.records, retrain), derive_follow_up(retrain)
         if retrain.is_automatic_follow_up:
             origin = replace(partial, is_resubmitted=False)
         elif retrain.is_reread and failed is None:  # It keeps the position of `partial` in the order of requests.
@@ -255,9 +262,6 @@ class RetrainQueue:
         if partial.id in self.records:
             self._put_record(replace(partial, follow_up_id=record.id))
         return record.id
-
-    def _find_follow_up(self, retrain: RetrainInput) -> RetrainRecord | None:
-        return self.records.get(_derive_follow_up(retrain).spec.compute_id())
 
     def _create_record(
         self,
@@ -292,6 +296,7 @@ class RetrainQueue:
             is_automatic_follow_up=retrain.is_automatic_follow_up,
             change_digest=retrain.change_digest,
             is_reread=retrain.is_reread,
+            modified_at=retrain.modified_at,
             confirmation_revision=origin.confirmation_revision if origin else 0,
             name_cycle=retrain.name_cycle or (origin.name_cycle if origin else None),
             request_id=spec.compute_request_id(),
@@ -359,9 +364,12 @@ class RetrainQueue:
                 return record.publish and cycle.is_later(record.snapshot, record.submitted_at)
             if (cycle := record.name_cycle) and cycle.has_name(other.snapshot):
                 return cycle.is_earlier(other.snapshot)
-            is_newer = is_older(other.snapshot, record.snapshot)
-            return record.publish and (is_newer or (is_later and not is_older(record.snapshot, other.snapshot)))
+            is_newer = self._precedes(other, record)
+            return record.publish and (is_newer or (is_later and not self._precedes(record, other)))
         return is_later and other.id in self.control.runnable_ids and record.content_digest != other.content_digest
+
+    def _precedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
+        return self.control.get_model(record.model).is_older_snapshot(record.snapshot_times, other.snapshot_times)
 
     def _check_limits(
         self, record: RetrainRecord, is_runnable: bool, input_byte_count: int, superseded_ids: set[str]
@@ -539,6 +547,7 @@ class RetrainQueue:
         if model.published_version == 0 or is_older(model.newest_snapshot, source.snapshot):
             model.newest_snapshot = source.snapshot
         model.name_cycle, model.published_name_time = source.name_cycle or model.name_cycle, source.name_time
+        model.published_modified_at = source.modified_at
         model.publication_revision, model.published_version = self.control.advance_revision(), version
         for record in self.list_queued(source.model):
             if record.is_automatic_follow_up:
@@ -570,7 +579,7 @@ class RetrainQueue:
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
-            is_last = last is None or not is_older(source.snapshot, last.snapshot)
+            is_last = last is None or not self._precedes(source, last)
             self._store_outcome(apply_publication(source, version), is_last=is_last)
         model = self.control.ensure_model(source.model)
         model.label = source.get_label() or model.label
@@ -579,12 +588,12 @@ class RetrainQueue:
         model.decision_revision = model.publication_revision
         store_rate(self.control, source)
         if (last := self.records.get(model.last_retrain_id)) and (
-            is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
+            self._precedes(last, source) or (is_withheld and not self._precedes(source, last))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
         replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         for record in self.list_unfinished_publishing(source.model):
-            if _has_older_snapshot(record, source):
+            if _has_older_snapshot(record, source, model):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
             elif replaced is not None and is_uncorrected_repetition(record, replaced):
@@ -629,11 +638,12 @@ def _get_target(record: RetrainRecord) -> tuple[str, bool]:
     return record.model, record.publish
 
 
-def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
+def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord, model: ModelRecord) -> bool:
     """The names of a schedule with `allows_older` wrap around, so only its `name_cycle` orders them."""
     if unfinished.name_cycle:
         return _has_later_name(source, unfinished)
-    return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
+    is_superseded = model.is_older_snapshot(unfinished.snapshot_times, source.snapshot_times)
+    return is_superseded and not (unfinished.allows_older and unfinished.is_scheduled)
 
 
 def _has_later_name(record: RetrainRecord, scheduled: RetrainRecord) -> bool:
@@ -667,7 +677,11 @@ def _shorten_record(record: RetrainRecord) -> RetrainRecord:
     )
 
 
-def _derive_follow_up(retrain: RetrainInput) -> RetrainInput:
+def _find_follow_up(records: Mapping[str, RetrainRecord], retrain: RetrainInput) -> RetrainRecord | None:
+    return records.get(derive_follow_up(retrain).spec.compute_id())
+
+
+def derive_follow_up(retrain: RetrainInput) -> RetrainInput:
     return replace(retrain, spec=replace(retrain.spec, follow_up_number=retrain.spec.follow_up_number + 1))
 
 

@@ -5,6 +5,7 @@ import msgspec
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import (
     CONTROL_KEY,
     ControlState,
@@ -25,15 +26,25 @@ class ControlScheduleCodec:
     def extract_schedules(self, value: bytes | None) -> ScheduleCopy:
         control = _decode_control(value)
         states = {DEFAULT_MODEL: control.schedule, **control.named_schedules}
+        failures = {
+            name: model.last_failure
+            for name, model in control.models.items()
+            if model.last_failure and model.last_outcome in (RetrainState.REJECTED, RetrainState.FAILED)
+        }
         return ScheduleCopy(
             revision=max(state.override_revision for state in states.values()),
             overrides={name: msgspec.to_builtins(state.override) for name, state in states.items() if state.override},
             firings={name: firing for name in states if (firing := _extract_firing(control, name))},
             verdicts={name: model.verdicts for name, model in control.models.items() if model.verdicts},
-            failures={
-                name: msgspec.to_builtins(model.last_failure)
+            failures=msgspec.to_builtins(failures),
+            last_failure_time=max((failure.finished_at or 0.0 for failure in failures.values()), default=0.0),
+            stated_intervals={
+                name: state.stated_interval_seconds for name, state in states.items() if state.stated_interval_seconds
+            },
+            name_cycles={
+                name: msgspec.to_builtins(model.name_cycle)
                 for name, model in control.models.items()
-                if model.last_failure and model.last_outcome in (RetrainState.REJECTED, RetrainState.FAILED)
+                if model.name_cycle
             },
             rates={
                 name: StatedRates(model.stated_rates, model.rate_columns)
@@ -49,12 +60,14 @@ class ControlScheduleCodec:
             state = control.ensure_schedule(name)
             state.override = msgspec.convert(schedules.overrides.get(name), ScheduleSettings | None)
             state.override_revision = schedules.revision
+            state.stated_interval_seconds = schedules.stated_intervals.get(name)
         for name, firing in schedules.firings.items():
             state = control.ensure_schedule(name)
             if all(due_time < firing.due_time for due_time in state.fired_due_times):
                 state.fired_due_times = [*state.fired_due_times, firing.due_time]
                 state.last_snapshot, state.last_retrain_id, state.resolved_retrain_id = firing.snapshot, None, None
-        for name in sorted({*schedules.verdicts, *schedules.failures, *schedules.rates} - control.models.keys()):
+        names = {*schedules.verdicts, *schedules.failures, *schedules.rates, *schedules.name_cycles}
+        for name in sorted(names - control.models.keys()):
             failure = msgspec.convert(schedules.failures.get(name), RetrainRecord | None)
             stated = schedules.rates.get(name, StatedRates())
             control.models[name] = ModelRecord(
@@ -64,6 +77,7 @@ class ControlScheduleCodec:
                 last_failure=failure,
                 stated_rates=stated.rates,
                 rate_columns=stated.columns,
+                name_cycle=msgspec.convert(schedules.name_cycles.get(name), NameCycle | None),
             )
         return encode_stored(control)
 

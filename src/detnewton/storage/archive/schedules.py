@@ -39,6 +39,12 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     """By model name: its last retrain, if that was rejected or failed."""
     rates: dict[str, StatedRates] = {}  # noqa: RUF012
     """By model name."""
+    last_failure_time: float = 0.0
+    """The Unix time at which the last of `failures` finished. A failure may save no version."""
+    stated_intervals: dict[str, float] = {}  # noqa: RUF012
+    """By model name: the `interval_seconds` that applies during a pause."""
+    name_cycles: dict[str, dict[str, Any]] = {}  # noqa: RUF012
+    """By model name: what orders its snapshots, if their names wrap around."""
 
     def drop_firings_after(self, version: int) -> "ScheduleCopy":
         """Return the copy for a history that ends at `version`."""
@@ -48,10 +54,11 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     def is_newer_than(self, other: "ScheduleCopy") -> bool:
         return self._get_order_key() > other._get_order_key()
 
-    def _get_order_key(self) -> tuple[int, bool, float, bool]:
+    def _get_order_key(self) -> tuple[int, bool, float, bool, float]:
         """An override that release 0.1.0 stored has revision 0, like an empty store."""
         due_time_sum = sum(firing.due_time for firing in self.firings.values())
-        return self.revision, bool(self.overrides), due_time_sum, bool(self.verdicts or self.failures or self.rates)
+        has_model_state = bool(self.verdicts or self.failures or self.rates)
+        return self.revision, bool(self.overrides), due_time_sum, has_model_state, self.last_failure_time
 
 
 class ScheduleCodec(Protocol):
