@@ -14,10 +14,10 @@ position in the cycle, so a retrain that was submitted later was compared by nam
 **Fix.** A wrapping name stands for a time: the nearest to the one that the schedule names when the retrain is submitted. If its
 files exist, that time is at most one interval ahead of the clock. The model's record keeps the schedule's cycle and the submission
 time of the retrain in service. `precedes_in_cycle` compares the two times at admission, and again in the transaction that publishes.
-An earlier time needs an operator's `--allow-older`. The rule only adds refusals, so a request for `hour-00` after `hour-23` still
-needs that option too.
+An earlier time needs an operator's `--allow-older`. That guess [stalled the schedule](corrected-lag-stalls-schedule.md), which now
+skips a name only on further evidence, such as that the snapshot in service has superseded it.
 
-**Test.** `tests/coordinator/test_repeated_due_times.py`, and the last six tests of `tests/coordinator/test_wrapping_names.py`.
+**Test.** `tests/coordinator/test_repeated_due_times.py`, and `tests/coordinator/test_wrapping_names.py`.
 
 **Cost.** Three stored fields with defaults. Until its name reaches the hour in service, the schedule reports that its snapshot is
 older, as it does for dated names. After an upgrade, the rule applies from the next publication.

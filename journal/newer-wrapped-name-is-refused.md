@@ -1,0 +1,14 @@
+# A request for hour-00 is refused as older than hour-23
+
+**Found by** a model that wrote none of the code, testing the latest fixes to requests and backups.
+
+**Symptom.** With `hour-%H` and `hour-23` in service, a request for the new `hour-00` needed `--allow-older`.
+
+**Cause.** The cycle of the names only added refusals to the order by numbers.
+
+**Fix.** Admission uses [one comparison](delayed-request-replaces-wrapped-hour.md). It accepts `hour-00` if its files were written
+in the new cycle. The name alone cannot show that, because the directory may have yesterday's files.
+
+**Test.** `test_request_after_a_wraparound_is_newer_only_if_its_files_are` in `tests/coordinator/test_wrapping_names.py`.
+
+**Cost.** A request whose snapshot is incomplete, or is not in a data root, still needs the option.
