@@ -170,6 +170,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A backup of candidates refused the minimum version](backup-of-candidates-refuses-minimum-version.md)
 - [A backup of a stopped or cut-off replica succeeded without the newer versions (partly open)](backup-of-stale-replica-succeeds.md)
 - [A backup without records passed, and disabled the gate](backup-omits-records-and-disables-gate.md)
+- [A backup takes the last failure from a stopped replica](backup-prefers-stopped-replica.md)
 - [A backup without the list of replicas gave no notice](backup-without-replica-list-skips-staleness-check.md)
 - [One corrupt record blocked the rebuild of every model](corrupt-record-blocks-rebuild.md)
 - [A running replica never repaired its `state` file](corrupt-state-is-never-repaired.md)
@@ -178,11 +179,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
 - [After a restore, a revert was ignored and a published due time fired again](restore-changes-revert-and-due-time.md)
+- [After a restore, hour-23 replaces the newer hour-00](restore-forgets-name-cycle.md)
 - [A restore forgot stated sampling rates, and a window then mixed rates](restore-forgets-sampling-rate.md)
 - [A restore into one running replica stopped the others](restore-into-running-deployment.md)
 - [After a restore, another model's label became a feature](restore-makes-label-a-feature.md)
 - [`restore --skip-damaged` on only one replica gave it another history](restore-of-one-damaged-copy-diverges.md)
 - [After a restore, the schedule published an hour whose retrain had been cancelled](restore-repeats-cancelled-scheduled-retrain.md)
+- [After a restore, a repeated request runs its published follow-up again](restore-repeats-published-follow-up.md)
+- [A restore resets the age limit of a paused schedule](restore-resets-age-limit-of-pause.md)
 - [A restore resumed a paused schedule](restore-resumes-paused-schedule.md)
 - [A restore resumed a schedule that release 0.1.0 had paused](restore-resumes-schedule-paused-by-0-1.md)
 - [After a restore, a lost version's number named another model](restore-serves-other-model-under-lost-version.md)
@@ -240,6 +244,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Only the first of concatenated Arrow streams was read](concatenated-arrow-streams-lose-rows.md)
 - [Concatenated files were read as empty if the last one was](concatenation-ending-in-empty-file-loses-rows.md)
 - [A configured marker was read as data](configured-marker-is-read-as-data.md)
+- [A corrupt length in a compressed Arrow file made `train` wait without end](corrupt-arrow-buffer-length-hangs-train.md)
 - [One flipped bit in an Arrow file ended every worker](corrupt-arrow-file-crashes-pool.md)
 - [A corrupt file made a healthy one invalid](corrupt-sibling-fails-healthy-file.md)
 - [A CSV part that was cut at the end of a line, or emptied in an object store, lost rows (partly open)](csv-part-cut-at-line-end.md)
@@ -260,6 +265,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
+- [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
@@ -270,7 +276,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
-- [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit](unmeasured-batches-exceed-memory-limit.md)
+- [Remote Arrow batches, Parquet pages and lists with nulls exceeded the memory limit (open for remote files)](unmeasured-batches-exceed-memory-limit.md)
 - [Impala's replaced `base_N` directories were trained on](unpadded-acid-directories-double-rows.md)
 - [The vector columns `V` and `v` had to have one length](vector-names-differ-in-case.md)
 - [Longer vectors were trained on and scored by position](vectors-of-another-length-are-accepted.md)
@@ -279,13 +285,18 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Scoring and exports
 
+- [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
+- [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
+- [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
 - [The exports scored the training file's own categories as unseen](exports-score-training-categories-as-unseen.md)
 - [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
 - [A float32 category above 2^24 scored as unseen in a CSV file (partly open)](float32-category-differs-in-csv.md)
+- [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
+- [Two float64 values with one float32 text became one category (partly open)](float64-values-share-a-float32-text.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)
@@ -309,6 +320,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
+- [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
 - [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
@@ -316,6 +328,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
+- [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
@@ -325,10 +338,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
+- [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
 - [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
+- [An overridden partial model gets no follow-up after a rejected repetition](overridden-partial-model-gets-no-follow-up.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
@@ -365,6 +381,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
+- [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
+- [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
+- [After a revert to an expired version, names without an order got healthy hours rejected](expired-revert-loses-baseline-of-unordered-names.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
@@ -377,8 +396,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
+- [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)
 - [The gate published the exclusion of a column whose mean had moved](gate-publishes-exclusion-of-shifted-column.md)
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
+- [A misjoined or negated offset was published if its spread had also fallen](gate-publishes-narrower-wrong-offset.md)
 - [The gate published an overfitted hour (partly open)](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
 - [A rescaled offset was published if the features explained most of it (partly open)](gate-publishes-rescaled-offset-of-upstream-model.md)
@@ -396,6 +417,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a retrain without the gate, every change of the offset was rejected](gate-rejects-offset-change-after-ungated-retrain.md)
 - [After an upgrade, every change of the offset was rejected (partly open)](gate-rejects-offset-change-after-upgrade.md)
 - [The gate rejected an equally good replacement of a feature](gate-rejects-replaced-feature.md)
+- [A real widening of an imperfect offset was rejected (partly open)](gate-rejects-wider-imperfect-offset.md)
 - [The gate's sample followed the order of the rows](gate-sample-aliases-with-row-order.md)
 - [The model in service was scored without excluded features](gate-scores-model-in-service-without-its-features.md)
 - [The offset was not checked in a model's second hour (partly open)](gate-skips-offset-check-in-second-hour.md)
@@ -441,6 +463,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
+- [A faulty hour under `gate = false` let the same fault pass the enabled gate](ungated-hour-disables-later-checks.md)
 - [A change of units passed on two-valued and sparse columns](units-check-misses-two-valued-and-sparse-columns.md)
 - [After an upgrade, a window dropped accepted hours](upgrade-drops-accepted-hours-from-window.md)
 - [After an upgrade, an hour without a site passed](upgrade-lets-gate-pass-missing-site.md)
@@ -455,14 +478,17 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### The optimizer
 
+- [A backup in the scoring round copied every row](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
 - [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
+- [Scoring retries returned to one point until `max_rounds`](quantized-retries-repeat-one-point.md)
 - [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
 - [The scoring round took most of a wide retrain](scoring-round-dominates-wide-retrain.md)
+- [Shares between 0 and 1 beside timestamps ended unconverged](shares-with-maximum-one-are-not-shifted.md)
 - [`standardize` changed the meaning of a category's standard error](standardize-changes-category-standard-errors.md)
 - [A reader's rounding of large terms (partly open)](timestamp-pair-no-convergence.md)
 - [One cell of 0 stopped publication](zero-in-positive-column-stops-publication.md)
