@@ -57,3 +57,16 @@ def test_rewritten_file_requests_a_new_listing_of_the_other_disks():
     retrain.set_files("large", {"large/0": "10000:merged"})
     retrain.members.update_verdicts(now)
     assert not retrain.members.confirm_files(now)
+
+
+def test_frozen_standby_is_not_awaited_once_its_primary_has_listed_again():
+    retrain = Retrain()
+    for name in ("s", "standby"):
+        retrain.set_files(name, CURRENT)
+    retrain.advance_time()
+    assert not retrain.members.confirm_files(retrain.now)
+    (request,) = {reply.detail for reply in retrain.members.take_replies()}
+    retrain.set_files("large", {"large/0": "9900:e"}, listing_request=request)
+    assert not retrain.members.confirm_files(retrain.now)
+    retrain.set_files("s", CURRENT, listing_request=request)
+    assert retrain.members.confirm_files(retrain.now)

@@ -319,3 +319,10 @@ def test_worker_that_leaves_before_it_has_stated_its_limit_is_awaited():
     limits = MemoryLimits()
     limits.record_departure("large")
     assert [limits.find_awaited_limit({}, 120, now) > 10**12 for now in (0, 120)] == [True, False]
+
+
+def test_second_departure_of_a_worker_starts_a_new_wait():
+    limits = MemoryLimits()
+    for now in (0, 3600):
+        limits.record_departure("large")
+        assert limits.find_awaited_limit({}, 120, now)

@@ -239,10 +239,13 @@ class SnapshotComparison:
         shard = self._shards[name]
         return not (shard.files or shard.file_fingerprints or shard.fingerprint or self.has_exact_sizes)
 
-    def list_defining_workers(self) -> list[Worker]:
-        """Return those whose listing defines a shard, if there are several shards."""
+    def list_defining_workers(self) -> list[list[Worker]]:
+        """Return, for each of several shards that listings define, the workers whose complete listing has files."""
         names = filter(self.is_defined_by_listings, self.verdicts if len(self._shards) > 1 else ())
-        return [w for name in names for w in self._copies[name] if w.shard is not None and self.holdings[w].is_marked]
+        return [
+            [w for w, files in self._copies[name].items() if files and w.shard and self.holdings[w].is_marked]
+            for name in names
+        ]
 
     def get_authority(self, file: FileEntry) -> str:
         """`file` is a table's. An unlisted one keeps the authority that the table was built with."""

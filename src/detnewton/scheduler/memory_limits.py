@@ -21,11 +21,15 @@ class MemoryLimits:
     def record_departure(self, name: str) -> None:
         """A pool's worker that has had no retrain in this term has not stated its limit, so any file may fit it."""
         self._limits.setdefault(name, sys.maxsize)
+        self._absence_times.pop(name, None)
 
     def find_awaited_limit(self, workers: Mapping[str, Worker], timeout_seconds: float, now: float) -> int:
         """Return the highest limit of an absent worker, or 0. Each is awaited for `timeout_seconds`."""
-        names = list(self._limits)  # `record_departure` runs on another thread.
+        names, awaited_limit = list(self._limits), 0  # `record_departure` runs on another thread.
         for name in (name for name in names if name not in workers or not workers[name].is_usable):
             if now >= self._absence_times.setdefault(name, now) + timeout_seconds:
-                del self._limits[name], self._absence_times[name]
-        return max(map(self._limits.__getitem__, self._absence_times), default=0)
+                del self._limits[name]
+                self._absence_times.pop(name, None)
+            else:
+                awaited_limit = max(awaited_limit, self._limits[name])
+        return awaited_limit
