@@ -72,3 +72,17 @@ database although this disk has an intact one.
 
 **Cost.** None measured. The catch-up of 1,500 published versions took 3.8, 5.7 and 5.7 s, against 9.0, 11.8 and 6.0 s before (three replicas in one
 process, both commits at the same time, load average 30).
+
+## A restart of all replicas made an emptied one copy every blob
+
+The same run on `7fa0848`, at a load average of about 100, again failed in two clusters of five replicas. The others now served after 4 and 29 s, but the two emptied
+replicas were unready after 60 s. I had blamed the entries. The kept disks showed otherwise: one had 11,120 blobs and no entry.
+
+**Cause.** The first attempt ran while the peers were still starting. With one or two inventories, no blob appeared to be on a majority, so the replica copied them all,
+in an attempt that could not succeed. Meanwhile its reason named those peers as unreachable.
+
+**Fix.** Nothing is copied until enough peers have answered, and the reason then says that the copy is running.
+
+**Test.** `test_peer_that_starts_late_does_not_make_the_catch_up_copy_every_blob` in `tests/history/test_repair.py`.
+
+**Cost.** A replica that waits for an absent peer no longer copies from the others meanwhile.

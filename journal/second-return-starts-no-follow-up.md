@@ -13,7 +13,8 @@ That tester also saw in the code that a follow-up could replace a model of 99% c
 A further tester found two more ends of the chain. A follow-up that got a new id, after retention had changed its window, had no known predecessor; aliases are
 now followed. And a probe that ended on an invalid file was not repeated until the deadline; it now starts again after 30 s.
 
-A third tester showed that a follow-up which was refused for its coverage ended the chain, in a rolling restart. One that has trained and failed by itself may now run again.
+A third tester showed that a follow-up which was refused for its coverage ended the chain, in a rolling restart. It may now run again. My first version repeated any follow-up that had
+failed after a round, so an unconverged one looped and wrote 700 versions in 40 s, and it ignored a cancellation that came after the failure.
 
 **Rejected.** Allowing another only after a gain in coverage also ends the chain, but misses a worker that fails again and then returns for good.
 

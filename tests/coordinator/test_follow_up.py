@@ -112,6 +112,11 @@ async def test_automatic_follow_up_does_not_publish_less_coverage(deployment):
         follow_up = await run_with_workers("tiny", lambda: asyncio.sleep(0, follow_up_id))
         assert follow_up.state == "failed" and "coverage" in follow_up.reason
         assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
+        failed = term.queue.records[follow_up_id]
+        for changes in ({"reason": "no convergence in 50 rounds"}, {"late_cancellation_revision": 1}):
+            term.queue.records[follow_up_id] = replace(failed, **changes)
+            assert await list_partial_retrains(term, deadline_seconds=600) == []
+        term.queue.records[follow_up_id] = failed
         assert await submit_follow_up(term, partial.id) == follow_up_id
         await asyncio.to_thread(client.cancel_retrain, follow_up_id)
         assert await list_partial_retrains(term, deadline_seconds=600) == []

@@ -51,6 +51,22 @@ async def test_catch_up_restores_every_file_that_is_not_on_a_majority(start_repl
     assert has_files(recovering, read_files(leader))
 
 
+async def test_peer_that_starts_late_does_not_make_the_catch_up_copy_every_blob(start_replicas):
+    leader, late, emptied = await start_replicas()
+    commits = [await leader.append_commit(state=RetrainState.PUBLISHED) for _ in range(4)]
+    for replica in (late, emptied):
+        await replica.wait_until_complete(4)
+        await replica.stop()
+    shutil.rmtree(emptied.data_directory)
+    await emptied.serve_routes()
+    catch_up = asyncio.create_task(emptied.history.catch_up())
+    await wait_until_async(lambda: "waiting to copy" in (emptied.history.problem or ""))
+    await late.serve_routes()
+    await catch_up
+    assert emptied.history.get_statistics().version == 4
+    assert not any(emptied.index.blobs.has_blob(commit.record_digest) for commit in commits)
+
+
 @pytest.mark.parametrize("replica_count", [3, 5])
 async def test_records_survive_the_loss_of_each_disk_before_any_background_copy(start_replicas, replica_count):
     replicas = await start_replicas(replica_count)

@@ -22,6 +22,9 @@ from detnewton.storage.archive.entry import Channel
 
 logger = logging.getLogger(__name__)
 
+COVERAGE_ADVICE = "repeat the request once the missing data is available"
+"""Ends the reason of a retrain that has failed for `RetrainInput.keeps_coverage`."""
+
 
 @dataclass(frozen=True)
 class PartialRetrain:
@@ -86,13 +89,11 @@ def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainReco
 
 
 def _may_repeat(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> bool:
-    """Return whether its follow-up has trained and then failed by itself, as one does that loses other data."""
+    """Return whether its follow-up has failed only because other data was missing by then."""
     follow_up = records.get(partial.follow_up_id or "")
     if follow_up is None or follow_up.state is not RetrainState.FAILED or not follow_up.is_automatic_follow_up:
         return False
-    return follow_up.round_count > 0 and not (
-        follow_up.is_input_error or follow_up.is_withdrawn or follow_up.cancelled_revision
-    )
+    return follow_up.reason.endswith(COVERAGE_ADVICE) and not follow_up.late_cancellation_revision
 
 
 def _is_eligible(term: LeaderTerm, record: RetrainRecord) -> bool:

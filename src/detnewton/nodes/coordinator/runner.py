@@ -24,6 +24,7 @@ from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.driver import TIMER_SECONDS, MachineDriver
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.file_watcher import POLL_SECONDS, FileWatcher
+from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.reselection import build_damage_error, check_sampling_rates, skip_unfit_snapshots
 from detnewton.nodes.coordinator.stored_state import read_input
@@ -259,7 +260,7 @@ class RetrainRunner:
             raise ApiError(
                 ErrorCode.CONFLICT,
                 f"its coverage of {coverage:.4g} is below the {published_coverage:.4g} of version {published.version}, "
-                "and at most its files' change times are new; repeat the request once the missing data is available",
+                f"and at most its files' change times are new; {COVERAGE_ADVICE}",
             )
 
     async def _commit_round(self, decision: CloseRound, files: FileWatcher, keeps_coverage: bool) -> bool:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from detnewton.concurrency.tasks import start_task
@@ -24,17 +24,21 @@ def has_every_version(replica_count: int, caught_up_flags: Collection[bool]) -> 
     return len(caught_up_flags) == replica_count - 1 or sum(caught_up_flags) >= compute_majority(replica_count)
 
 
-async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
+async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *, is_forced: bool) -> None:
     """Copy every entry, and every blob that is not on a majority of the replicas, and mark the archive as caught up.
 
     A blob that a majority lists is as safe as after its commit, so the repairer fetches it later. If one of those
     replicas then loses it, that replica's own catch-up copies it. Blobs are treated alike, committed or not.
     Unless `is_forced`, raises `HistoryUnavailableError` if the peers that were copied may lack a saved version.
+    `report_start` is called once enough peers have answered.
     """
     failures: list[str] = []
     caught_up_flags: list[bool] = []
     replica_count = len(archive.peers) + 1
     inventories = await _fetch_inventories(archive, is_forced, failures)
+    if not is_forced:  # Too few inventories would also make every blob appear to be on a minority.
+        _check_sources(replica_count, [item.catch_up_id is not None for item in inventories.values()], failures)
+    report_start()
     holder_counts = Counter(digest for inventory in inventories.values() for digest in inventory.digests)
     deferred_digests = {digest for digest, count in holder_counts.items() if count >= compute_majority(replica_count)}
     lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in inventories.values()))
@@ -51,14 +55,19 @@ async def copy_from_peers(archive: Archive, *, is_forced: bool) -> None:
             caught_up_flags.append(catch_up_id is not None and catch_up_id == state.catch_up_id)
         except HistoryUnavailableError as error:
             failures.append(str(error))
-    if not is_forced and not has_every_version(replica_count, caught_up_flags):
+    if not is_forced:
+        _check_sources(replica_count, caught_up_flags, failures)
+    lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
+    await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
+    archive.local.catch_up_id = archive.local.process_id
+
+
+def _check_sources(replica_count: int, caught_up_flags: Collection[bool], failures: list[str]) -> None:
+    if not has_every_version(replica_count, caught_up_flags):
         raise HistoryUnavailableError(
             f"waiting to copy the archive from all peers, or from {compute_majority(replica_count)} that have "
             f"caught up: {'; '.join(failures) or 'a peer has restarted'}"
         )
-    lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
-    await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
-    archive.local.catch_up_id = archive.local.process_id
 
 
 async def _check_same_history(archive: Archive, peer_name: str, state: ReplicaState) -> None:

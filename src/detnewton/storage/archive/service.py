@@ -95,11 +95,15 @@ class History:
         If the disk cannot be written, this returns, so that the other replicas do not wait for this one's member.
         The replica then keeps its `problem`, and counts as not caught up, until `open_log` has finished the copy.
         """
+
+        def report_start() -> None:
+            self._catch_up_problem = "copying the archive from the peers"
+
         delay_seconds = _MIN_CATCH_UP_DELAY_SECONDS
-        self._catch_up_problem = "copying the archive from the peers"
+        report_start()
         while True:
             try:
-                await copy_from_peers(self._archive, is_forced=force)
+                await copy_from_peers(self._archive, report_start, is_forced=force)
                 break
             except HistoryUnavailableError as error:
                 self._catch_up_problem = str(error)
