@@ -5,10 +5,10 @@ an hour of 600 rows and 500 campaigns was published 10% worse.
 
 **Cause.** The checkpoint's moments were loaded together with its Hessian, and omitted with it. The worth of merged categories needs only the moments.
 
-**Fix.** The gate decodes the checkpoint by itself. Without the Hessian, an omitted column is replaced by its mean, as for a model that never
-pooled one, so that such a request is no longer rejected outright. Several columns are [valued as if perfectly correlated](gate-publishes-exclusion-after-lost-hessian.md). If the checkpoint is lost too, [the retrain is rejected](gate-passes-after-unreadable-checkpoint.md)
+**Fix.** The gate decodes the checkpoint by itself. The worth of an omitted column
+[stays unknown](gate-publishes-exclusion-after-lost-hessian.md) without the Hessian. If the checkpoint is lost too, [the retrain is rejected](gate-passes-after-unreadable-checkpoint.md)
 until one override.
 
-**Test.** `test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt` in `tests/verdicts/test_substitute.py`.
+**Test.** `test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt` in `tests/verdicts/test_substitute.py`.
 
 **Cost.** None while the Hessian is readable.

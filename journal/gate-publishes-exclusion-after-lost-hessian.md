@@ -6,10 +6,9 @@ corrupted, a request that excluded 20 correlated columns was published 6% worse.
 **Cause.** The identity stood in for the Hessian, which values k correlated columns at about 1/k of their worth. An
 [earlier fix](gate-ignores-rare-categories-without-hessian.md) had extended that assumption from models without a Hessian to those that had lost it.
 
-**Fix.** In both cases, the omitted columns are valued as if they were perfectly correlated, which is the most that they can be worth. The categories of
-one column exclude each other, so they count as one term. A single column has the same worth as before.
+**Fix.** Without the Hessian, the worth of an omitted column is unknown, and the request is rejected. A first attempt valued the columns as if
+they were perfectly correlated, which [missed a rare flag](gate-publishes-flag-exclusion-after-lost-hessian.md).
 
-**Test.** `test_correlated_columns_keep_their_worth_without_a_stored_hessian` in `tests/verdicts/test_substitute.py`. It also excludes three columns
-of noise, which is published.
+**Test.** `test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian` in `tests/verdicts/test_substitute.py`.
 
-**Cost.** Without a Hessian, k independent columns are valued at up to k times their worth, so excluding many weak ones can need an override. How often was not measured.
+**Cost.** After the loss of the Hessian on every replica, even a harmless exclusion needs an override, or one published retrain before it.

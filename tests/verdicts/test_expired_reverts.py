@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from detnewton.nodes.coordinator.withdrawn_snapshots import find_later_traffic
 from detnewton.verdicts.baseline import WithdrawnSnapshots, decode_baseline
 from detnewton.verdicts.traffic import Traffic
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.verdicts.test_baseline_changes import override_hour
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Trainer
@@ -48,6 +49,48 @@ def test_only_a_revert_to_before_its_retirement_requires_a_site_again(version):
     trainer.revert_model(version)
     violations = "; ".join(trainer.run_retrain(hours).violations)
     assert "site 'south' has no rows" in violations if version == 1 else not violations
+
+
+@pytest.mark.parametrize("is_published_before_revert", [False, True])
+def test_a_revert_does_not_require_a_site_that_has_left_the_configuration(is_published_before_revert):
+    trainer, hours = VersionedTrainer(window=3), [build_hour(number) for number in range(3)]
+    trainer.configured_sites = list(SITES)
+    assert trainer.run_retrain(hours).violations == []
+    hours += [build_hour(number, sites=SITES[:3]) for number in (3, 4, 5)]
+    override_hour(trainer, hours[:4], "site 'south' has no rows")
+    trainer.configured_sites = list(SITES[:3])
+    if is_published_before_revert:
+        assert trainer.run_retrain(hours[:5]).violations == []
+    trainer.revert_model(1)
+    assert trainer.run_retrain(hours).violations == []
+
+
+@expect_known_issue("earlier releases store neither the retired sites nor the previous units")
+@pytest.mark.parametrize("cause", ["site 'south' has no rows", "other units"])
+def test_a_revert_undoes_an_override_of_an_earlier_release(cause):
+    trainer, hours = start_trainer()
+    hours += [build_rescaled_hour(n) if cause == "other units" else build_hour(n, sites=SITES[:3]) for n in (3, 4)]
+    result = trainer.run_retrain(hours[:4])
+    assert cause in "; ".join(result.violations)
+    baseline = result.review.baseline
+    traffic = [replace(item, version=0, retirements=[]) for item in baseline.traffic]
+    result.review = replace(result.review, baseline=replace(baseline, traffic=traffic, widening=None))
+    trainer.publish_result(result)
+    trainer.revert_model(1)
+    check_expectation(trainer.run_retrain(hours if cause == "other units" else hours[3:]).violations, "published")
+
+
+@expect_known_issue("the baseline has no snapshot that the model in service has accepted")
+def test_a_healthy_hour_is_published_after_a_revert_to_before_every_remembered_snapshot(monkeypatch):
+    monkeypatch.setattr("detnewton.verdicts.baseline.RECENT_SNAPSHOT_COUNT", 1)
+    monkeypatch.setattr("detnewton.verdicts.baseline._SAMPLED_SNAPSHOT_COUNT", 1)
+    trainer = VersionedTrainer(window=1)
+    for number in range(9):
+        assert trainer.run_retrain([build_hour(number)]).violations == []
+    trainer.revert_model(1)
+    violations = trainer.run_retrain([build_hour(9)]).violations
+    assert all("cannot be read" in message for message in violations)
+    check_expectation(not violations, violations)
 
 
 def build_rescaled_hour(number, factor=10):

@@ -262,3 +262,18 @@ def test_a_real_widening_of_an_imperfect_offset_is_distinguished_from_a_factor(s
         columns = {"relevance": relevance, "position": position, "offset": scale * offsets, "label": labels}
         violations = "; ".join(trainer.run_retrain([Hour(number, {"site": columns})]).violations)
         assert "has other units" in violations if scale > 1 else not violations
+
+
+@pytest.mark.parametrize(
+    "slope", [2, pytest.param(1, marks=expect_known_issue("an offset that takes over a feature has similar rows"))]
+)
+def test_an_offset_that_gains_the_term_of_a_feature_is_rejected(slope):
+    """The clicks follow the healthy offset with the coefficient `slope`."""
+    trainer, generator = Trainer(window=1, offset="offset"), np.random.default_rng(0)
+    for number, factor in enumerate([0, 0, 2.3]):
+        position, offsets = generator.normal(size=(2, 50_000))
+        labels = generator.random(50_000) < expit(slope * offsets + 0.7 * position - 3)
+        columns = {"position": position, "offset": offsets + factor * position - 3, "label": labels}
+        violations = "; ".join(trainer.run_retrain([Hour(number, {"site": columns})]).violations)
+        assert factor or not violations
+    check_expectation("has other units" in violations, "published")

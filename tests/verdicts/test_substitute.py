@@ -176,7 +176,7 @@ def test_an_offset_may_become_a_feature_but_not_be_dropped_after_a_retrain_witho
     assert increase < 0.005 and status.state == "published"
 
 
-def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_cluster, tmp_path):
+def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(start_cluster, tmp_path):
     (tmp_path / "data").mkdir()
     arguments, traffic = (tmp_path / "data", "--workers=1", "--curvature=pooled"), {"campaigns": range(500)}
     hours = Hours(start_cluster(*arguments, replica_count=1))
@@ -190,18 +190,19 @@ def test_the_gate_values_omitted_inputs_if_the_stored_hessian_is_corrupt(start_c
     status, increase = hours.run_retrain(600, traffic, **settings)
     assert increase > 0.05 and status.state == "rejected" and "categories that it uses" in status.reason
     status, increase = hours.run_retrain(40_000, traffic, **settings | {"features": ["x0", "x1", "campaign"]})
-    assert increase > 0.05 and status.state == "rejected"
-    status, increase = hours.run_retrain(40_000, traffic, **CATEGORY_SETTINGS)
+    assert increase > 0.05 and status.state == "rejected" and "cannot be compared" in status.reason
+    status, increase = hours.run_retrain(40_000, traffic, **settings)
     assert increase < 0.005 and status.state == "published"
 
 
-def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_cluster, tmp_path):
+def test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian(start_cluster, tmp_path):
     """The other coefficients drift, which hides the loss from the measured change."""
     generator, noise_names = np.random.default_rng(0), ["noise0", "noise1", "noise2"]
     for hour, slope in enumerate([0.8, 1.2]):
         columns = {name: generator.normal(size=40_000) for name in ("relevance", *noise_names)}
         correlated = generator.normal(size=40_000) + 0.5 * generator.normal(size=(len(NUMERIC_NAMES), 40_000))
-        probabilities = expit(-3 + slope * columns["relevance"] + 0.8 * correlated.mean(axis=0))
+        columns["flag"] = (generator.random(40_000) < 0.01).astype(float)
+        probabilities = expit(-3 + slope * columns["relevance"] + 0.8 * correlated.mean(axis=0) + 4.5 * columns["flag"])
         columns |= dict(zip(NUMERIC_NAMES, correlated, strict=True))
         columns["label"] = generator.random(40_000) < probabilities
         write_columns(tmp_path / f"data/hour-{hour}/shard-0.parquet", columns)
@@ -216,6 +217,9 @@ def test_correlated_columns_keep_their_worth_without_a_stored_hessian(start_clus
     (index,) = open_indexes(cluster.state_directory)
     flip_byte(index.blobs.get_path(read_published_checkpoint(index, index.state.version).reference_digest))
     cluster = start_cluster(*arguments, replica_count=1)
-    status = run_retrain("hour-1", exclude=NUMERIC_NAMES)
-    assert status.state == "rejected" and "the settings omit its column" in status.reason
+    for names in NUMERIC_NAMES, ["flag"]:
+        status = run_retrain("hour-1", exclude=names)
+        assert status.state == "rejected" and "cannot be compared" in status.reason
+        assert "the settings omit its column" in status.reason
+    assert run_retrain("hour-1").state == "published"
     assert run_retrain("hour-1", exclude=noise_names).state == "published"

@@ -71,6 +71,8 @@ class OffsetFit(NamedTuple):
     """By how much the model's margins are too high, beyond sampling noise."""
     curvature: float
     """The relative increase of the log-loss from errors of variance 1 in the margins."""
+    calibration_loss: float
+    """The share of the log-loss that the candidate loses to its own isotonic recalibration, beyond sampling noise."""
     served_coefficient: float = 0.0
     """A lower bound on the offset's fitted coefficient beside the model in service alone, or 0 without that model.
 
@@ -92,6 +94,7 @@ class OffsetFit(NamedTuple):
         is_widening_real = level.deviation > usual and self.served_coefficient > math.sqrt(usual / level.deviation)
         is_unfollowed = errors[0] < errors[1] and not is_widening_real
         is_unfollowed |= is_established and usual > _MAX_DEVIATION_FALL * level.deviation
+        is_unfollowed |= is_established and self.calibration_loss > _MAX_EXCESS_LOSS
         is_unfollowed |= level.coefficient < min(usual_coefficient, usual_coefficient / _MAX_COEFFICIENT_FALL)
         excess_loss = level.excess_loss - median(item.excess_loss for item in levels)
         explained_loss = min(excess_loss, self.curvature * (larger - smaller) ** 2)
@@ -133,7 +136,7 @@ def measure_offset(
     if scores.offset_moments is None or scores.offset_regression is None or not shares.all():
         return None
     margins = score_center + SNAPSHOT_BINS.compute_midpoints()
-    error, loss = _refit_intercept(scored, margins)
+    (error, loss), (_, candidate_loss) = (_refit_intercept(item, margins) for item in (scored, histograms[0]))
     label_variance, intercept_variance = float(shares.prod()), float(np.sum(squared_shares / shares**2))
     isotonic_noise = _ISOTONIC_PARAMETER_COUNT * label_variance * intercept_variance
     calibrated_loss = compute_isotonic_loss(histograms[0].T) + isotonic_noise
@@ -147,6 +150,7 @@ def measure_offset(
         OffsetLevel(column, mean + math.log(sampling_rate), deviation, excess_loss, coefficient=coefficient),
         _subtract_noise(error, intercept_variance),
         label_variance / 2 / best_loss,
+        max(0.0, candidate_loss / calibrated_loss - 1),
         _bound_served_coefficient(regression, label_variance * intercept_variance) if uses_served_model else 0.0,
     )
 

@@ -38,11 +38,12 @@ def build_substitute(
     )
     substitute, reductions, is_known = model, [], True
     # The model in service cannot use a column that has left the files either, so only an omitted one is charged.
-    if lost_groups := _group_features(absent | omitted):
-        reduction = fit.remove_features(model, lost_groups) if fit else None
+    if lost_names := {name for names in (*absent.values(), *omitted.values()) for name in names}:
+        reduction = fit.remove_features(model, lost_names) if fit else None
         substitute, is_known = reduction.model if reduction else model, reduction is not None
         if fit and reduction and omitted:
-            reductions.append((absent and fit.remove_features(model, _group_features(omitted))) or reduction)
+            omitted_names = {name for names in omitted.values() for name in names}
+            reductions.append((absent and fit.remove_features(model, omitted_names)) or reduction)
     coefficients = dict(zip(model.feature_names, substitute.coefficients, strict=True))
     has_offset = model.offset_column not in (None, settings.offset)
     mean_offset = ConstantOffset(state.moments.offset_mean, 0.0) if state and state.moments else None
@@ -97,15 +98,6 @@ def _find_lost_features(
         else:
             absent[column] = names
     return absent, omitted
-
-
-def _group_features(columns: Mapping[str, list[str]]) -> list[list[str]]:
-    """Return the features of each categorical column together, since they exclude each other, and the others singly."""
-    return [
-        group
-        for column, names in columns.items()
-        for group in ([names] if _is_categorical(column, names) else [[name] for name in names])
-    ]
 
 
 def _is_categorical(column: str, feature_names: list[str]) -> bool:

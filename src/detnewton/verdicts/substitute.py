@@ -44,13 +44,12 @@ class StoredFit:
         self._parameter_shares = dict(zip(self._names, (counts / (counts.sum() + 1)).tolist(), strict=True))
         self._means = dict(zip(self._names, state.moments.means.tolist(), strict=True))
 
-    def remove_features(self, model: Model, groups: Collection[Collection[str]]) -> Reduction | None:
-        """Replace the features in `groups` by their regression on the others. Return None if the fit lacks one of them.
+    def remove_features(self, model: Model, names: Collection[str]) -> Reduction | None:
+        """Replace the features `names` by their regression on the others. Return None if the fit lacks one of them.
 
-        A group is one numeric feature, or the categories of one column. Without a Hessian, means replace the features,
-        and the loss increase is that of perfectly correlated groups, which is the largest possible.
+        Also return None without a Hessian: nothing else bounds the loss increase.
         """
-        if not (names := {name for group in groups for name in group}) <= set(self._names):
+        if self._reference is None or not set(names) <= set(self._names):
             return None
         frame, coefficients = self._frame, dict(zip(model.feature_names, model.coefficients, strict=True))
         point = np.array([*(coefficients.get(name, 0.0) for name in self._names), model.intercept])
@@ -72,10 +71,6 @@ class StoredFit:
         *values, intercept = frame.basis.add_step(point, step).tolist()
         coefficients |= dict(zip(self._names, values, strict=True)) | dict.fromkeys(names, 0.0)
         reduced = replace(model, coefficients=[coefficients[name] for name in model.feature_names], intercept=intercept)
-        if self._reference is None:
-            lengths = dict(zip((self._names[index] for index in indices), displacement.tolist(), strict=True))
-            norms = np.array([math.hypot(*(lengths[name] for name in group)) for group in groups])
-            increase += float(norms.sum() ** 2 - norms @ norms) / 2
         return Reduction(reduced, increase / self._entropy, math.fsum(self._parameter_shares[name] for name in names))
 
     def merge_categories(

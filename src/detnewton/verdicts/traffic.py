@@ -42,6 +42,13 @@ class Retirement(msgspec.Struct, frozen=True, array_like=True):
     site_shares: dict[str, float]
     holder_counts: dict[str, int]
 
+    def remove_sites(self, sites: Collection[str | None]) -> "Retirement":
+        return Retirement(
+            self.version,
+            {site: share for site, share in self.site_shares.items() if site not in sites},
+            {site: count for site, count in self.holder_counts.items() if site not in sites},
+        )
+
 
 class Traffic(msgspec.Struct, frozen=True, array_like=True):
     """What is remembered of an accepted snapshot. It describes the rows before their non-clicks were sampled."""
@@ -66,15 +73,17 @@ class Traffic(msgspec.Struct, frozen=True, array_like=True):
     retirements: list[Retirement] = []
 
     def retire_sites(self, sites: Collection[str | None], version: int = 0) -> "Traffic":
-        """With a `version`, `restore_sites` can undo it."""
+        """With a `version`, `restore_sites` can undo it. Without one, it also makes earlier retirements permanent."""
         shares = {site: share for site, share in self.site_shares.items() if site in sites}
         counts = {site: count for site, count in self.holder_counts.items() if site in sites}
-        added = [Retirement(version, shares, counts)] if version and (shares or counts) else []
+        retirements = [*self.retirements, Retirement(version, shares, counts)]
+        if not version:
+            retirements = [item.remove_sites(sites) for item in self.retirements]
         return replace(
             self,
             site_shares={site: share for site, share in self.site_shares.items() if site not in sites},
             holder_counts={site: count for site, count in self.holder_counts.items() if site not in sites},
-            retirements=self.retirements + added,
+            retirements=[item for item in retirements if item.site_shares or item.holder_counts],
         )
 
     def restore_sites(self, served_version: int) -> "Traffic":
