@@ -384,6 +384,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
 - [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
 - [After a revert to an expired version, names without an order got healthy hours rejected](expired-revert-loses-baseline-of-unordered-names.md)
+- [A revert to an expired version required a site that had left the configuration](expired-revert-requires-removed-site.md)
+- [A revert to a very old version gets healthy hours rejected (open)](revert-to-old-version-loses-baseline.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
@@ -397,9 +399,11 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)
+- [Without a stored Hessian, excluding a rare flag published a worse model](gate-publishes-flag-exclusion-after-lost-hessian.md)
 - [The gate published the exclusion of a column whose mean had moved](gate-publishes-exclusion-of-shifted-column.md)
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
 - [A misjoined or negated offset was published if its spread had also fallen](gate-publishes-narrower-wrong-offset.md)
+- [An offset that gained a feature's term was published (partly open)](gate-publishes-offset-with-added-feature.md)
 - [The gate published an overfitted hour (partly open)](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
 - [A rescaled offset was published if the features explained most of it (partly open)](gate-publishes-rescaled-offset-of-upstream-model.md)
