@@ -13,4 +13,5 @@ feature's effect for good gives similar rows.
 
 **Test.** `test_an_offset_that_gains_the_term_of_a_feature_is_rejected` in `tests/verdicts/test_offsets.py`, with an expected failure for the open case.
 
-**Cost.** COST
+**Cost.** Of 1,000 generated healthy hours with a large change of the offset's spread, the check rejects 63. It rejected 62 with the coefficient alone,
+and 60 with the calibration alone, which needed two accepted levels.
