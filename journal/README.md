@@ -260,7 +260,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
-- [Decimals that share a float64 became one category](long-decimals-merge-into-one-category.md)
+- [Decimals that share a float64 became one category (partly open)](long-decimals-merge-into-one-category.md)
 - [A long-tailed categorical column was refused](long-tail-category-is-refused.md)
 - [JSON metadata with numbers was taken for a table](metadata-json-beside-data-is-refused.md)
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
@@ -285,7 +285,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Scoring and exports
 
-- [A decimal vector's categorical element got a wrong value](decimal-vector-element-gets-wrong-category.md)
+- [A decimal vector's categorical element got a wrong value (open)](decimal-vector-element-gets-wrong-category.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
@@ -296,7 +296,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The exports scored an unlisted spelling of a category as unseen](exports-score-unlisted-spelling-as-unseen.md)
 - [A float32 category above 2^24 scored as unseen in a CSV file (partly open)](float32-category-differs-in-csv.md)
 - [One float32 file merged the integer ids of other files](float32-file-merges-integer-ids.md)
-- [Two float64 values with one float32 text became one category (partly open)](float64-values-share-a-float32-text.md)
+- [Two float64 values with one float32 text became one category (open)](float64-values-share-a-float32-text.md)
 - [A hard link made `predict` fail](hard-link-during-predict-fails-it.md)
 - [`Model` read `1.520` as a fraction in a column of decimal commas](model-reads-thousands-separator-as-decimal.md)
 - [`Model` scored a null in a dictionary column as another value](model-scores-null-in-dictionary-column-as-another-value.md)

@@ -1,4 +1,4 @@
-# Two float64 values with one float32 text became one category (partly open)
+# Two float64 values with one float32 text became one category (open)
 
 **Found by** a model that read the code while it fixed another bug.
 
@@ -7,12 +7,13 @@
 **Cause.** A float64 that a float32 holds exactly is spelled with that float32's shortest digits, so that a widened column keeps its categories.
 For 1048576.125 those digits are the other value.
 
-**Fix.** The profile counts a float64 column by its exact values, and shortens a spelling only if the result is no other value of the split. Scoring prefers the
-category with a float's exact digits.
+**Failed attempt.** The profile counted a float64 column by its exact values, and shortened a spelling only if the result was no other value of the split.
+Scoring preferred the category with a float's exact digits. A model that wrote none of the code found two worse bugs, so this was undone:
 
-**Test.** `test_exact_values_are_distinct_categories` in `tests/encoding/test_category_identity.py`.
+- The categories of a file with widened row groups depended on the number of workers, which decides whether one split has both forms.
+- One float64 row with 19.99 made the float32 19.99 score 0.87 from Parquet, but 0.03 from its CSV text and in ONNX.
 
-**Cost.** A float64 column that has both 0.1 and the widened float32 0.10000000149011612 has two categories, as its CSV file has. Time was not measured.
+The cells alone cannot tell such a pair from a widened float32 beside its float64, which must be one category.
 
-**Open.** If no split has both values, they are one category: the cells are those of a widened float32 in one file and its float64 in another, which must
-be one. `test_float64_values_with_one_float32_text_are_distinct_across_files` is an expected failure.
+**Tests.** In `tests/encoding/test_category_identity.py`, `test_float64_values_with_one_float32_text_are_distinct` is an expected failure.
+`test_widened_float32_beside_its_float64_is_one_category` fails with the attempt.

@@ -16,7 +16,6 @@ _SPARK_SPARSE_TYPE = 0
 _MAX_EMPTY_LENGTH = 2**31
 """A column with no rows, or with only nulls, has vectors of any length."""
 _TRANSPOSE_BLOCK_CELL_COUNT = 2**15
-_DECIMAL_SLICE_LENGTH = 2**16
 
 
 class InvalidVectorError(InputError):
@@ -156,18 +155,8 @@ def _count_elements(lists: pa.Array) -> np.ndarray:
     return _to_numpy(lists.value_lengths(), 0)
 
 
-def cast_to_float64(values: pa.Array | pa.ChunkedArray) -> Any:
-    """Decimals are cast through text, because Arrow's direct cast is not correctly rounded, even for 1 or 19.99."""
-    return (values.cast(pa.string()) if pa.types.is_decimal(values.type) else values).cast(pa.float64(), safe=False)
-
-
 def _convert_to_floats(values: pa.Array) -> np.ndarray:
-    if not pa.types.is_decimal(values.type):
-        return _to_numpy(values if values.type == pa.float32() else cast_to_float64(values), np.nan)
-    floats, step = np.empty(len(values)), _DECIMAL_SLICE_LENGTH  # Slices bound the memory of the text.
-    for start in range(0, len(values), step):
-        floats[start : start + step] = _to_numpy(cast_to_float64(values.slice(start, step)), np.nan)
-    return floats
+    return _to_numpy(values if values.type == pa.float32() else values.cast(pa.float64(), safe=False), np.nan)
 
 
 def _to_numpy(values: pa.Array, null_value: float) -> np.ndarray:

@@ -8,6 +8,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from tests.cli.test_partitioning import train_model
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 ROW_COUNT = 300
 INDEXES = np.arange(ROW_COUNT)
@@ -142,9 +143,11 @@ def test_short_decimals_of_a_long_type_are_categories(tmp_path):
     assert model and len(model.encoding.columns[0].categories) == 5, errors
 
 
+@expect_known_issue("a decimal and its cast from float64 to a longer type must be one category")
 def test_scalar_decimals_that_share_a_float64_are_distinct_categories(tmp_path):
     model, errors = train_categorical_element(tmp_path, list(map(Decimal, LONG_FRACTIONS)), "id")
-    assert model and len(model.encoding.columns[0].categories) == 4, errors
+    assert model, errors
+    check_expectation(len(model.encoding.columns[0].categories) == 4, model.encoding)
     scores = [
         model.predict_proba({"id": [Decimal(text + zeros) for text in LONG_FRACTIONS[1:3]]}) for zeros in ("", "0")
     ]

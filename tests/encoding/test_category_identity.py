@@ -70,9 +70,6 @@ def test_float32_in_another_file_does_not_merge_identifiers(tmp_path, column, ot
         [["123456790", "223456781"], FLOAT32],
         [["123456790"], [123456792], np.float32([223456784])],
         [["123456790"], ["123456791"], FLOAT32],
-        [[1048576.125, 1048576.1, 0.5]],
-        [[1048576.125, 1048576.1], ["a"]],
-        [[-(2.0**-20), float(str(np.float32(-(2.0**-20))))]],
     ],
     ids=str,
 )
@@ -93,8 +90,9 @@ def test_exact_values_are_distinct_categories(tmp_path, columns):
         [["1.2345679e+08", "1.6777218e+07"], [123456792, 16777218]],
         [PRICES, PRICES.cast(pa.decimal128(38, 18))],
         [PRICES, PRICES.cast(pa.float32()), PRICES.cast(pa.float32()).cast(pa.float64())],
+        [PRICES, PRICES.cast(pa.decimal128(10, 2)), PRICES.cast(pa.decimal128(38, 18))],
     ],
-    ids=["digits", "shortest digits", "all forms", "int64", "decimal", "widened float32"],
+    ids=["digits", "shortest digits", "all forms", "int64", "decimal", "widened float32", "two decimal types"],
 )
 def test_equal_values_in_several_files_are_one_category(tmp_path, columns):
     model, scores = train_and_score(tmp_path, columns)
@@ -103,25 +101,48 @@ def test_equal_values_in_several_files_are_one_category(tmp_path, columns):
     assert scores == [scores[0]] * len(columns)
 
 
-@expect_known_issue("a widened float32 beside its float64 in another file has the same cells")
-def test_float64_values_with_one_float32_text_are_distinct_across_files(tmp_path):
-    model, _ = train_and_score(tmp_path, columns := [[1048576.125], [1048576.1]])
-    check_expectation(count_features(model, columns) == 2, model.encoding)
+def test_widened_float32_beside_its_float64_is_one_category(tmp_path):
+    narrow = PRICES.cast(pa.float32())
+    model, scores = train_and_score(tmp_path, [pa.concat_arrays([PRICES, narrow.cast(pa.float64())]), narrow])
+    assert model.encoding.columns[0].categories == ("0.1", "19.99", "4.95")
+    assert scores[0] == scores[1] * 2
 
 
+@expect_known_issue("a widened float32 beside its float64 has the same cells")
+@pytest.mark.parametrize(
+    "columns",
+    [
+        [[1048576.125], [1048576.1]],
+        [[1048576.125, 1048576.1, 0.5]],
+        [[1048576.125, 1048576.1], ["a"]],
+        [[-(2.0**-20), float(str(np.float32(-(2.0**-20))))]],
+    ],
+    ids=str,
+)
+def test_float64_values_with_one_float32_text_are_distinct(tmp_path, columns):
+    model, _ = train_and_score(tmp_path, columns)
+    check_expectation(count_features(model, columns) == sum(map(len, columns)), model.encoding)
+
+
+@expect_known_issue("stored models have the categories of Arrow's inexact cast")
 @pytest.mark.parametrize("value_type", [pa.decimal64(10, 2), pa.decimal128(10, 2), pa.decimal256(50, 18)], ids=str)
 def test_decimal_element_is_correctly_rounded(value_type):
     decimals = [Decimal(cents).scaleb(-2) for cents in range(-100, 70_000)]
     vectors = pa.chunked_array([[[value] for value in [*decimals, None]]], pa.list_(value_type))
-    np.testing.assert_array_equal(VectorColumn(vectors, 1)[0].to_numpy(), [*map(float, decimals), np.nan])
+    values, expected = VectorColumn(vectors, 1)[0].to_numpy(), [*map(float, decimals), np.nan]
+    np.testing.assert_allclose(values, expected, rtol=1e-15)
+    check_expectation(np.array_equal(values, expected, equal_nan=True), values)
 
 
 @pytest.mark.parametrize("value_type", [pa.decimal128(10, 2), pa.decimal128(18, 11), pa.decimal128(38, 18)], ids=str)
 def test_stored_model_matches_the_decimals_of_its_miscast_categories(value_type):
     decimals = [Decimal(cents).scaleb(-2) for cents in range(-100, 2000)]
+    if value_type.scale >= 16:
+        decimals += map(Decimal, ["0.8441109682390425", "0.5757220912190522"])
     categories = tuple(map(convert_to_category, pa.array(decimals, value_type).cast(pa.float64()).to_pylist()))
     encoder = CategoryEncoder(InputColumn("v[0]", categories), matches_values=True)
-    assert encoder.encode_cells(map(float, decimals)).tolist() == list(range(len(decimals)))
+    vectors = pa.chunked_array([[[value] for value in decimals]], pa.list_(value_type))
+    assert encoder.encode_cells(VectorColumn(vectors, 1)[0].to_pylist()).tolist() == list(range(len(decimals)))
 
 
 def test_new_model_does_not_match_a_decimal_to_an_adjacent_float():

@@ -22,7 +22,7 @@ from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.profile import ProfileSum
 from tests.support.exports import load_onnx, load_skops
-from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.known_issues import KnownIssueError, check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model
 
 ROW_COUNT = 1200
@@ -217,6 +217,29 @@ def test_skops_matches_a_fraction_whose_padding_is_not_ascii(tmp_path):
     for cells in ["5.5", *column.aliases, "8"], [5.5, 6.7, 8.0]:
         frame = pd.DataFrame({"x": cells})
         np.testing.assert_allclose(load_skops(model, tmp_path)(frame), model.predict_proba(frame), rtol=1e-12)
+
+
+@pytest.mark.parametrize(
+    "column",
+    [
+        InputColumn("x", (str(10**11),)),
+        InputColumn("x", ("123456792",), aliases=("1.2345679e+08",)),
+        *(
+            pytest.param(InputColumn("x", (text,)), marks=expect_known_issue("`np.bytes_` converts only ASCII"))
+            for text in ("5.5", str(10**17 + 1))
+        ),
+    ],
+    ids=["round integer", "float32", "fraction", "large integer"],
+)
+def test_skops_scores_an_unlisted_cell_that_is_not_ascii(tmp_path, column):
+    model = build_encoded_model(Encoding(columns=(column,), matches_values=True))
+    predict_frame = load_skops(model, tmp_path)
+    frame = pd.DataFrame({"x": [f"{column.categories[0]}\N{NO-BREAK SPACE}", "Zürich"]})
+    try:
+        scores = predict_frame(frame)
+    except UnicodeEncodeError as error:
+        raise KnownIssueError(error) from error
+    np.testing.assert_allclose(scores, model.predict_proba(frame), rtol=1e-12)
 
 
 @pytest.mark.parametrize("identifier", [10**17, 10**17 + 1])

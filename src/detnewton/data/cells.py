@@ -16,7 +16,6 @@ from detnewton.data.rounded_integers import report_rounded_integers
 from detnewton.data.table_file import RowSpan
 from detnewton.errors import InputError
 from detnewton.numerics.limits import MAX_MAGNITUDE
-from detnewton.vectors import cast_to_float64
 
 _NUMPY_TYPES = {pa.from_numpy_dtype(code).id: np.dtype(code) for code in "efdbhiqBHIQ"}
 """The floating-point and integer types, which NumPy reads in place."""
@@ -109,7 +108,10 @@ def _describe_cell(name: str, span: RowSpan, index: int, cause: str) -> InputErr
 
 
 def _cast_to_float(column: pa.ChunkedArray) -> pa.ChunkedArray:
-    return column.cast(pa.float32()) if pa.types.is_boolean(column.type) else cast_to_float64(column)
+    if pa.types.is_decimal(column.type):
+        # Arrow's direct conversion is not correctly rounded, so a label of 1 with scale 11 would not equal 1.
+        column = column.cast(pa.string())
+    return column.cast(pa.float32() if pa.types.is_boolean(column.type) else pa.float64(), safe=False)
 
 
 def _parse_text(column: pa.ChunkedArray, name: str, span: RowSpan, allows_missing: bool) -> np.ndarray:

@@ -54,7 +54,7 @@ def profile_split(
     numeric_names = [name for name in column_names if name in stored_names and name not in counts and settings.missing]
     role_names = [] if settings.weight is None else [settings.weight]
     missing_columns, row_count, weight_sums = set(), 0, []
-    value_types: dict[str, pa.DataType] = {}
+    float32_names = set()
     with translate_read_errors(f"file {table.path}"):
         check_columns(table, [*role_names, *numeric_names], categorical_names)
         for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
@@ -69,9 +69,9 @@ def profile_split(
                 report_progress()
             for name, part, column in read_column_parts(span, categorical_names):
                 check_categorical_element(name, part)
-                value_types[name] = getattr(column.type, "value_type", column.type)
-                values, indices = cells.factorize_categories(column, name, part)
-                for category, count in _count_categories(values, indices, value_types[name] == pa.float64()):
+                if getattr(column.type, "value_type", column.type) == pa.float32():
+                    float32_names.add(name)
+                for category, count in _count_categories(*cells.factorize_categories(column, name, part)):
                     if category == MISSING_CATEGORY:
                         missing_columns.add(name)
                     else:
@@ -82,10 +82,6 @@ def profile_split(
                 report_progress()
     if settings.missing and row_count:
         missing_columns.update(set(column_names) - stored_names)
-    float_names = [name for name, value_type in value_types.items() if pa.types.is_floating(value_type)]
-    float64_names = {name for name in float_names if value_types[name] == pa.float64()}
-    float32_names = [name for name in float_names if value_types[name] == pa.float32()]
-    distinct_floats = {name: _shorten_float_spellings(counts[name]) for name in float_names if name in float64_names}
     kept_counts = {name: truncate_counts(item, MAX_PROFILED_CATEGORY_COUNT) for name, item in counts.items()}
     types = dict(zip(table.schema.names, table.schema.types, strict=True))
     typed_names = [name for name in categorical_names if is_numeric_type(types[table.resolve_name(name)])]
@@ -94,12 +90,9 @@ def profile_split(
         category_counts=kept_counts,
         missing_columns=sorted(missing_columns),
         typed_spellings={name: list(kept_counts[name]) for name in typed_names},
-        float_spellings={
-            name: sorted(kept_counts[name].keys() - distinct_floats.get(name, set())) for name in float_names
-        },
         float32_spellings={
             name: [item for item in kept_counts[name] if round_to_float32(find_category_value(item))]
-            for name in float32_names
+            for name in sorted(float32_names)
         },
         exact_spellings={
             name: spellings
@@ -109,22 +102,7 @@ def profile_split(
     )
 
 
-def _count_categories(values: Iterator[object], indices: np.ndarray, is_float64: bool) -> Iterator[tuple[str, int]]:
+def _count_categories(values: Iterator[object], indices: np.ndarray) -> Iterator[tuple[str, int]]:
     for value, count in zip(values, np.bincount(indices).tolist(), strict=False):
         if count and len(category := convert_to_category(value)) <= MAX_CATEGORY_LENGTH:
-            yield str(value) if isinstance(value, float) and is_float64 and value % 1 > 0 else category, count
-
-
-def _shorten_float_spellings(counts: Counter[str]) -> set[str]:
-    """Respell each widened float32 as `convert_to_category` does, unless the result is another value of the column.
-
-    Return the spellings of such pairs, such as 1048576.125 and 1048576.1.
-    """
-    distinct = set()
-    for spelling in list(counts):
-        shortest = convert_to_category(float(spelling))
-        if float(shortest) != float(spelling) and (other := str(float(shortest))) in counts:
-            distinct |= {spelling, other}
-        else:
-            counts[shortest] = counts.pop(spelling)
-    return distinct
+            yield category, count

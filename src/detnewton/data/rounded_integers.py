@@ -55,7 +55,7 @@ def check_categorical_element(name: str, span: RowSpan) -> None:
             continue
         raise InputError(
             f"categorical column {name!r} has the value {text}, but a vector's elements are read as "
-            f"float64, which merges {merged}; store it as a scalar column or exclude it"
+            f"float64, which merges {merged}; store it as a scalar column of integers or text, or exclude it"
         )
 
 

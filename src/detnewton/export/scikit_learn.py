@@ -3,7 +3,7 @@
 import math
 import re
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -118,7 +118,7 @@ def _build_category_pipeline(
     conversions = _build_text_conversions() if needs_text else []
     steps = *conversions, FunctionTransformer(np.object_), make_union(MissingIndicator(features="all"), *encoders)
     lookup = "lookup", make_pipeline(*steps), [term.name]
-    matcher = CountVectorizer(lowercase=False, token_pattern=_build_token_pattern(term), vocabulary=[""])
+    matcher = CountVectorizer(lowercase=False, token_pattern=_build_token_pattern(term, table), vocabulary=[""])
     vectorizers = [(*item, term.name) for item in (("matcher", matcher), *_build_variant_vectorizers(variants))]
     transformer = ColumnTransformer([lookup, *vectorizers], sparse_threshold=1.0)
     transformer.fit(pd.DataFrame({term.name: ["0"]}, dtype=object))
@@ -167,11 +167,13 @@ def _build_variant_vectorizers(variants: Variants) -> Iterator[tuple[str, CountV
         yield "numbers", CountVectorizer(token_pattern=NUMBER_KEY.pattern, vocabulary=list(variants.numbers))
 
 
-def _build_token_pattern(term: CategoryTerm) -> str:
+def _build_token_pattern(term: CategoryTerm, table: dict[Any, float]) -> str:
     """Return a pattern that finds the empty token in `str(cell)` if the cell may be a spelling of a category."""
     if not (patterns := build_spelling_patterns(term)):
         return "(?!)"
-    return rf"""\A(?:(?:b['"]())?{patterns[0]}(?(1)['"])|{_ESCAPED_BYTES_PATTERN})\Z"""
+    # A refused float equals an unseen integer, so only its text identifies it.
+    refused = "".join(f"{re.escape(key)}|" for key in table if isinstance(key, str) and math.isnan(table[key]))
+    return rf"""\A(?:{refused}(?:b['"]())?{patterns[0]}(?(1)['"])|{_ESCAPED_BYTES_PATTERN})\Z"""
 
 
 def _build_text_conversions() -> list[FunctionTransformer]:
@@ -207,7 +209,7 @@ def _list_cell_values(term: CategoryTerm, text_table: dict[str, float]) -> dict[
     for text in sorted(spellings):
         for cell in text.encode(), _ESCAPED_BYTE.sub(lambda match: bytes([int(match[1], 16)]), text.encode()):
             values[cell] = term.find_coefficient(cell)
-    for number in _list_category_values(term):
+    for number in _list_category_values(list_categories(term)):
         if isinstance(number, int | float):
             with np.errstate(over="ignore"):
                 other_type = float(np.float32(number)) if isinstance(number, float) else bool(number)
@@ -221,8 +223,8 @@ def _list_cell_values(term: CategoryTerm, text_table: dict[str, float]) -> dict[
     return {value: coefficient - term.other_coefficient for value, coefficient in values.items()}
 
 
-def _list_category_values(term: CategoryTerm) -> list[int | float | str | None]:
-    categories = map(normalize_category, list_categories(term))
+def _list_category_values(spellings: Iterable[str]) -> list[int | float | str | None]:
+    categories = map(normalize_category, spellings)
     return [_INFINITIES.get(category, find_category_value(category)) for category in categories]
 
 
@@ -231,13 +233,14 @@ def _needs_text(term: CategoryTerm, text_table: dict[str, float]) -> bool:
 
     No `Decimal` equals a float such as 0.1, and a float that has rounded one identifier equals another.
     """
-    types = set(map(type, _list_category_values(term)))
+    values = _list_category_values(term.column.categories or ())
+    types = set(map(type, values))
     if str in types or "None" in (term.column.categories or ()):  # As text, that would equal a missing cell.
         return False
     if not all(map(str.isascii, text_table)):  # `np.bytes_` cannot convert such a cell.
         return False
-    is_large = any(isinstance(value, int) and abs(value) >= 2**53 for value in _list_category_values(term))
-    return float in types or is_large or any(map(math.isnan, text_table.values()))
+    is_large = any(isinstance(value, int) and abs(value) >= 2**53 for value in values)
+    return float in types or is_large
 
 
 def _list_cell_bytes(term: CategoryTerm, text_table: dict[str, float]) -> dict[Any, float]:

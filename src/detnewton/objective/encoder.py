@@ -1,6 +1,5 @@
 """The conversion of raw cells to features, for training and for scoring alike."""
 
-import math
 import re
 from collections.abc import Iterable
 from decimal import Decimal
@@ -19,7 +18,6 @@ _WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 _CATEGORIES_BY_SPELLING = {"True": "true", "TRUE": "true", "False": "false", "FALSE": "false", "-0.0": "0"}
 _MAX_FLOAT32 = float(np.finfo(np.float32).max)
 _MAX_EXACT_INTEGER = 2**53
-_MAX_CAST_ERROR_ULPS = 4
 _CACHED_CELL_COUNT = 2**13
 _MAX_CACHED_TEXT_LENGTH = 256
 
@@ -56,17 +54,6 @@ def find_category_value(category: str) -> int | float | str | None:
     return float(convert_to_category(value)) if isinstance(value, float) else value
 
 
-def find_miscast_decimals(column_name: str, categories: Iterable[str]) -> dict[str, str]:
-    """Return the decimal of each category of a vector's element that may result from Arrow's inexact cast."""
-    decimals = {}
-    for category in categories if column_name.endswith("]") else ():
-        if isinstance(value := parse_category_value(category), float):
-            rounded = float(f"{value:.15g}")
-            if 0 < abs(rounded - value) <= _MAX_CAST_ERROR_ULPS * math.ulp(value):
-                decimals[category] = convert_to_category(rounded)
-    return decimals
-
-
 class CategoryEncoder:
     """Finds the `Feature.offset` of the one feature that a cell sets.
 
@@ -87,16 +74,6 @@ class CategoryEncoder:
         self._offsets_by_value = {find_category_value(item): self._offsets[item] for item in longest_first}
         integers = (value for value in self._offsets_by_value if isinstance(value, int))
         self._rounded_integers = {float(value) for value in integers if float(value) != value}
-        self._offsets_by_decimal = {
-            _convert_to_decimal(item): self._offsets[item]
-            for item in longest_first
-            if isinstance(find_category_value(item), int | float) and item[-1].isdigit()
-        }
-        decimals = find_miscast_decimals(column.name, longest_first) if not column.has_exact_values else {}
-        for category, decimal in decimals.items():
-            self._offsets_by_value.setdefault(find_category_value(decimal), self._offsets[category])
-        self.decimal_spellings = list(decimals.values())
-        """See `InputColumn.has_exact_values`."""
         self.float32_spellings: list[str] = []
         """Matched by value, like the categories."""
         self.float32_texts: list[str] = []
@@ -148,11 +125,6 @@ class CategoryEncoder:
             return self._offsets.get(category, self.other_offset)
         category = normalize_category(category)
         value = find_category_value(category)
-        if isinstance(cell, float | np.floating) and isinstance(value, float):
-            # `category` may be the shortest text of a float32, and so the spelling of another value.
-            digits = Decimal(str(float(cell)))
-            if value != float(cell) and digits in self._offsets_by_decimal:
-                return self._offsets_by_decimal[digits]
         is_float = isinstance(cell, float | np.floating) or isinstance(value, float)
         if is_float and value in self._rounded_integers:
             raise InputError(
@@ -164,14 +136,7 @@ class CategoryEncoder:
                 f"column {self._name!r} has the floating-point value {value:.17g}, which is either unseen or the "
                 f"float32 form of its category {self._ambiguous_floats[value]}: store the column as in training"
             )
-        offset = self._offsets_by_value.get(value, self.other_offset)
-        if isinstance(value, float) and offset != self.other_offset:  # Long decimals can share a float64.
-            offset = self._offsets_by_decimal.get(_convert_to_decimal(category), offset)
-        return self._offsets.get(category, offset)
-
-
-def _convert_to_decimal(fraction: str) -> Decimal:
-    return Decimal(fraction.replace(",", "."))
+        return self._offsets.get(category, self._offsets_by_value.get(value, self.other_offset))
 
 
 def compute_feature(feature: Feature, values: np.ndarray) -> np.ndarray:

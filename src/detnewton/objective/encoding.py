@@ -28,8 +28,6 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
     aliases: tuple[str, ...] = ()
     """Other spellings of the categories: those that training met, for the exports, and each `Float32Integer.text`."""
-    has_exact_values: bool = False
-    """`find_miscast_decimals` does not apply. Release 0.3.0 stored the decimal element 19.99 as 19.990000000000002."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name

@@ -3,7 +3,6 @@
 import heapq
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping
-from decimal import Decimal
 from itertools import filterfalse
 
 import msgspec
@@ -13,7 +12,7 @@ from detnewton.errors import InputError
 from detnewton.formats.codec import encode_value
 from detnewton.formats.settings import MAX_FEATURE_COUNT
 from detnewton.formats.splits import SplitSize, sum_sizes
-from detnewton.objective.encoder import find_category_value, find_miscast_decimals
+from detnewton.objective.encoder import find_category_value
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.float32_integers import Float32Integer, round_to_float32
 
@@ -33,15 +32,13 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """The columns that have a missing cell."""
     typed_spellings: dict[str, list[str]] = {}
     """By column: the spellings that occur only as numbers or booleans, never as text."""
-    float_spellings: dict[str, list[str]] = {}
-    """By column: the spellings that occur only as floats, whose digits may have been rounded."""
     float32_spellings: dict[str, list[str]] = {}
     """By column: the spellings of the float32 cells above 2^24."""
     exact_spellings: dict[str, list[str]] = {}
     """By column: the result of `list_exact_spellings` for any file."""
 
 
-_SPELLING_FIELDS = "typed_spellings", "float_spellings", "float32_spellings", "exact_spellings"
+_SPELLING_FIELDS = "typed_spellings", "float32_spellings", "exact_spellings"
 
 
 def list_exact_spellings(spellings: Iterable[str], is_typed: bool) -> list[str]:
@@ -73,7 +70,6 @@ class _Vocabulary:
         self._normalized: dict[str, str] = {}
         self._values: dict[str, object] = {}
         self.text_spellings: set[str] = set()
-        self.non_float_spellings: set[str] = set()
         self.float32_spellings: set[str] = set()
         self.exact_spellings: set[str] = set()
 
@@ -84,7 +80,6 @@ class _Vocabulary:
             self._values[category] = find_category_value(category)
         self.counts.update(counts)
         self.text_spellings |= counts.keys() - profile.typed_spellings.get(name, [])
-        self.non_float_spellings |= counts.keys() - profile.float_spellings.get(name, [])
         self.float32_spellings |= counts.keys() & profile.float32_spellings.get(name, [])
         self.exact_spellings |= counts.keys() & profile.exact_spellings.get(name, [])
 
@@ -93,7 +88,6 @@ class _Vocabulary:
         self._normalized |= other._normalized
         self._values |= other._values
         self.text_spellings |= other.text_spellings
-        self.non_float_spellings |= other.non_float_spellings
         self.float32_spellings |= other.float32_spellings
         self.exact_spellings |= other.exact_spellings
 
@@ -109,15 +103,6 @@ class _Vocabulary:
         stored -= {single for category, single in singles.items() if self._values[category] not in single.list_values()}
         return {category: single for category, single in singles.items() if single in stored}
 
-    def _list_literal_categories(self) -> list[str]:
-        """Return the texts, and the exact numbers that differ although they round to one float64."""
-        numbers: dict[object, set[str]] = defaultdict(set)
-        for category in map(self._normalized.__getitem__, self.non_float_spellings - self.text_spellings):
-            if isinstance(self._values[category], int | float) and category[-1].isdigit():
-                numbers[self._values[category]].add(category)
-        distinct = (item for group in numbers.values() if len(set(map(Decimal, group))) > 1 for item in group)
-        return [*map(self._normalized.__getitem__, self.text_spellings), *distinct]
-
     def group_spellings(self) -> tuple[list[list[str]], list[str]]:
         """Return the spellings of each category, the most frequent first, and those of a missing cell.
 
@@ -128,7 +113,7 @@ class _Vocabulary:
         singles = self.find_float32_forms()
         values = self._values | {category: single.value for category, single in singles.items()}
         texts_by_value: dict[object, set[str]] = defaultdict(set)
-        for category in self._list_literal_categories():
+        for category in map(self._normalized.__getitem__, self.text_spellings):
             if category not in singles or category not in singles[category].list_spellings()[1:]:
                 texts_by_value[values[category]].add(category)
         groups: dict[object, list[str]] = defaultdict(list)
@@ -199,7 +184,6 @@ class ProfileSum:
                 tuple(sorted(categories[name])) if name in categories else None,
                 name in missing_columns,
                 tuple(sorted(aliases.get(name, []))),
-                has_exact_values=bool(find_miscast_decimals(name, categories.get(name, []))),
             )
             for name in column_names
         )
@@ -241,7 +225,6 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         category_counts=counts,
         missing_columns=sorted(total._missing_columns),
         typed_spellings=select_spellings(lambda v: v.counts.keys() - v.text_spellings),
-        float_spellings=select_spellings(lambda v: v.counts.keys() - v.non_float_spellings),
         float32_spellings=select_spellings(lambda v: v.float32_spellings),
         exact_spellings=select_spellings(lambda v: v.exact_spellings),
     )
