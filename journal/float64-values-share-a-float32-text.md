@@ -16,4 +16,5 @@ Scoring preferred the category with a float's exact digits. A model that wrote n
 The cells alone cannot tell such a pair from a widened float32 beside its float64, which must be one category.
 
 **Tests.** In `tests/encoding/test_category_identity.py`, `test_float64_values_with_one_float32_text_are_distinct` is an expected failure.
+So is `test_export_agrees_on_a_widened_float32_whose_texts_are_two_categories`, where a CSV file made both texts categories.
 `test_widened_float32_beside_its_float64_is_one_category` fails with the attempt.

@@ -124,6 +124,16 @@ def test_float64_values_with_one_float32_text_are_distinct(tmp_path, columns):
     check_expectation(count_features(model, columns) == sum(map(len, columns)), model.encoding)
 
 
+@expect_known_issue("`Model` spells a widened float32 with the shortest digits of that float32")
+@pytest.mark.parametrize("load_export", [load_onnx, load_skops])
+def test_export_agrees_on_a_widened_float32_whose_texts_are_two_categories(tmp_path, load_export):
+    texts = "0.1", "0.10000000149011612"
+    model = build_encoded_model(Encoding(columns=(InputColumn("x", texts),), matches_values=True))
+    frame = pd.DataFrame({"x": list(map(float, texts))})
+    scores = load_export(model, tmp_path)(frame)
+    check_expectation(np.allclose(scores, model.predict_proba(frame), rtol=1e-12), scores)
+
+
 @expect_known_issue("stored models have the categories of Arrow's inexact cast")
 @pytest.mark.parametrize("value_type", [pa.decimal64(10, 2), pa.decimal128(10, 2), pa.decimal256(50, 18)], ids=str)
 def test_decimal_element_is_correctly_rounded(value_type):
