@@ -15,7 +15,7 @@ numeric pages: fastparquet writes one for each column, and 24 million rows took 
 - In a local file, every page header of a categorical column is read, in each of the split's chunks above 16 MiB, until 16 MiB remain.
 - The pages of other columns in use count if they exceed 32 MiB, and one thread then decodes the chunk.
 - A vector's length comes from the validity bitmap and the offsets of its first row that is not null, for lists and for Spark's vectors.
-  Arrow decompresses them as streams. The reader still checks every row against that length. If the first 8 messages of a remote file have no vector,
+  Arrow decompresses them as streams. The reader still checks every row against that length. If the examined batches of a remote file have no vector,
   its batches are read.
 
 pyarrow exposes neither page headers nor a part of a batch, so this extends the existing readers of Thrift and FlatBuffers metadata.
@@ -38,5 +38,5 @@ they are spread over the whole file. A model that wrote none of the code, compar
 `tests/data/test_memory_check_requests.py` bounds the requests and the bytes.
 
 **Still open**, with expected failures. A remote Arrow file is measured only above 20 MiB, in its two batches that are stored largest or its first 8
-messages. Of a remote Parquet split, only the first page of the largest chunk is measured: for each categorical column, and above 20 MiB for all
+batches (2 if it replaces its dictionaries). Of a remote Parquet split, only the first page of the largest chunk is measured: for each categorical column, and above 20 MiB for all
 other columns together. Checking each header while the file is read would need no request, but the load would have to start again with a larger reservation. That was not tried.

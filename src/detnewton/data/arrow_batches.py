@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
+from detnewton.data.downloads import ByteRange
 from detnewton.errors import InputError
 
 FILE_MAGIC = b"ARROW1"
@@ -23,8 +24,10 @@ _NODE = struct.Struct("<qq")
 """The length and the null count of a column, or of an array nested in one."""
 _DICTIONARIES_SLOT, _BATCHES_SLOT = 8, 10
 """The offsets of `Footer.dictionaries` and `Footer.recordBatches` in their FlatBuffers vtable."""
-_HEADER_TYPE_SLOT, _HEADER_SLOT, _BODY_LENGTH_SLOT = 6, 8, 10
+_VERSION_SLOT, _HEADER_TYPE_SLOT, _HEADER_SLOT, _BODY_LENGTH_SLOT, _CUSTOM_METADATA_SLOT = 4, 6, 8, 10, 12
 """Of `Message`."""
+_KEY_SLOT, _VALUE_SLOT = 4, 6
+"""Of `KeyValue`."""
 _LENGTH_SLOT, _NODES_SLOT, _BUFFERS_SLOT, _COMPRESSION_SLOT, _VIEW_COUNTS_SLOT = 4, 6, 8, 10, 12
 """Of `RecordBatch`."""
 _DICTIONARY_ID_SLOT, _DICTIONARY_DATA_SLOT, _IS_DELTA_SLOT = 4, 6, 8
@@ -35,7 +38,7 @@ _CODECS = "lz4", "zstd"
 _DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
 _REMOTE_MESSAGE_COUNT = 8
-"""Examined of a remote file, where each takes two serial requests."""
+"""Of the record batches that are examined of a remote file, where each takes a serial request."""
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -119,10 +122,12 @@ class BatchMetadata(NamedTuple):
     codec: str | None
     dictionary_id: int | None
     is_delta: bool
+    is_v4: bool
+    """Arrow reads only the metadata versions V4 and V5."""
 
     def locate_array(self, preceding_types: list[pa.DataType]) -> tuple[int, int]:
         """Return the indexes of the node and of the first buffer that follow those of arrays of `preceding_types`."""
-        buffer_counts = _BatchLayout(preceding_types).list_buffer_counts(self.view_buffer_counts)
+        buffer_counts = _BatchLayout(preceding_types, self.is_v4).list_buffer_counts(self.view_buffer_counts)
         return sum(map(_count_nodes, preceding_types)), sum(count for count, _ in buffer_counts)
 
     def get_node(self, index: int) -> tuple[int, ...]:
@@ -142,8 +147,8 @@ class BatchMetadata(NamedTuple):
 class _BatchLayout:
     """Which buffers of a record batch have a size that follows from its row count."""
 
-    def __init__(self, types: Iterable[pa.DataType]) -> None:
-        self.row_byte_count = 0.0
+    def __init__(self, types: Iterable[pa.DataType], is_v4: bool) -> None:
+        self.row_byte_count, self._is_v4 = 0.0, is_v4
         self._runs: list[tuple[int | None, bool]] = []
         """Consecutive buffers: their count, or None for a view's data buffers, and whether their sizes are unknown."""
         for data_type in types:
@@ -152,8 +157,9 @@ class _BatchLayout:
     def _add_type(self, data_type: pa.DataType, cell_count: int) -> None:
         """`cell_count` is the number of cells in each row, or 0 if it varies."""
         data_type = getattr(data_type, "storage_type", data_type)
-        has_no_bitmap = pa.types.is_null(data_type) or pa.types.is_union(data_type)
-        buffer_count = data_type.num_buffers - (has_no_bitmap or pa.types.is_run_end_encoded(data_type))
+        has_bitmap_only_in_v4 = pa.types.is_union(data_type) or pa.types.is_run_end_encoded(data_type)
+        has_no_bitmap = pa.types.is_null(data_type) or (has_bitmap_only_in_v4 and not self._is_v4)
+        buffer_count = data_type.num_buffers - has_no_bitmap
         try:
             self.row_byte_count += cell_count * data_type.bit_width / 8
             self._runs.append((buffer_count, not cell_count))
@@ -179,6 +185,18 @@ class _BatchLayout:
         return b"".join(selected)
 
 
+def _read_v4_codec(metadata: bytes, message: int) -> str | None:
+    """Arrow 0.17 names the codec in `Message.custom_metadata`, because it has no `RecordBatch.compression`."""
+    if field := _find_field(metadata, message, _CUSTOM_METADATA_SLOT):
+        vector = _follow_offset(metadata, field)
+        for index in range(_read_integer(metadata, "I", vector)):
+            entry = _follow_offset(metadata, vector + 4 + 4 * index)
+            if _read_vector(metadata, entry, _KEY_SLOT, 1) == b"ARROW:experimental_compression":
+                name = _read_vector(metadata, entry, _VALUE_SLOT, 1).decode("latin-1").lower()
+                return name if name in _CODECS else None
+    return None
+
+
 def _read_message(source: pa.NativeFile, offset: int, file_size: int) -> tuple[BatchMetadata | None, int]:
     """Return the metadata of the message at `offset` if it is a whole batch, and the offset of the next message."""
     prefix = source.read_at(8, offset)
@@ -193,7 +211,8 @@ def _read_message(source: pa.NativeFile, offset: int, file_size: int) -> tuple[B
     if next_offset > file_size or header_type not in (_DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE):
         return None, next_offset
     batch = _follow_offset(metadata, _find_field(metadata, message, _HEADER_SLOT))
-    dictionary_id, is_delta, codec = None, False, None
+    is_v4 = _read_byte_field(metadata, message, _VERSION_SLOT) == pa.ipc.MetadataVersion.V4
+    dictionary_id, is_delta, codec = None, False, _read_v4_codec(metadata, message) if is_v4 else None
     if header_type == _DICTIONARY_BATCH_TYPE:
         dictionary_id = _read_long_field(metadata, batch, _DICTIONARY_ID_SLOT)
         is_delta = bool(_read_byte_field(metadata, batch, _IS_DELTA_SLOT))
@@ -210,6 +229,7 @@ def _read_message(source: pa.NativeFile, offset: int, file_size: int) -> tuple[B
         codec=codec,
         dictionary_id=dictionary_id,
         is_delta=is_delta,
+        is_v4=is_v4,
     ), next_offset
 
 
@@ -221,7 +241,8 @@ def _read_blocks(source: pa.NativeFile, blocks: Iterable[tuple[int, ...]]) -> It
 def read_batch_metadata(source: pa.NativeFile, *, is_remote: bool) -> Iterator[BatchMetadata]:
     """Yield that of each record batch in order, and of each dictionary. See `CORRUPTION_ERRORS`.
 
-    If `is_remote`, only the first `_REMOTE_MESSAGE_COUNT` messages are examined.
+    If `is_remote`, only the first `_REMOTE_MESSAGE_COUNT` record batches are examined, and the dictionaries before
+    them. Dictionaries can be replaced for every batch, so after the second batch they count towards that number.
     """
     max_count = _REMOTE_MESSAGE_COUNT if is_remote else None
     if source.read_at(len(FILE_MAGIC), 0) == FILE_MAGIC:
@@ -231,8 +252,8 @@ def read_batch_metadata(source: pa.NativeFile, *, is_remote: bool) -> Iterator[B
     offset, count, size = 0, 0, source.size()
     while offset < size and count != max_count:
         batch, offset = _read_message(source, offset, size)
-        count += 1
         if batch:
+            count += batch.dictionary_id is None or count >= 2
             yield batch
 
 
@@ -249,7 +270,12 @@ def _select_measured_batches(source: pa.NativeFile, *, is_remote: bool) -> Itera
     return read_batch_metadata(source, is_remote=is_remote)
 
 
-def _measure_batch(source: pa.NativeFile, batch: BatchMetadata, layout: _BatchLayout) -> int:
+def _measure_batch(
+    source: pa.NativeFile,
+    batch: BatchMetadata,
+    layout: _BatchLayout,
+    open_ranges: Callable[[list[ByteRange]], pa.NativeFile] | None,
+) -> int:
     """Return what Arrow allocates for the batch."""
     byte_count, buffers = batch.body_size, batch.buffers
     if batch.codec is None:
@@ -259,20 +285,31 @@ def _measure_batch(source: pa.NativeFile, batch: BatchMetadata, layout: _BatchLa
         buffers = layout.select_variable_buffers(batch)
     # A compressed buffer starts with its uncompressed length, or with -1 if it is stored as it is.
     starts = [start for start, size in _BUFFER.iter_unpack(buffers) if size > 8 and 0 <= start <= batch.body_size - 8]
-    lengths = (_read_integer(source.read_at(8, batch.body_start + start), "q", 0) for start in starts)
+    ranges = [(batch.body_start + start, batch.body_start + start + 8) for start in starts]
+    if open_ranges and batch.dictionary_id is None:
+        source = open_ranges(ranges)
+    lengths = (_read_integer(source.read_at(8, start), "q", 0) for start, _ in ranges)
     return byte_count + sum(max(length, 0) for length in lengths)
 
 
 def measure_batch_bytes(
-    source: pa.NativeFile, report_progress: Callable[[], None] = lambda: None, *, is_remote: bool = False
+    source: pa.NativeFile,
+    report_progress: Callable[[], None] = lambda: None,
+    open_ranges: Callable[[list[ByteRange]], pa.NativeFile] | None = None,
 ) -> BatchSizes:
-    """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report."""
-    layout = _BatchLayout(open_batches(source)[0].types)
+    """No batch is read. Corrupt metadata ends the search, and is left for Arrow's reader to report.
+
+    `open_ranges` is given for a remote file. It returns an input that requests the ranges concurrently.
+    """
+    types = open_batches(source)[0].types
+    layouts = {is_v4: _BatchLayout(types, is_v4) for is_v4 in (False, True)}
     byte_counts: dict[int | None, list[int]] = {}
     with suppress(*CORRUPTION_ERRORS):
-        for batch in _select_measured_batches(source, is_remote=is_remote):
+        for batch in _select_measured_batches(source, is_remote=open_ranges is not None):
             counts = byte_counts.setdefault(batch.dictionary_id, [0])
-            counts.append(_measure_batch(source, batch, layout) + batch.is_delta * counts[-1])
+            counts.append(
+                _measure_batch(source, batch, layouts[batch.is_v4], open_ranges) + batch.is_delta * counts[-1]
+            )
             report_progress()
     peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
     return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())))

@@ -3,14 +3,13 @@
 Arrow's reader can only decompress a whole column, and nothing reserves memory for reading a schema.
 """
 
-from contextlib import suppress
 from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 import pyarrow as pa
 
-from detnewton.data.arrow_batches import CORRUPTION_ERRORS, BatchMetadata, open_batches, read_batch_metadata
+from detnewton.data.arrow_batches import BatchMetadata, open_batches, read_batch_metadata
 from detnewton.vectors import get_vector_length, is_vector
 
 _BLOCK_BYTES = 2**20
@@ -53,6 +52,9 @@ class _StoredArray(NamedTuple):
         if pa.types.is_fixed_size_list(self.data_type):
             return int(self.data_type.list_size)
         start, stop = self._read_items(pa.int64() if pa.types.is_large_list(self.data_type) else pa.int32(), row, 2)
+        element_count = self.batch.get_node(self.batch.locate_array(self.preceding_types)[0] + 1)[0]
+        if not 0 <= start <= stop <= element_count:
+            raise IndexError(f"offsets {start} and {stop} of row {row} are outside the {element_count} elements")
         return int(stop - start)
 
     def _read_items(self, item_type: pa.DataType, start: int, count: int) -> list[Any]:
@@ -66,19 +68,21 @@ class _StoredArray(NamedTuple):
 
 
 def find_vector_length(source: pa.NativeFile, name: str, *, is_remote: bool) -> int | None:
-    """Return `vectors.find_length` of column `name`, or None if it has no vectors or the metadata is corrupt."""
+    """Return `vectors.find_length` of column `name`, or None if the examined batches have no vector.
+
+    Raise one of `CORRUPTION_ERRORS` if the metadata or the offsets are inconsistent, as with another byte order.
+    """
     schema = open_batches(source)[0]
     index = schema.get_field_index(name)
     if index < 0 or not is_vector(data_type := schema.types[index]):
         return None
     preceding_types = schema.types[:index]
-    with suppress(*CORRUPTION_ERRORS):
-        for batch in read_batch_metadata(source, is_remote=is_remote):
-            column = _StoredArray(source, batch, data_type, preceding_types)
-            if batch.dictionary_id is not None or (row := column.find_valid_row()) is None:
-                continue
-            if not pa.types.is_struct(data_type):
-                return column.read_list_length(row)
-            spark_type, size = (column.get_child(field).read_number(row) for field in ("type", "size"))
-            return get_vector_length(spark_type, size, column.get_child("values").read_list_length(row))
+    for batch in read_batch_metadata(source, is_remote=is_remote):
+        column = _StoredArray(source, batch, data_type, preceding_types)
+        if batch.dictionary_id is not None or (row := column.find_valid_row()) is None:
+            continue
+        if not pa.types.is_struct(data_type):
+            return column.read_list_length(row)
+        spark_type, size = (column.get_child(field).read_number(row) for field in ("type", "size"))
+        return get_vector_length(spark_type, size, column.get_child("values").read_list_length(row))
     return None

@@ -1,12 +1,12 @@
 """One version of one file, and the interface of the stores that hold files."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 import pyarrow as pa
 
-from detnewton.data.downloads import ReadAhead, download_range
+from detnewton.data.downloads import ByteRange, ReadAhead, download_range
 from detnewton.data.errors import FILE_CHANGED_MESSAGE, DataUnavailableError
 from detnewton.data.names import FileFormat, get_codec
 from detnewton.errors import InputError
@@ -17,6 +17,7 @@ Directory = dict[str, "DataFile | None"]
 _HEAD_BYTES = 2**21 + 2**16
 """Covers the sample from which a CSV header is detected, also in UTF-16."""
 _ARROW_TAIL_BYTES = 2**20
+_METADATA_REQUEST_BYTES = 2**14
 
 
 class FileStore(ABC):
@@ -99,8 +100,14 @@ class DataFile(msgspec.Struct, frozen=True, gc=False):
         return ReadAhead(self, [(0, self.size)], self.head, self.tail).open_input()
 
     def open_metadata_input(self) -> pa.NativeFile:
-        """Return an input for small reads at scattered offsets. Nothing is prefetched, so each may take a request."""
-        return self.open_input() if self.is_local else ReadAhead(self, [], self.head, self.tail).open_input()
+        """Return an input for small reads at scattered offsets. Only adjacent ones share a request."""
+        if self.is_local:
+            return self.open_input()
+        return ReadAhead(self, [], self.head, self.tail, _METADATA_REQUEST_BYTES).open_input()
+
+    def open_ranges(self, ranges: Sequence[ByteRange]) -> pa.NativeFile:
+        """Return an input that requests the `ranges` of a remote file concurrently."""
+        return ReadAhead(self, ranges, self.head, self.tail).open_input()
 
     def open_stream(self) -> pa.NativeFile:
         """Return the content, decompressed if the name ends in a codec's suffix."""

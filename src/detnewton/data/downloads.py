@@ -124,9 +124,18 @@ class ReadAhead:
 
     Requests start no later than the first read outside `head` and `tail`, the file's known first and last bytes. They
     run at most `READ_AHEAD_BYTES` ahead. A response whose ranges have been read makes room for the next.
+    Any other read below `min_request_bytes` requests that many bytes, which are kept until the next such request.
     """
 
-    def __init__(self, file: RemoteFile, ranges: Sequence[ByteRange], head: bytes = b"", tail: bytes = b"") -> None:
+    def __init__(
+        self,
+        file: RemoteFile,
+        ranges: Sequence[ByteRange],
+        head: bytes = b"",
+        tail: bytes = b"",
+        min_request_bytes: int = 0,
+    ) -> None:
+        self._min_request_bytes, self._block = min_request_bytes, (0, b"")
         self.file, self._head, self._tail = file, memoryview(head), memoryview(tail)
         self._tail_start = file.size - len(tail)
         clipped = ((max(start, len(head)), min(stop, self._tail_start)) for start, stop in ranges)
@@ -172,7 +181,7 @@ class ReadAhead:
             return self._tail[start - self._tail_start : stop - self._tail_start]
         index = bisect.bisect_right(self._request_stops, start)
         if index == len(self._requests) or start < self._requests[index][0]:
-            return memoryview(download_range(self.file, start, stop))
+            return self._read_unplanned_range(start, stop)
         stop = min(stop, self._request_stops[index])
         with self._lock:
             if index not in self._responses:
@@ -185,6 +194,15 @@ class ReadAhead:
         covered = slice(bisect.bisect_right(self._range_stops, start), bisect.bisect_right(self._range_stops, stop))
         unread_stops.difference_update([stop], self._range_stops[covered])
         return content
+
+    def _read_unplanned_range(self, start: int, stop: int) -> memoryview:
+        if stop - start >= self._min_request_bytes:
+            return memoryview(download_range(self.file, start, stop))
+        block_start, block = self._block
+        if not block_start <= start <= stop <= block_start + len(block):
+            block = download_range(self.file, start, min(start + self._min_request_bytes, self.file.size))
+            self._block = (block_start := start), block
+        return memoryview(block)[start - block_start : stop - block_start]
 
     def _skip_requests(self, start: int) -> None:
         with self._lock:

@@ -215,7 +215,7 @@ def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = 
     """Return zeros for invalid content, whose cause the reader reports."""
     if file.format is FileFormat.ARROW and _is_measurable(file):
         with suppress(InputError), translate_read_errors(f"file {file.path}"), file.open_metadata_input() as stream:
-            return measure_batch_bytes(stream, report_progress, is_remote=not file.is_local)
+            return measure_batch_bytes(stream, report_progress, None if file.is_local else file.open_ranges)
     return BatchSizes()
 
 

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from detnewton.cell_text import fold_name
-from detnewton.data.arrow_batches import FILE_MAGIC, find_footer_gap, open_batches, validate_batch
+from detnewton.data.arrow_batches import CORRUPTION_ERRORS, FILE_MAGIC, find_footer_gap, open_batches, validate_batch
 from detnewton.data.arrow_vectors import find_vector_length
 from detnewton.data.concatenation import check_single_file, check_single_parquet_file
 from detnewton.data.csv_header import EmptyRows
@@ -193,10 +193,10 @@ def _read_vector_length(file: DataFile, field: pa.Field) -> int | None:
     """Return None if `file` has no readable vector in `field`. Invalid content matters only if it is selected."""
     with suppress(pa.ArrowInvalid, KeyError):
         if file.format is FileFormat.ARROW:
-            with (file := file.buffer_ends()).open_metadata_input() as source:
+            with (file := file.buffer_ends()).open_metadata_input() as source, suppress(*CORRUPTION_ERRORS):
                 length = find_vector_length(source, field.name, is_remote=not file.is_local)
-            if length is not None or file.is_local:
-                return length
+                if length is not None or file.is_local:
+                    return length
         for column in _read_in_batches(file, field.name):
             if is_vector(column.type) and (length := find_length(column)) is not None:
                 return length
