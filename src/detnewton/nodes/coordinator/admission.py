@@ -12,7 +12,6 @@ from dataclasses import dataclass
 from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.name_cycle import SnapshotTimes
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainInput, RetrainRecord
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.window_changes import WindowChange, classify_window_change
@@ -92,17 +91,13 @@ def get_pending_label(records: Iterable[RetrainRecord]) -> str | None:
 
 def check_order(record: RetrainRecord, published: PublishedModel | None, model: ModelRecord) -> None:
     """Snapshots are ordered by their names. Equal names, and names without an order, are ordered by their requests."""
-    if published is None:
-        return
-    published_times, must_be_newer = model.get_published_times(published.snapshot), not record.allows_older
-    if record.is_scheduled:  # A wrong guess would stall the schedule, so its files must be the older ones too.
-        must_be_newer = record.is_finished or 0 < record.modified_at <= published_times.modified_at
-    if must_be_newer and precedes_in_cycle(record, published_times, model):
+    must_be_newer = record.is_finished if record.is_scheduled else not record.allows_older
+    if published is not None and must_be_newer and precedes_in_cycle(record, published, model):
         raise _build_order_error(record.snapshot, published.snapshot)
-    if model.is_older_snapshot(published_times, record.snapshot_times):
+    if published is None or is_older(published.snapshot, record.snapshot):
         return
     if record.name_cycle and not record.is_finished and record.snapshot != published.snapshot:
-        return
+        return  # The retrain of a later snapshot would have superseded it when that was queued.
     if is_older(record.snapshot, published.snapshot) and not record.allows_older:
         raise _build_order_error(record.snapshot, published.snapshot)
     # An unfinished retrain confirms its files before it publishes, so other files than those in service are newer.
@@ -115,12 +110,14 @@ def check_order(record: RetrainRecord, published: PublishedModel | None, model: 
         )
 
 
-def precedes_in_cycle(record: RetrainRecord, other: SnapshotTimes, model: ModelRecord) -> bool:
-    """Return whether both names wrap around, and that of `record` stands for an earlier time than `other`."""
-    if other.name_time > record.submitted_at and not record.is_finished:
-        return False  # That retrain would have superseded it, unless `name_time` is from a clock that was ahead.
-    cycle = record.name_cycle or model.name_cycle
-    return cycle is not None and cycle.is_ordered(record.snapshot_times, other)
+def precedes_in_cycle(record: RetrainRecord, published: PublishedModel, model: ModelRecord) -> bool:
+    """Return whether a schedule chose the wrapping name in service, and `record` can only be of an earlier time."""
+    cycle = model.name_cycle
+    if cycle is None or cycle.get_snapshot() != published.snapshot:
+        return False
+    # An unlisted request may wait for a future snapshot, and `named_at` may be from a clock that was ahead.
+    is_comparable = record.is_finished or (record.is_listed and cycle.named_at <= record.submitted_at)
+    return is_comparable and cycle.is_previous_name(record.snapshot, record.submitted_at)
 
 
 def _build_order_error(snapshot: str, newer_snapshot: str) -> SupersededError:
@@ -317,10 +314,6 @@ class Admission:
             check_order(record, self.published, self.model)
             if not record.allows_older:
                 self._check_order()
-            if record.is_scheduled or not record.allows_older:
-                for other in self.queued:
-                    if precedes_in_cycle(record, other.snapshot_times, self.model):
-                        raise _build_order_error(record.snapshot, other.snapshot)
             if record.is_scheduled and self.published and self._is_superseded_by(self.published):
                 raise _build_order_error(record.snapshot, self.published.snapshot)
             if not record.allows_label_change:
@@ -343,30 +336,24 @@ class Admission:
             if self.previous is not None:
                 self._check_later_changes(self.previous)
 
-    def _list_superseding_snapshots(self) -> set[str | None]:
-        snapshot = self.record.snapshot
-        return {other.superseding_snapshot for other in self.history if other.snapshot == snapshot} - {snapshot}
-
     def _is_superseded_by(self, published: PublishedModel) -> bool:
-        """Return whether the wrapping name has already been superseded, as it has for an earlier due time."""
-        return published.snapshot in self._list_superseding_snapshots() and self._precedes_published_name()
-
-    def _list_current_snapshots(self) -> list[SnapshotTimes]:
-        """Return those that are queued or in service."""
-        published = [self.model.get_published_times(self.published.snapshot)] if self.published else []
-        return [*(other.snapshot_times for other in self.queued), *published]
-
-    def _precedes(self, other: SnapshotTimes) -> bool:
-        return self.model.is_older_snapshot(self.record.snapshot_times, other)
-
-    def _follows(self, other: SnapshotTimes) -> bool:
-        return self.model.is_older_snapshot(other, self.record.snapshot_times)
+        """Return whether `published` has superseded an earlier due time's retrain of the same name and cycle."""
+        cycle = self.record.name_cycle
+        if cycle is None or any(other.id == published.retrain_id and other.allows_older for other in self.history):
+            return False
+        return any(
+            other.superseding_snapshot == published.snapshot != other.snapshot == self.record.snapshot
+            and other.name_cycle is not None
+            and cycle.is_same_cycle(other.name_cycle.named_at)
+            for other in self.history
+        )
 
     def _check_order(self) -> None:
-        snapshot, superseding_snapshots = self.record.snapshot, self._list_superseding_snapshots()
-        for other in self._list_current_snapshots():
-            if self._precedes(other) or other.snapshot in superseding_snapshots:
-                raise _build_order_error(snapshot, other.snapshot)
+        snapshot = self.record.snapshot
+        superseding_snapshots = {other.superseding_snapshot for other in self.history if other.snapshot == snapshot}
+        for other in (item.snapshot for item in (*self.queued, self.published) if item is not None):
+            if other != snapshot and (is_older(snapshot, other) or other in superseding_snapshots):
+                raise _build_order_error(snapshot, other)
         for queued in self.queued:
             if queued.name_cycle and queued.name_cycle.is_earlier(snapshot):
                 raise _build_order_error(snapshot, queued.snapshot)
@@ -386,21 +373,16 @@ class Admission:
             return
         change = f"the published version of model {record.model!r} has changed"
         yield model.decision_revision, change
-        published_times = model.get_published_times(published.snapshot)
-        if self._precedes(published_times) or self._precedes_published_name():
+        if is_older(record.snapshot, published.snapshot) or precedes_in_cycle(record, published, model):
             yield model.service_revision, change
-        elif not self._follows(published_times) and model.request_id != record.request_id:
+        elif not is_older(published.snapshot, record.snapshot) and model.request_id != record.request_id:
             yield max(model.request_revision, model.confirmation_revision), change
-
-    def _precedes_published_name(self) -> bool:
-        snapshot = self.published.snapshot if self.published else self.record.snapshot
-        return precedes_in_cycle(self.record, self.model.get_published_times(snapshot), self.model)
 
     def _would_undo(self, unfinished: RetrainRecord) -> bool:
         """A newer snapshot ordinarily follows an older one, whichever request arrives first."""
-        if self._follows(unfinished.snapshot_times):
+        if is_older(unfinished.snapshot, self.record.snapshot):
             return unfinished.allows_older or unfinished.allows_label_change
-        return unfinished in self.queued or not self._precedes(unfinished.snapshot_times)
+        return unfinished in self.queued or not is_older(self.record.snapshot, unfinished.snapshot)
 
     def _find_possibly_later_change(self) -> str | None:
         """Without a revision, a first copy cannot be told from a new request, so it may only move the model forward."""
@@ -409,10 +391,10 @@ class Admission:
         if not self.record.publish:
             return None
         snapshot, published = self.record.snapshot, self.published
-        for current in self._list_current_snapshots():
-            if self._precedes(current):
-                return f"the newer snapshot {current.snapshot!r} is published or queued"
-        if published is not None and self._precedes_published_name():
+        for other in (*self.queued, published):
+            if other is not None and is_older(snapshot, other.snapshot):
+                return f"the newer snapshot {other.snapshot!r} is published or queued"
+        if published is not None and precedes_in_cycle(self.record, published, self.model):
             return f"the newer snapshot {published.snapshot!r} is published or queued"
         if published is not None and published.is_republished:
             snapshots = [other.snapshot for other in self.history if other.state == RetrainState.PUBLISHED]

@@ -1,9 +1,7 @@
 """The order of snapshot names that wrap around, such as those of the pattern `hour-%H`."""
 
-import math
 import time
 from functools import lru_cache
-from typing import NamedTuple
 
 import msgspec
 
@@ -15,17 +13,6 @@ _OFFSET_SECONDS = sorted(
 )
 
 
-class SnapshotTimes(NamedTuple):
-    """What bounds the time for which a wrapping name stands in one retrain."""
-
-    snapshot: str
-    name_time: float
-    """The Unix time at which the name was chosen, or 0 if that is unknown."""
-    modified_at: float
-    """The latest Unix modification time of the files, or 0 if that is unknown."""
-    is_listed: bool = True
-
-
 class NameCycle(msgspec.Struct, frozen=True):
     """The origin of a scheduled snapshot's name."""
 
@@ -33,30 +20,6 @@ class NameCycle(msgspec.Struct, frozen=True):
     named_at: float
     """The Unix time to which `pattern` was applied."""
     interval_seconds: float
-    lag_seconds: float = 0.0
-    """The due time less `named_at`."""
-
-    def find_time(self, snapshot: str, submitted_at: float, is_listed: bool = True) -> float | None:
-        """Return the time for which `snapshot` stands in a retrain of `submitted_at`, or None if no time has that name.
-
-        It is the nearest to the time that the schedule names then. If `is_listed`, the files exist, so a time beyond
-        the next interval is excluded.
-        """
-        max_offset = self.lag_seconds + self.interval_seconds if is_listed else math.inf
-        cycle = NameCycle(self.pattern, submitted_at - self.lag_seconds, self.interval_seconds)
-        offset = _find_offset(cycle, snapshot, max_offset)
-        return None if offset is None else cycle.named_at + offset
-
-    def is_ordered(self, first: SnapshotTimes, second: SnapshotTimes) -> bool:
-        """Return whether the latest time for which `first` can stand precedes the earliest for `second`.
-
-        Files that were written before their name was chosen may be of a previous cycle.
-        """
-        if first.snapshot == second.snapshot or not (first.name_time and second.name_time):
-            return False
-        first_time = self.find_time(first.snapshot, first.name_time, first.is_listed)
-        second_time = self.find_time(second.snapshot, min(second.name_time, second.modified_at or math.inf))
-        return first_time is not None and second_time is not None and first_time < second_time
 
     def is_earlier(self, snapshot: str) -> bool:
         """Return whether the nearest time that has the name `snapshot` precedes `named_at`."""
@@ -65,6 +28,16 @@ class NameCycle(msgspec.Struct, frozen=True):
     def is_later(self, snapshot: str, now: float) -> bool:
         """Return whether that time follows `named_at`. A name beyond the next interval is of the previous cycle."""
         return 0 < (_find_offset(self, snapshot) or 0) <= now + self.interval_seconds - self.named_at
+
+    def is_previous_name(self, snapshot: str, now: float) -> bool:
+        """Return whether `is_earlier` holds, and no time from `named_at` to one interval after `now` has the name."""
+        earlier_offset, max_offset = _find_offset(self, snapshot) or 0, now + self.interval_seconds - self.named_at
+        offsets = (max_offset, *(earlier_offset + period for period in _OFFSET_SECONDS))
+        names = (_format_name(self.pattern, self.named_at + offset) for offset in offsets if 0 < offset <= max_offset)
+        return earlier_offset < 0 and snapshot not in names
+
+    def get_snapshot(self) -> str:
+        return _format_name(self.pattern, self.named_at)
 
     def is_same_cycle(self, unix_time: float) -> bool:
         """Return whether the name of `named_at` stands for the same period at `unix_time`.
@@ -89,9 +62,9 @@ def _format_name(pattern: str, unix_time: float) -> str:
 
 
 @lru_cache(maxsize=1024)
-def _find_offset(cycle: NameCycle, snapshot: str, max_offset: float = math.inf) -> int | None:
+def _find_offset(cycle: NameCycle, snapshot: str) -> int | None:
     """Return the seconds from `named_at` to the nearest time that has the name, within 366 of the pattern's units."""
     for offset in _OFFSET_SECONDS:
-        if offset <= max_offset and _format_name(cycle.pattern, cycle.named_at + offset) == snapshot:
+        if _format_name(cycle.pattern, cycle.named_at + offset) == snapshot:
             return offset
     return None

@@ -25,7 +25,6 @@ from detnewton.nodes.coordinator.records import (
     INPUT_PREFIX,
     RECORD_PREFIX,
     ControlState,
-    ModelRecord,
     RetrainInput,
     RetrainRecord,
     Sampling,
@@ -296,7 +295,6 @@ class RetrainQueue:
             is_automatic_follow_up=retrain.is_automatic_follow_up,
             change_digest=retrain.change_digest,
             is_reread=retrain.is_reread,
-            modified_at=retrain.modified_at,
             confirmation_revision=origin.confirmation_revision if origin else 0,
             name_cycle=retrain.name_cycle or (origin.name_cycle if origin else None),
             request_id=spec.compute_request_id(),
@@ -353,8 +351,6 @@ class RetrainQueue:
             return False
         is_later = record.request_revision >= other.request_revision
         if record.snapshot != other.snapshot:
-            if record.is_scheduled and not other.is_scheduled and _has_later_name(other, record):
-                return False
             is_cyclic = record.allows_older and other.allows_older
             if record.is_scheduled and (is_cyclic or (other.is_scheduled and (record.name_cycle or other.name_cycle))):
                 return record.publish and is_later  # The names of a schedule with `allows_older` wrap around.
@@ -364,12 +360,9 @@ class RetrainQueue:
                 return record.publish and cycle.is_later(record.snapshot, record.submitted_at)
             if (cycle := record.name_cycle) and cycle.has_name(other.snapshot):
                 return cycle.is_earlier(other.snapshot)
-            is_newer = self._precedes(other, record)
-            return record.publish and (is_newer or (is_later and not self._precedes(record, other)))
+            is_newer = is_older(other.snapshot, record.snapshot)
+            return record.publish and (is_newer or (is_later and not is_older(record.snapshot, other.snapshot)))
         return is_later and other.id in self.control.runnable_ids and record.content_digest != other.content_digest
-
-    def _precedes(self, record: RetrainRecord, other: RetrainRecord) -> bool:
-        return self.control.get_model(record.model).is_older_snapshot(record.snapshot_times, other.snapshot_times)
 
     def _check_limits(
         self, record: RetrainRecord, is_runnable: bool, input_byte_count: int, superseded_ids: set[str]
@@ -546,8 +539,7 @@ class RetrainQueue:
         model = self.control.models[source.model]
         if model.published_version == 0 or is_older(model.newest_snapshot, source.snapshot):
             model.newest_snapshot = source.snapshot
-        model.name_cycle, model.published_name_time = source.name_cycle or model.name_cycle, source.name_time
-        model.published_modified_at = source.modified_at
+        model.name_cycle = source.name_cycle or model.name_cycle
         model.publication_revision, model.published_version = self.control.advance_revision(), version
         for record in self.list_queued(source.model):
             if record.is_automatic_follow_up:
@@ -579,7 +571,7 @@ class RetrainQueue:
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
-            is_last = last is None or not self._precedes(source, last)
+            is_last = last is None or not is_older(source.snapshot, last.snapshot)
             self._store_outcome(apply_publication(source, version), is_last=is_last)
         model = self.control.ensure_model(source.model)
         model.label = source.get_label() or model.label
@@ -588,12 +580,12 @@ class RetrainQueue:
         model.decision_revision = model.publication_revision
         store_rate(self.control, source)
         if (last := self.records.get(model.last_retrain_id)) and (
-            self._precedes(last, source) or (is_withheld and not self._precedes(source, last))
+            is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
         replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         for record in self.list_unfinished_publishing(source.model):
-            if _has_older_snapshot(record, source, model):
+            if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
             elif replaced is not None and is_uncorrected_repetition(record, replaced):
@@ -638,16 +630,11 @@ def _get_target(record: RetrainRecord) -> tuple[str, bool]:
     return record.model, record.publish
 
 
-def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord, model: ModelRecord) -> bool:
+def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
     """The names of a schedule with `allows_older` wrap around, so only its `name_cycle` orders them."""
     if unfinished.name_cycle:
-        return _has_later_name(source, unfinished)
-    is_superseded = model.is_older_snapshot(unfinished.snapshot_times, source.snapshot_times)
-    return is_superseded and not (unfinished.allows_older and unfinished.is_scheduled)
-
-
-def _has_later_name(record: RetrainRecord, scheduled: RetrainRecord) -> bool:
-    return scheduled.name_cycle is not None and scheduled.name_cycle.is_later(record.snapshot, record.submitted_at)
+        return unfinished.name_cycle.is_later(source.snapshot, source.submitted_at)
+    return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:

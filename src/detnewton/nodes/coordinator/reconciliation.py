@@ -62,8 +62,6 @@ async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> No
         return
     model.publication_revision = model.request_revision = model.decision_revision = queue.control.advance_revision()
     model.content_digest, model.request_id, model.newest_snapshot, model.last_outcome = "", "", "", None
-    source = await _read_outcome(term, published.retrain_id)
-    model.published_name_time, model.published_modified_at = source.name_time if source else 0.0, 0.0
     for record in queue.list_unfinished_publishing(name):
         if published.is_republished or record.allows_older or not is_older(published.snapshot, record.snapshot):
             reason = f"superseded by version {state.published_version}, which the recovered queue precedes"

@@ -12,8 +12,7 @@ from detnewton.formats.codec import compute_digest, decode_value, encode_value
 from detnewton.formats.reports import FailedCheck, GateReport, RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL, ManifestEntry, RetrainSpec, TrainingSettings
 from detnewton.model import Model
-from detnewton.nodes.coordinator.name_cycle import NameCycle, SnapshotTimes
-from detnewton.nodes.coordinator.snapshot_order import is_older
+from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.verdicts.ledger import Verdict
 
 T = TypeVar("T")
@@ -140,8 +139,7 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     change_digest: str = ""
     is_reread: bool = False
     name_cycle: NameCycle | None = None
-    modified_at: float = 0.0
-    """`change_digest`, `is_reread`, `name_cycle` and `modified_at` are those of the `RetrainInput`."""
+    """`change_digest`, `is_reread` and `name_cycle` are those of the `RetrainInput`."""
     confirmation_revision: int = 0
     """At which an operator last repeated its request while it was unfinished."""
     late_cancellation_revision: int = 0
@@ -172,15 +170,6 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_listed(self) -> bool:
         """Whether its id depends on a listing of the data root."""
         return self.id != self.request_id
-
-    @property
-    def name_time(self) -> float:
-        """The Unix time at which its snapshot's name was chosen: the due time, or that of the submission."""
-        return self.name_cycle.named_at + self.name_cycle.lag_seconds if self.name_cycle else self.submitted_at
-
-    @property
-    def snapshot_times(self) -> SnapshotTimes:
-        return SnapshotTimes(self.snapshot, self.name_time, self.modified_at, self.is_listed)
 
     @property
     def has_priority(self) -> bool:
@@ -246,10 +235,7 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     rate_columns: tuple[str | None, ...] = ()
     """The `Sampling.columns` of the last of them."""
     name_cycle: NameCycle | None = None
-    """Of its schedule's last due time, if the names wrap around."""
-    published_name_time: float = 0.0
-    published_modified_at: float = 0.0
-    """The `name_time` and the `modified_at` of the retrain whose model is in service, or 0 if they are unknown."""
+    """Of the last scheduled retrain with a wrapping name that was put in service."""
     last_failure: RetrainRecord | None = None
     """A short copy of the record `last_retrain_id`, if that was rejected or failed. A backup has no other record."""
 
@@ -257,17 +243,6 @@ class ModelRecord(msgspec.Struct, kw_only=True):
     def service_revision(self) -> int:
         """A write that replaces the model in service by one that is not newer must know of this revision."""
         return max(self.publication_revision, self.confirmation_revision)
-
-    def get_published_times(self, snapshot: str) -> SnapshotTimes:
-        return SnapshotTimes(snapshot, self.published_name_time, self.published_modified_at)
-
-    def is_older_snapshot(self, first: SnapshotTimes, second: SnapshotTimes) -> bool:
-        """Order by `name_cycle` if the later one's `modified_at` confirms that order, and otherwise by `is_older`."""
-        if (cycle := self.name_cycle) and first.modified_at and cycle.is_ordered(second, first):
-            return False
-        if cycle and second.modified_at and cycle.is_ordered(first, second):
-            return True
-        return is_older(first.snapshot, second.snapshot)
 
 
 class ControlState(msgspec.Struct, kw_only=True):

@@ -228,16 +228,16 @@ class ScheduleRunner:
                 state.fired_due_times = [*state.fired_due_times, due_at][-RECORDED_DUE_TIME_COUNT:]
             state.last_snapshot, state.last_retrain_id = snapshot, retrain_id
             state.resolved_retrain_id = retrain_id
-            self._term.queue.control.ensure_model(self._model_name).name_cycle = retrain.name_cycle
 
         spec = RetrainSpec(
             snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
         )
         retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
         if allows_older and settings.snapshot_pattern:
-            lag_seconds = settings.snapshot_lag_seconds
-            cycle = NameCycle(settings.snapshot_pattern, due_at - lag_seconds, settings.interval_seconds, lag_seconds)
-            retrain = replace(retrain, name_cycle=cycle)
+            named_at = due_at - settings.snapshot_lag_seconds
+            retrain = replace(
+                retrain, name_cycle=NameCycle(settings.snapshot_pattern, named_at, settings.interval_seconds)
+            )
         retrain_id = await operations.submit_retrain(
             self._term,
             self._config.snapshots,
