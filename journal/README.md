@@ -328,6 +328,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
+- [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
+- [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
+- [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
+- [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)

@@ -6,9 +6,7 @@
 
 **Cause.** The cycle of the names only added refusals to the order by numbers.
 
-**Fix.** Admission uses [one comparison](delayed-request-replaces-wrapped-hour.md). It accepts `hour-00` if its files were written
-in the new cycle. The name alone cannot show that, because the directory may have yesterday's files.
+**Open.** Accepting `hour-00` if its files were recent also accepted [a corrected old hour](corrected-older-hour-replaces-newer.md),
+which is worse, so that fix was undone.
 
-**Test.** `test_request_after_a_wraparound_is_newer_only_if_its_files_are` in `tests/coordinator/test_wrapping_names.py`.
-
-**Cost.** A request whose snapshot is incomplete, or is not in a data root, still needs the option.
+**Test.** `test_request_after_a_wraparound_is_newer_only_if_its_files_are` in `tests/coordinator/test_wrapping_names.py`, an expected failure.

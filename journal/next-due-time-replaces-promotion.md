@@ -11,13 +11,12 @@ A request for `hour-23` also counted as newer than the `hour-00` in service, and
 **Cause.** Wrapping names were ordered only at the moment when one retrain met an unfinished one. The model in service had no
 position in the cycle, so a retrain that was submitted later was compared by name, or not at all.
 
-**Fix.** A wrapping name stands for a time: the nearest to the one that the schedule names when the retrain is submitted. If its
-files exist, that time is at most one interval ahead of the clock. The model's record keeps the schedule's cycle and the submission
-time of the retrain in service. `precedes_in_cycle` compares the two times at admission, and again in the transaction that publishes.
-An earlier time needs an operator's `--allow-older`. That guess [stalled the schedule](corrected-lag-stalls-schedule.md), which now
-skips a name only on further evidence, such as that the snapshot in service has superseded it.
+**Fix.** The schedule skips a name that the snapshot in service has superseded in the same cycle, unless that was requested with
+`--allow-older`. The model's record keeps the cycle of the scheduled retrain in service, and `precedes_in_cycle` refuses a request or
+an override whose name precedes it and cannot have recurred. Two wider rules [stalled the schedule](corrected-lag-stalls-schedule.md)
+and [published an old hour](corrected-older-hour-replaces-newer.md).
 
 **Test.** `tests/coordinator/test_repeated_due_times.py`, and `tests/coordinator/test_wrapping_names.py`.
 
-**Cost.** Three stored fields with defaults. Until its name reaches the hour in service, the schedule reports that its snapshot is
-older, as it does for dated names. After an upgrade, the rule applies from the next publication.
+**Cost.** One stored field with a default. While its name is the superseded one, the schedule reports that its snapshot is
+older. After an upgrade, the rule for requests applies from the next scheduled publication.

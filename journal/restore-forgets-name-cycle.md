@@ -4,10 +4,10 @@
 
 **Symptom.** With `hour-%H`, a request for `hour-23` replaced the restored `hour-00` without `--allow-older`.
 
-**Cause.** Only a due time set the model's `name_cycle`, and a backup lacked it.
+**Cause.** A backup lacked the model's `name_cycle`.
 
 **Fix.** The archive's copy of the schedules holds each model's cycle.
 
 **Test.** `test_restore_keeps_the_cycle` in `tests/coordinator/test_wrapping_names.py`.
 
-**Cost.** One field with a default. After the restore of an earlier backup, the order applies from the next due time.
+**Cost.** One field with a default. After the restore of an earlier backup, the order applies from the next scheduled publication.
