@@ -146,7 +146,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
-- [Nearly full disks failed a retrain of the usual size](nearly-full-disks-fail-ordinary-retrain.md)
+- [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
@@ -158,7 +158,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
 - [Disks that were briefly full counted as corrupt](temporarily-full-disks-are-marked-defective.md)
-- [A retrain that waits for disk space fills the disk that has room](waiting-retrain-fills-healthy-disk.md)
+- [A retrain that waits for disk space fills the disk that has room (partly open)](waiting-retrain-fills-healthy-disk.md)
 
 ### Backups, restores and the audit
 
@@ -235,6 +235,7 @@ The [manual](../README.md#documentation) describes the present product.
 ### Reading files
 
 - [A CSV file that pandas and Spark write for different cells was read as pandas' (partly open)](ambiguous-backslash-escapes.md)
+- [Feather files of Arrow 0.17 with a list column were refused](arrow-v4-vector-column-is-refused.md)
 - [Backslashes vanished from unquoted categories](backslash-is-removed-from-unquoted-category.md)
 - [`\N` was read as 0 beside an escaped quote](backslash-null-marker-read-as-zero.md)
 - [Shards named `base_2025` and `base_2026` were refused](bases-named-by-year-are-refused.md)
@@ -258,6 +259,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
+- [Large Parquet pages under a small memory limit slow every round (open)](large-parquet-pages-slow-every-round.md)
 - [`.log` and small `.json` files with rows were skipped](log-and-json-files-with-rows-are-skipped.md)
 - [A CSV file with a long name failed in the lookup of its checksums](long-csv-name-fails-checksum-lookup.md)
 - [Decimals that share a float64 became one category (partly open)](long-decimals-merge-into-one-category.md)
@@ -289,6 +291,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
+- [The exports take an `np.float32` in an object column for another id (open)](exports-match-float32-object-to-identifier.md)
+- [The text of a float16 category scores as unseen (open)](exports-score-float16-text-as-unseen.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
 - [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
@@ -306,7 +310,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [`predict` mixed two versions of a replaced file](predict-mixes-versions-of-replaced-file.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
-- [A no-break space in a numeric category ended the skops export](skops-export-crashes-on-no-break-space.md)
+- [A no-break space in a numeric category ended the skops export (partly open)](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
@@ -316,34 +320,33 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
+- [A due hour replaces the later hour that a request has published (open)](ahead-hour-is-replaced.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
 - [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
+- [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
 - [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
+- [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
 - [A delayed copy published a cancelled hour](delayed-copy-restarts-cancelled-pending-retrain.md)
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
-- [A due hour replaces the later hour that a request has published](ahead-hour-is-replaced.md)
-- [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
-- [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
-- [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
-- [A delayed request for hour-23 replaces a later request's hour-00](delayed-request-replaces-wrapped-hour.md)
+- [A delayed request for hour-23 replaces a later request's hour-00 (open)](delayed-request-replaces-wrapped-hour.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
-- [A healthy schedule reports another model's series as ignored](healthy-schedule-reports-ignored-series.md)
+- [A healthy schedule reports another model's series as ignored (partly open)](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
-- [A request for hour-00 is refused as older than hour-23](newer-wrapped-name-is-refused.md)
-- [The next due time replaces a promoted model with an older hour](next-due-time-replaces-promotion.md)
+- [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
+- [The next due time replaces a promoted model with an older hour (partly open)](next-due-time-replaces-promotion.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
@@ -373,6 +376,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
 - [A schedule moved to another model's series](schedule-switches-to-older-series.md)
+- [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 
@@ -385,11 +389,10 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
 - [A date that denied access blocked every window](denied-date-directory-blocks-window.md)
 - [An empty file excused a site that was down](empty-file-of-down-site-passes-gate.md)
-- [A revert to an expired version left a site retired](expired-revert-keeps-site-retired.md)
-- [After a revert to an expired version, a 10-fold change of units stayed accepted](expired-revert-keeps-tenfold-units.md)
+- [A revert to an expired version left a site retired (partly open)](expired-revert-keeps-site-retired.md)
+- [After a revert to an expired version, a 10-fold change of units stayed accepted (partly open)](expired-revert-keeps-tenfold-units.md)
 - [After a revert to an expired version, names without an order got healthy hours rejected](expired-revert-loses-baseline-of-unordered-names.md)
 - [A revert to an expired version required a site that had left the configuration](expired-revert-requires-removed-site.md)
-- [A revert to a very old version gets healthy hours rejected (open)](revert-to-old-version-loses-baseline.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
@@ -403,8 +406,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)
-- [Without a stored Hessian, excluding a rare flag published a worse model](gate-publishes-flag-exclusion-after-lost-hessian.md)
 - [The gate published the exclusion of a column whose mean had moved](gate-publishes-exclusion-of-shifted-column.md)
+- [Without a stored Hessian, excluding a rare flag published a worse model](gate-publishes-flag-exclusion-after-lost-hessian.md)
 - [A large hour with shuffled labels passed](gate-publishes-large-hour-with-shuffled-labels.md)
 - [A misjoined or negated offset was published if its spread had also fallen](gate-publishes-narrower-wrong-offset.md)
 - [An offset that gained a feature's term was published (partly open)](gate-publishes-offset-with-added-feature.md)
@@ -461,6 +464,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
 - [No revert reached a model whose original entry was lost](revert-fails-after-lost-source-entry.md)
 - [After a revert to an expired version, the gate judged by the withdrawn mistake (partly open)](revert-to-expired-version-keeps-withdrawn-baseline.md)
+- [A revert to a very old version gets healthy hours rejected (open)](revert-to-old-version-loses-baseline.md)
 - [A revert to a renewal kept the baseline of the withdrawn model](revert-to-renewal-keeps-overridden-baseline.md)
 - [A repetition that was running during a revert published the reverted hour](running-repetition-undoes-revert.md)
 - [A second override forgot the original units](second-override-forgets-original-units.md)
@@ -486,7 +490,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### The optimizer
 
-- [A backup in the scoring round copied every row](backup-in-scoring-round-copies-every-row.md)
+- [A backup in the scoring round copied every row (partly open)](backup-in-scoring-round-copies-every-row.md)
 - [Forced `determinantal` does not converge on unlike shards (open)](determinantal-on-unlike-shards.md)
 - [Columns with a few fractional values beside timestamps ended unconverged](discrete-columns-prevent-convergence.md)
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
@@ -510,7 +514,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
 - [A hung file kept a round open past every timeout](hung-file-keeps-round-open-past-deadline.md)
 - [A hung listing blocked every model's retrains](hung-listing-blocks-queue-as-committing.md)
-- [Parquet files that hung midway blocked their worker's other files](hung-parquet-files-block-healthy-files.md)
+- [Parquet files that hung midway blocked their worker's other files (partly open)](hung-parquet-files-block-healthy-files.md)
 - [CSV files that hung midway blocked their worker's other files](hung-sector-blocks-healthy-csv-files.md)
 - [Invalid files starved the profile round's queue](invalid-files-starve-profile-queue.md)
 - [A large row group or batch exceeded the memory limit](large-row-group-exceeds-memory-limit.md)
@@ -524,6 +528,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restart of a pool's largest worker failed a retrain, or shortened its window](restart-of-large-worker-fails-retrain.md)
 - [A paused worker was not readmitted when it resumed](resumed-worker-is-not-readmitted.md)
 - [A file that had been invalid was trained on without its categories](returning-large-worker-skips-profile.md)
+- [No batch of a remote Arrow stream with 7 or more dictionary columns was measured](s3-arrow-stream-with-dictionaries-is-not-measured.md)
+- [Text columns made a compressed Arrow file on S3 5 to 8 times slower (request count open)](s3-arrow-text-columns-take-serial-requests.md)
 - [A panic of the S3 client hung the leader's tasks](s3-client-panic-hangs-leader.md)
 - [An error document with status 200 ended an S3 listing](s3-error-document-ends-listing.md)
 - [One S3 key with `//` kept every window pending](s3-key-with-double-slash-blocks-windows.md)

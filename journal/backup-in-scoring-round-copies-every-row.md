@@ -1,4 +1,4 @@
-# A backup in the scoring round copied every row
+# A backup in the scoring round copied every row (partly open)
 
 **Found by** a model that wrote none of the code, testing the search for shifts on a cluster.
 

@@ -106,6 +106,20 @@ replaced, a backfill beside a copied series, a remote numeric page, a file that 
 large footer. Under a limit of 50 MB, one reader peaked at 296, 548 and 903 MB with 100,000, 300,000 and 600,000 column chunks (one run each), so
 the README's former figure of 100,000 was too low.
 
+## After 582851d
+
+A further such model read `git diff --diff-filter=MD 582851d 59220c0 -- tests acceptance`, and ran the former inputs that it restored.
+
+| Change | Verdict | Repair |
+|---|---|---|
+| `test_unmeasured_memory.py`, remote batches and pages | Weaker: measuring all of them [was undone](unmeasured-batches-exceed-memory-limit.md). Most remote cases became expected failures, but two were dropped | Both are expected failures |
+| The same, 1,000 small remote batches | Weaker: it was deleted, and its successor allows 60 requests instead of 20, and compares no reservation | It is back. Its request limit holds. The reservation is an expected failure for a small file, and for a compressed stream |
+| `test_substitute.py`, a corrupt Hessian | Weaker: its last request no longer omitted a worthless column, which is now rejected. That is [a fix's cost](gate-publishes-exclusion-after-lost-hessian.md), which the README lacked | The former input is an expected failure, and a known issue |
+| `test_batches_must_fit_beside_the_matrices` | Removed behaviour: the upper estimate of the matrices refused batches that fit. But the check of the reservation went too | That check is back |
+| `test_wrapping_names.py` and `test_repeated_due_times.py`: a lag of 25 hours, a listed future hour, and a request for a later hour. `test_large_integers.py`: scalar decimals | Weaker, for a sound reason: their fixes caused worse bugs, and were undone. The inputs remain as strict expected failures, and are known issues | |
+| `test_corrupt_buffer_length_names_the_file` | Removed behaviour: [the temporary error made `train` wait](corrupt-arrow-buffer-length-hangs-train.md). A new test keeps that error for a small allocation | |
+| The rest | New cases, new signatures, or a simulated worker that answers the new request for a listing | |
+
 ## Two outside scripts
 
 The second model also judged two scripts that were written against 0.3.0.

@@ -29,4 +29,5 @@ float64, and near 1e8 one id in 8 is a float32. Refusing text too would have fai
 
 **Open.** The second row is wrong if an earlier release trained the model on float32, until the next retrain. The last row is wrong for the CSV
 files of two writers, of which one saves all digits. An int64 column cast to float32 only for scoring has unseen ids. In each case the model and the cell
-are the same as for a new integer id, which `test_identifier_near_a_category_is_unseen` requires to be unseen, so no test is marked as an expected failure.
+are the same as for a new integer id, which `test_identifier_near_a_category_is_unseen` requires to be unseen.
+`test_float32_category_is_the_same_in_csv_files_without_exponents` is the expected failure.

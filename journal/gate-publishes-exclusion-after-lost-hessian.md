@@ -12,3 +12,4 @@ they were perfectly correlated, which [missed a rare flag](gate-publishes-flag-e
 **Test.** `test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian` in `tests/verdicts/test_substitute.py`.
 
 **Cost.** After the loss of the Hessian on every replica, even a harmless exclusion needs an override, or one published retrain before it.
+That case of `test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt` is an expected failure.

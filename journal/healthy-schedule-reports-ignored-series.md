@@ -1,4 +1,4 @@
-# A healthy schedule reports another model's series as ignored
+# A healthy schedule reports another model's series as ignored (partly open)
 
 **Found by** a model that wrote none of the code, testing the report of [renamed snapshots](schedule-ignores-renamed-snapshots.md).
 

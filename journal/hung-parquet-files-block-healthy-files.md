@@ -1,4 +1,4 @@
-# Parquet files that hung midway blocked their worker's other files
+# Parquet files that hung midway blocked their worker's other files (partly open)
 
 **Found by** a model that reviewed the fix for [CSV files that hang midway](hung-sector-blocks-healthy-csv-files.md).
 

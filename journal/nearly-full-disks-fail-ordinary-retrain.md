@@ -1,4 +1,4 @@
-# Nearly full disks failed a retrain of the usual size
+# Nearly full disks failed a retrain of the usual size (partly open)
 
 **Found by** a model that wrote none of the code, testing the fixes of backups and full disks. With 1.3 MB above `min_free_bytes` on
 each replica, an hourly retrain failed, and stayed failed after space was freed.
@@ -14,3 +14,4 @@ A comparison with the largest earlier upload was rejected: expiry deletes that e
 **Tests.** `tests/history/test_full_disks.py` and `tests/coordinator/test_delayed_commits.py`.
 
 **Cost.** A record that will never fit holds up the queue until its retrain is cancelled. Each attempt computes a round again (not measured).
+`tests/coordinator/test_oversized_records.py` is the expected failure.

@@ -1,4 +1,4 @@
-# The next due time replaces a promoted model with an older hour
+# The next due time replaces a promoted model with an older hour (partly open)
 
 **Found by** a model that wrote none of the code, testing the fix for [promotions](late-scheduled-hour-replaces-promotion.md).
 
@@ -20,3 +20,5 @@ and [published an old hour](corrected-older-hour-replaces-newer.md).
 
 **Cost.** One stored field with a default. While its name is the superseded one, the schedule reports that its snapshot is
 older. After an upgrade, the rule for requests applies from the next scheduled publication.
+
+**Open.** Yesterday's name [can still pass for today's](corrected-older-hour-replaces-newer.md).

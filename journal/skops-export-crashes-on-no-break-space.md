@@ -1,4 +1,4 @@
-# A no-break space in a numeric category ended the skops export
+# A no-break space in a numeric category ended the skops export (partly open)
 
 Found by a model that wrote none of the code, testing the fixes of the readers. The export raised `UnicodeEncodeError`.
 

@@ -1,4 +1,4 @@
-# A retrain that waits for disk space fills the disk that has room
+# A retrain that waits for disk space fills the disk that has room (partly open)
 
 **Found by** a model that wrote none of the code, testing full disks.
 
@@ -19,3 +19,4 @@ need one of them sends it again. A fix in the leader alone would have left a fol
 
 **Open.** A further tester gave the two live replicas room for one record but not two. An upload is refused while the previous attempt's blobs are there,
 so each replica accepts every second attempt, and their phases need not agree. Freeing the space of a second record ends the wait.
+`test_retry_is_saved_once_both_live_disks_have_room_for_its_record` is the expected failure.

@@ -61,6 +61,13 @@ def test_rows_leave_memory_for_the_matrices_of_the_current_model(tmp_path):
     assert pipeline._row_capacity == capacity
 
 
+def test_batches_are_reserved_beside_the_matrices(tmp_path):
+    columns = dict.fromkeys(["x0", "x1", "label"], np.zeros(2**23))
+    source = build_source(write_batches(tmp_path / "a.arrow", columns, 2**23, compression="zstd"))
+    assert check_batch_bytes(source, 4 * 10**8, []) > 2 * 10**8
+    assert check_batch_bytes(source, 4 * 10**8, [], matrix_byte_count=10**8) == 3 * 10**8 * 5 // 8
+
+
 @pytest.mark.parametrize(
     ("category_count", "memory_limit", "expected_limit"),
     [(1000, 300e6, 323e6), (2000, 300e6, 549e6), (1000, 323e6, None), (2000, 2000e6, None)],

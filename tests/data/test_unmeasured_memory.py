@@ -2,6 +2,7 @@
 
 import re
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +23,7 @@ from tests.data.test_long_texts import WRITERS
 from tests.data.test_memory_limit import build_source, scan_sources, write_batches
 from tests.data.test_object_store import bucket, isolate_client  # noqa: F401
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.support.shards import build_columns
 
 MEMORY_LIMIT = 10**8
 SAMPLED_REMOTE_FILE = expect_known_issue("a remote file is measured only above 20 MiB, and only by a sample")
@@ -61,6 +63,7 @@ def check_refusal(source, pattern, categorical_names=()):
         ("large remote", 0),
         pytest.param("large remote", 12, marks=SAMPLED_REMOTE_FILE),
         pytest.param("remote", 0, marks=SAMPLED_REMOTE_FILE),
+        pytest.param("remote", 12, marks=SAMPLED_REMOTE_FILE),
     ],
     indirect=["create_source"],
 )
@@ -74,6 +77,30 @@ def test_compressed_batch_above_the_limit_is_refused(tmp_path, create_source, cr
     check_refusal(create_source(path), "its record batches need 201 MB")
 
 
+@WRITERS
+@pytest.mark.parametrize("compression", [None, "lz4"])
+@pytest.mark.parametrize(
+    "create_source", ["large remote", pytest.param("remote", marks=SAMPLED_REMOTE_FILE)], indirect=True
+)
+def test_many_small_remote_batches_are_measured_with_few_requests(
+    tmp_path,
+    bucket,  # noqa: F811
+    create_source,
+    create_writer,
+    compression,
+    request,
+):
+    if compression and create_writer is pa.ipc.new_stream:  # Its largest batch is not among the first 8.
+        request.applymarker(SAMPLED_REMOTE_FILE)
+    path = write_batches(tmp_path / "a.arrow", build_columns(200_000, 2), 200, create_writer, compression)
+    source = create_source(path)
+
+    byte_count = check_batch_bytes(source, MEMORY_LIMIT, [])
+    assert len(bucket.proxy.pop_requests()) <= 20  # For 1,000 batches.
+    assert scan_sources(SplitPipeline(MEMORY_LIMIT, 2, lambda: None), [source]) == 200_000
+    check_expectation(byte_count == check_batch_bytes(build_source(path), MEMORY_LIMIT, []), byte_count)
+
+
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize(
     ("create_source", "lengths"),
@@ -83,6 +110,7 @@ def test_compressed_batch_above_the_limit_is_refused(tmp_path, create_source, cr
         ("local", (1, 1, 1000, 1)),
         ("remote", (1000, 1)),
         pytest.param("remote", (1, 1000), marks=SAMPLED_REMOTE_FILE),
+        pytest.param("remote", (1, 1, 1000, 1), marks=SAMPLED_REMOTE_FILE),
     ],
     indirect=["create_source"],
 )
@@ -188,3 +216,23 @@ def test_large_numeric_pages_are_reserved_and_decoded_by_one_thread(
     assert check_batch_bytes(source, 10**9, [], numeric_names=["x0"]) == pytest.approx(expected_bytes, rel=0.01)
     assert scan_sources(SplitPipeline(10**9, 4, lambda: None), [source]) == row_count
     assert (thread_counts == {1}) == bool(expected_bytes)
+
+
+@pytest.mark.parametrize(
+    "page_bytes", [2**20, pytest.param(2**30, marks=expect_known_issue("each chunk reads the whole pages again"))]
+)
+def test_scan_under_a_small_limit_reads_a_long_row_group_at_most_20_times(tmp_path, page_bytes):
+    """A large page has 40 MB. Pages of 1 MiB are read about 10 times."""
+
+    def count_read_bytes():
+        return int(re.search(r"rchar: (\d+)", Path("/proc/self/io").read_text())[1])
+
+    row_count, generator, path = 5 * 10**6, np.random.default_rng(0), tmp_path / "a.parquet"
+    columns = {"x0": generator.random(row_count), "x1": generator.random(row_count)}
+    options = {"data_page_size": page_bytes, "max_rows_per_page": row_count, "use_dictionary": False}
+    pq.write_table(pa.table(columns | {"label": np.arange(row_count) % 2 == 0}), path, row_count, **options)
+    initial_bytes = count_read_bytes()
+    assert scan_sources(SplitPipeline(150 * 10**6, 2, lambda: None), [build_source(path)]) == row_count
+    read_count = (count_read_bytes() - initial_bytes) / path.stat().st_size
+    assert read_count >= 1
+    check_expectation(read_count <= 20, read_count)

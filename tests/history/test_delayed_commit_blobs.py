@@ -1,11 +1,16 @@
 """The retries of a delayed commit do not fill the disk that has room with unreferenced blobs."""
 
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
+from detnewton.storage.archive.collector import GarbageCollector
 from detnewton.storage.archive.errors import CommitDelayedError, HistoryUnavailableError
+from detnewton.storage.archive.local import LocalArchive
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.waiting import wait_until_async
 
 RECORD_BYTES = 60_000
@@ -56,3 +61,49 @@ async def test_follower_with_room_deletes_the_blobs_of_a_retried_commit(start_re
         with pytest.raises(CommitDelayedError):
             await leader.append_commit(record_bytes=RECORD_BYTES, seed=seed)
         earlier_digests.update(await wait_until_async(find_sole_upload))
+
+
+@pytest.mark.parametrize(
+    "record_capacity",
+    [2.5, pytest.param(1.5, marks=expect_known_issue("the previous attempt's blobs count against the free space"))],
+)
+async def test_retry_is_saved_once_both_live_disks_have_room_for_its_record(
+    start_replicas, monkeypatch, record_capacity
+):
+    """The follower's disk is freed while the leader's holds the first attempt. Collectors run only between attempts."""
+
+    def get_disk_usage(path):
+        name = Path(path).parents[1].name
+        blobs = (leader if name == leader.name else follower).index.blobs
+        return SimpleNamespace(free=capacities[name] * RECORD_BYTES - sum(map(blobs.get_size, blobs.list_digests())))
+
+    async def record_upload(local, *arguments, **options):
+        try:
+            return await store_chunks(local, *arguments, **options)
+        finally:
+            finished_uploads.append(local)
+
+    async def attempt_commit(seed):
+        finished_uploads.clear()
+        with suppress(CommitDelayedError, HistoryUnavailableError):
+            return await leader.append_commit(record_bytes=RECORD_BYTES, seed=seed)
+        await wait_until_async(lambda: len(set(finished_uploads)) == 2)
+        for replica in (leader, follower):
+            await collect_uploads(replica.history._collector)
+        return None
+
+    store_chunks, collect_uploads = LocalArchive.store_chunks, GarbageCollector.collect_superseded_uploads
+    monkeypatch.setattr(GarbageCollector, "collect_superseded_uploads", AsyncMock())
+    leader, follower, stopped = await start_replicas(min_free_bytes=0)
+    await leader.append_commit()
+    await follower.wait_until_complete(1)
+    await stopped.stop()
+    capacities, finished_uploads = {leader.name: record_capacity, follower.name: 0.5}, []
+    monkeypatch.setattr("shutil.disk_usage", get_disk_usage)
+    monkeypatch.setattr(LocalArchive, "store_chunks", record_upload)
+    assert not await attempt_commit(0)
+    capacities[follower.name] = record_capacity
+    for seed in range(1, 7):
+        if await attempt_commit(seed):
+            break
+    check_expectation(await leader.log.get_next_version() == 3, "6 retries were refused")

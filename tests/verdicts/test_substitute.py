@@ -7,6 +7,7 @@ from scipy.special import expit
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
 from tests.history.test_gate_commands import read_published_checkpoint
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import write_columns
 
 NUMERIC_NAMES = [f"x{index}" for index in range(30)]
@@ -176,7 +177,13 @@ def test_an_offset_may_become_a_feature_but_not_be_dropped_after_a_retrain_witho
     assert increase < 0.005 and status.state == "published"
 
 
-def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(start_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "omits_worthless_column",
+    [False, pytest.param(True, marks=expect_known_issue("without the Hessian, an omitted column's worth is unknown"))],
+)
+def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(
+    start_cluster, tmp_path, omits_worthless_column
+):
     (tmp_path / "data").mkdir()
     arguments, traffic = (tmp_path / "data", "--workers=1", "--curvature=pooled"), {"campaigns": range(500)}
     hours = Hours(start_cluster(*arguments, replica_count=1))
@@ -191,8 +198,9 @@ def test_the_gate_values_only_rare_categories_if_the_stored_hessian_is_corrupt(s
     assert increase > 0.05 and status.state == "rejected" and "categories that it uses" in status.reason
     status, increase = hours.run_retrain(40_000, traffic, **settings | {"features": ["x0", "x1", "campaign"]})
     assert increase > 0.05 and status.state == "rejected" and "cannot be compared" in status.reason
-    status, increase = hours.run_retrain(40_000, traffic, **settings)
-    assert increase < 0.005 and status.state == "published"
+    status, increase = hours.run_retrain(40_000, traffic, **CATEGORY_SETTINGS if omits_worthless_column else settings)
+    assert increase < 0.005
+    check_expectation(status.state == "published", status.reason)
 
 
 def test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian(start_cluster, tmp_path):
