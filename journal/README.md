@@ -365,6 +365,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
+- [A follow-up that gets a new id and loses coverage is not repeated (open)](replaced-follow-up-ends-chain.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
@@ -420,7 +421,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [An absent column's mean hid an overfitted hour](gate-publishes-small-hour-without-column.md)
 - [The gate rejected a better model with new categories](gate-rejects-better-model-with-new-categories.md)
 - [Rounding lowered the limit for a constant offset](gate-rejects-constant-offset-below-limit.md)
+- [In a window, the gate rejects a correct offset that changes as the features drift (open)](gate-rejects-correct-offset-in-window.md)
 - [The gate blamed a correct offset for the drift of the features (partly open)](gate-rejects-correct-offset-under-drift.md)
+- [With a strong `l2`, the gate rejects a correct offset that widens (open)](gate-rejects-correct-offset-with-strong-l2.md)
 - [The gate rejected a model without a useless column in a less predictable hour](gate-rejects-dropped-noise-column-under-drift.md)
 - [The gate rejected an equal model whose feature had become the offset](gate-rejects-feature-moved-to-offset.md)
 - [Sampling weights got healthy hours rejected](gate-rejects-healthy-hours-with-sampling-weights.md)
@@ -528,6 +531,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restart of a pool's largest worker failed a retrain, or shortened its window](restart-of-large-worker-fails-retrain.md)
 - [A paused worker was not readmitted when it resumed](resumed-worker-is-not-readmitted.md)
 - [A file that had been invalid was trained on without its categories](returning-large-worker-skips-profile.md)
+- [Each dictionary of an Arrow stream on S3 takes a serial request (open)](s3-arrow-dictionaries-take-serial-requests.md)
 - [No batch of a remote Arrow stream with 7 or more dictionary columns was measured](s3-arrow-stream-with-dictionaries-is-not-measured.md)
 - [Text columns made a compressed Arrow file on S3 5 to 8 times slower (request count open)](s3-arrow-text-columns-take-serial-requests.md)
 - [A panic of the S3 client hung the leader's tasks](s3-client-panic-hangs-leader.md)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import shutil
 import time
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
@@ -14,11 +15,17 @@ from detnewton import Client
 from detnewton.cluster.ports import HOST, PortReservations
 from detnewton.config.deployment import load_config
 from detnewton.nodes.coordinator import leader
-from detnewton.nodes.coordinator.follow_up import _find_request_time, list_partial_retrains, submit_follow_up
+from detnewton.nodes.coordinator.follow_up import (
+    COVERAGE_ADVICE,
+    _find_request_time,
+    list_partial_retrains,
+    submit_follow_up,
+)
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainRecord
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.reference import compute_model_gap
 from tests.support.shards import build_columns, write_columns
 from tests.support.waiting import wait_until_async
@@ -66,6 +73,15 @@ def deployment(tmp_path, paths):
         yield config, client, run_worker, wait_for_retrain
 
 
+async def run_with_workers(deployment, name, submit_retrain):
+    _, client, run_worker, wait_for_retrain = deployment
+    with run_worker(name):
+        while not (await asyncio.to_thread(client.get_status)).workers:
+            await asyncio.sleep(0.02)
+        with run_worker("large"):
+            return await wait_for_retrain(await submit_retrain())
+
+
 async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(deployment, paths):
     config, client, run_worker, wait_for_retrain = deployment
     async with run_leader(config):
@@ -96,20 +112,14 @@ async def test_follow_up_is_submitted_once_across_leaders_and_keeps_the_options(
 
 @pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
 async def test_automatic_follow_up_does_not_publish_less_coverage(deployment):
-    config, client, run_worker, wait_for_retrain = deployment
-
-    async def run_with_workers(name, submit_retrain):
-        with run_worker(name):
-            while not (await asyncio.to_thread(client.get_status)).workers:
-                await asyncio.sleep(0.02)
-            with run_worker("large"):
-                return await wait_for_retrain(await submit_retrain())
-
+    config, client, *_ = deployment
     async with run_leader(config):
-        partial = await run_with_workers("small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1"))
+        partial = await run_with_workers(
+            deployment, "small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1")
+        )
     async with run_leader(config) as term:
         follow_up_id = await submit_follow_up(term, partial.id)
-        follow_up = await run_with_workers("tiny", lambda: asyncio.sleep(0, follow_up_id))
+        follow_up = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, follow_up_id))
         assert follow_up.state == "failed" and "coverage" in follow_up.reason
         assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
         failed = term.queue.records[follow_up_id]
@@ -205,3 +215,27 @@ async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(mon
     monkeypatch.setattr(leader, "wait_for_return", AsyncMock(side_effect=[False, True]))
     replica = Mock(_use_driver=contextlib.nullcontext)
     assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, None, None), 30) == "partial"
+
+
+@pytest.mark.parametrize(
+    "is_corrected", [False, pytest.param(True, marks=expect_known_issue("the follow-up's first id is only an alias"))]
+)
+@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
+async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, is_corrected):
+    config, client, *_ = deployment
+    older_directory = paths[0].parent.with_name("hour-0")
+    shutil.copytree(paths[0].parent, older_directory)
+    async with run_leader(config):
+        partial = await run_with_workers(
+            deployment, "small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1", window=2)
+        )
+    if is_corrected:
+        write_columns(older_directory / "large.parquet", build_columns(10_000, seed=1))
+    async with run_leader(config) as term:
+        follow_up_id = await submit_follow_up(term, partial.id)
+        follow_up = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, follow_up_id))
+        assert follow_up.state == "failed" and follow_up.reason.endswith(COVERAGE_ADVICE), follow_up.reason
+        assert (follow_up.id != follow_up_id) == is_corrected
+        assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
+        retrain_ids = [item.record.id for item in await list_partial_retrains(term, deadline_seconds=600)]
+    check_expectation(retrain_ids == [partial.id], retrain_ids)

@@ -116,3 +116,15 @@ def test_request_count_does_not_grow_with_the_text_columns(tmp_path, bucket):  #
     check_batch_bytes(upload_source(bucket, write_text_columns(tmp_path / "a.arrow", 20)), MEMORY_LIMIT, [])
     request_count = len(bucket.proxy.pop_requests())
     check_expectation(request_count < 20, f"{request_count} requests")
+
+
+@expect_known_issue("the header of each dictionary before the second batch takes a serial request")
+def test_request_count_does_not_grow_with_the_dictionaries(tmp_path, bucket):  # noqa: F811
+    """Each of the 40 dictionaries has over 64 KiB, so no two headers share a request."""
+    values = pa.array(range(10**9, 10**9 + 6000)).cast(pa.string())
+    column = pa.DictionaryArray.from_arrays(np.zeros(1000, np.int16), values)
+    columns = {f"t{index}": column for index in range(40)}
+    path = write_batches(tmp_path / "a.arrow", columns, 250, pa.ipc.new_stream, None)
+    check_batch_bytes(upload_source(bucket, path), MEMORY_LIMIT, [])
+    request_count = len(bucket.proxy.pop_requests())
+    check_expectation(request_count < 20, f"{request_count} requests")
