@@ -6,11 +6,11 @@ a file that left the late shard was omitted, with coverage 1.
 
 **Cause.** The table joined listings from different times, and a small retrain ends within the 5 s between two listings.
 
-**Fix.** Once a listing has gained a file, the next round closes only after a connected worker of each shard has listed its disk again. A worker echoes
+**Fix.** Once a listing has gained a file, the next round closes only after each shard's disk has been listed again: by the connected worker with the shard's name, or else by all of its workers. A worker echoes
 the number of the leader's request, so no clock is compared. This applies only to shards that no root, manifest or exact row count defines.
 
 My first version reacted only to new paths. A further tester merged the rows into an existing file, so a new version of a file now counts too.
-It also awaited every worker, so that a frozen standby cost 10 s.
+It also awaited every worker, so that a frozen standby cost 10 s. Accepting any one worker of a shard instead let a lagging standby answer for its paused primary.
 
 **Rejected.** Waiting one listing interval after a late shard would cost 5 s, and prove nothing for a slow listing.
 

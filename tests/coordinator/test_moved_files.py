@@ -59,7 +59,8 @@ def test_rewritten_file_requests_a_new_listing_of_the_other_disks():
     assert not retrain.members.confirm_files(now)
 
 
-def test_frozen_standby_is_not_awaited_once_its_primary_has_listed_again():
+@pytest.mark.parametrize("answering_name", ["s", "standby"])
+def test_new_listing_of_the_primary_suffices_but_not_that_of_its_standby(answering_name):
     retrain = Retrain()
     for name in ("s", "standby"):
         retrain.set_files(name, CURRENT)
@@ -68,5 +69,5 @@ def test_frozen_standby_is_not_awaited_once_its_primary_has_listed_again():
     (request,) = {reply.detail for reply in retrain.members.take_replies()}
     retrain.set_files("large", {"large/0": "9900:e"}, listing_request=request)
     assert not retrain.members.confirm_files(retrain.now)
-    retrain.set_files("s", CURRENT, listing_request=request)
-    assert retrain.members.confirm_files(retrain.now)
+    retrain.set_files(answering_name, CURRENT, listing_request=request)
+    assert retrain.members.confirm_files(retrain.now) == (answering_name == "s")

@@ -15,6 +15,7 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.profile import ProfileSum, merge_profiles
+from tests.support.commands import run_command
 from tests.support.exports import load_onnx, load_skops
 from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model
@@ -114,3 +115,16 @@ def test_float32_category_is_the_same_in_csv_files_without_exponents(tmp_path, n
     expected, scores = (predict_file(model, tmp_path / name) for name in names)
     assert len(set(expected)) == 3 and scores[0] == expected[0]
     check_expectation(np.allclose(scores, expected, rtol=1e-12), scores)
+
+
+@pytest.mark.parametrize(
+    "is_scored", [False, pytest.param(True, marks=expect_known_issue("scoring cannot see the type"))]
+)
+def test_rare_float64_identifier_that_resembles_a_float32_is_trained_on(tmp_path, is_scored):
+    identifiers = np.append(np.tile([40000010.0, 40000020.0, 40000030.0], 100), [40000008.0] * 2)
+    pq.write_table(pa.table({"x": identifiers, "label": np.arange(302) % 2}), tmp_path / "rows.parquet")
+    result = run_command("train", tmp_path / "rows.parquet", "--categorical", "x", "--output", tmp_path / "model.json")
+    assert result.returncode == 0, result.stderr
+    if is_scored:
+        result = run_command("predict", tmp_path / "model.json", tmp_path / "rows.parquet")
+        check_expectation(result.returncode == 0, result.stderr)

@@ -41,7 +41,7 @@ def read_category_offsets(span: RowSpan, column: InputColumn, encoder: CategoryE
 @lru_cache(maxsize=4)
 def _build_encoders(encoding: Encoding) -> dict[str, CategoryEncoder]:
     categorical = (column for column in encoding.columns if column.categories is not None)
-    return {column.name: CategoryEncoder(column, encoding.matches_values) for column in categorical}
+    return {column.name: CategoryEncoder(column, encoding.matches_values, is_training=True) for column in categorical}
 
 
 class _FeatureReader:

@@ -62,7 +62,8 @@ class CategoryEncoder:
     Without `matches_values`, only the exact spelling counts.
     """
 
-    def __init__(self, column: InputColumn, matches_values: bool) -> None:
+    def __init__(self, column: InputColumn, matches_values: bool, is_training: bool = False) -> None:
+        """If `is_training`, the profile has seen each float, so none is refused as another form of a category."""
         self._name = column.name
         self.matches_values = matches_values
         categories = [normalize_category(item) if matches_values else item for item in column.categories or ()]
@@ -83,6 +84,8 @@ class CategoryEncoder:
         if matches_values:
             self._link_float32_values([*categories, *map(normalize_category, column.aliases)])
             self._add_float32_texts()
+        if is_training:
+            self._ambiguous_floats.clear()
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
 
     def _link_float32_values(self, spellings: list[str]) -> None:

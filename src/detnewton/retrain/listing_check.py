@@ -18,23 +18,22 @@ class ListingCheck:
         self._comparisons = comparisons
         self._timeout_seconds = timeout_seconds
         self._request = "0"
-        self._groups: list[list[Worker]] = []
-        """The workers of each shard that has no answer to `_request`. One suffices: their listings are compared."""
+        self._workers: list[Worker] = []
+        """Those that have yet to answer `_request`."""
         self._deadline = self._repetition_time = -math.inf
 
     def confirm_listings(self, replies: list[Acknowledgement | Rejection], now: float) -> bool:
         """Return whether no shard's listing is awaited. Append the requests that are due to `replies`."""
         if (request := str(sum(item.listing_change_count for item in self._comparisons))) != self._request:
             self._request, self._deadline, self._repetition_time = request, now + self._timeout_seconds, now
-            self._groups = [group for item in self._comparisons for group in item.list_defining_workers()]
-        self._groups = [
-            group
-            for group in self._groups
-            if now < self._deadline and any(worker.is_connected for worker in group)
-            if not any(worker.inventory and worker.inventory.listing_request == request for worker in group)
+            self._workers = list(dict.fromkeys(w for item in self._comparisons for w in item.list_defining_workers()))
+        self._workers = [
+            worker
+            for worker in self._workers
+            if now < self._deadline and worker.is_connected
+            if worker.inventory is None or worker.inventory.listing_request != request
         ]
         if now >= self._repetition_time:
             self._repetition_time, reason = now + _REPETITION_SECONDS, RejectionReason.OUTDATED_LISTING
-            names = dict.fromkeys(worker.name for group in self._groups for worker in group if worker.is_connected)
-            replies += [Rejection(reason=reason, worker=name, detail=request) for name in names]
-        return not self._groups
+            replies += [Rejection(reason=reason, worker=worker.name, detail=request) for worker in self._workers]
+        return not self._workers
