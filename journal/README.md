@@ -404,6 +404,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A lost Hessian hid that categories had become rare](gate-ignores-rare-categories-without-hessian.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
+- [The gate published an hour without most of its clicks after a column had left the files](gate-publishes-bad-hour-beside-absent-column.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)
@@ -559,6 +560,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Four mistakes with credentials had no clear error](credential-mistakes-pass-silently.md)
 - [The lower bounds allowed dependencies that give wrong results](model-format-version-with-old-msgspec.md)
 - [A malformed header put the operator token in the log](operator-token-is-logged-after-malformed-header.md)
+- [`train` refused a rare identifier as the float32 form of a frequent one (partly open)](rare-float64-id-is-refused-as-float32.md)
 - [Replicas logged "Future exception was never retrieved"](unretrieved-handshake-error.md)
 - [Workers sent their tokens to a revoked relay](workers-send-tokens-to-revoked-relay.md)
 - [A write blocked for 120 s on one stalled connection](write-blocks-for-two-minutes-on-stalled-connection.md)
