@@ -268,6 +268,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
+- [`train` refused a rare identifier as the float32 form of a frequent one (partly open)](rare-float64-id-is-refused-as-float32.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
 - [Fractions with three decimals were refused beside -999](sentinel-makes-three-decimals-ambiguous.md)
@@ -560,7 +561,6 @@ The [manual](../README.md#documentation) describes the present product.
 - [Four mistakes with credentials had no clear error](credential-mistakes-pass-silently.md)
 - [The lower bounds allowed dependencies that give wrong results](model-format-version-with-old-msgspec.md)
 - [A malformed header put the operator token in the log](operator-token-is-logged-after-malformed-header.md)
-- [`train` refused a rare identifier as the float32 form of a frequent one (partly open)](rare-float64-id-is-refused-as-float32.md)
 - [Replicas logged "Future exception was never retrieved"](unretrieved-handshake-error.md)
 - [Workers sent their tokens to a revoked relay](workers-send-tokens-to-revoked-relay.md)
 - [A write blocked for 120 s on one stalled connection](write-blocks-for-two-minutes-on-stalled-connection.md)
