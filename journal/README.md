@@ -215,7 +215,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
-- [A file that moved between two listings counted twice, or not at all](moved-file-counts-twice-before-next-listing.md)
+- [A file that moved between two listings counted twice, or not at all (partly open)](moved-file-counts-twice-before-next-listing.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
@@ -405,7 +405,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A lost Hessian hid that categories had become rare](gate-ignores-rare-categories-without-hessian.md)
 - [A change of the units of many columns passed the gate](gate-ignores-units-change-of-many-columns.md)
 - [The gate published a model with a harmful new offset](gate-publishes-added-offset.md)
-- [The gate published an hour without most of its clicks after a column had left the files](gate-publishes-bad-hour-beside-absent-column.md)
+- [The gate published an hour without most of its clicks after a column had left the files (partly open)](gate-publishes-bad-hour-beside-absent-column.md)
 - [After an upgrade, dropping a valuable offset was published](gate-publishes-dropped-offset-after-upgrade.md)
 - [The gate published a model without its offset in a more predictable hour](gate-publishes-dropped-offset-under-drift.md)
 - [Without a stored Hessian, excluding correlated columns published a worse model](gate-publishes-exclusion-after-lost-hessian.md)

@@ -1,12 +1,15 @@
-# The gate published an hour without most of its clicks after a column had left the files
+# The gate published an hour without most of its clicks after a column had left the files (partly open)
 
 **Found by** a model that wrote none of the code, testing the gate. The stored Hessian was corrupt, or a revert had returned to an expired version. The next hour
 lacked a column with a mean of 15 and 90% of its clicks, and was published, 41% worse.
 
 **Cause.** Without a stored fit, the substitute for the model in service took that column as 0. It then predicted few clicks, which excused the hour.
 
-**Fix.** Without the Hessian, the column's stored mean replaces it. Without even that, the models cannot be compared, and the retrain is rejected.
+**Fix.** The models then cannot be compared, and the retrain is rejected.
+
+**Failed attempt.** Replacing the column by its stored mean still predicts too few clicks if it was strong. A further tester got a model published that was 71% worse.
 
 **Test.** `tests/verdicts/test_absent_column.py`.
 
-**Cost.** One override after a revert to an expired version whose column has since left the files.
+**Cost.** Healthy hours are rejected too, until one is overridden. So they are if a column leaves the files at an upgrade from release 0.1.0, which stored no such fit.
+That test's file has the expected failure.

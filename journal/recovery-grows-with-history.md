@@ -86,3 +86,6 @@ in an attempt that could not succeed. Meanwhile its reason named those peers as 
 **Test.** `test_peer_that_starts_late_does_not_make_the_catch_up_copy_every_blob` in `tests/history/test_repair.py`.
 
 **Cost.** A replica that waits for an absent peer no longer copies from the others meanwhile.
+
+**Still failing.** On `db10386`, again at a load average of about 100, the cluster `replicas-5-shards-1` missed the limit once more. Its two emptied replicas had copied over 12,000
+blobs, and a third replica had needed 43 s for its own catch-up. So probably three disks lacked those blobs, and the copy was required. I did not confirm that.

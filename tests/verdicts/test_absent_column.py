@@ -7,6 +7,7 @@ from scipy.special import expit
 from detnewton.storage.archive.offline import open_indexes
 from tests.history.replicas import flip_byte
 from tests.history.test_gate_commands import read_published_checkpoint, run_retrain
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.shards import write_columns
 from tests.support.waiting import wait_until
 
@@ -21,8 +22,8 @@ def write_hour(directory, hour, click_share=1.0):
     write_columns(directory / f"hour-{hour}/shard-0.parquet", columns)
 
 
-@pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
-def test_hour_without_most_clicks_is_rejected(start_cluster, tmp_path, loss):
+def start_without_stored_fit(start_cluster, tmp_path, loss):
+    """hour-0 is in service, and hour-2 lacks 90% of its clicks."""
     for hour, click_share in enumerate([1.0, 1.0, 0.1, 1.0]):
         write_hour(tmp_path / "data", hour, click_share)
     options = ["--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"]
@@ -39,7 +40,17 @@ def test_hour_without_most_clicks_is_rejected(start_cluster, tmp_path, loss):
         (index,) = open_indexes(cluster.state_directory)
         wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, version).digest))
         cluster.client.revert_model(version)
+    return cluster
 
-    assert run_retrain(cluster, 2).state == "rejected"
-    status = run_retrain(cluster, 3)
-    assert status.state == "published" if loss == "hessian" else "cannot be compared" in status.reason
+
+@pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
+def test_hour_without_most_clicks_is_rejected(start_cluster, tmp_path, loss):
+    status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 2)
+    assert status.state == "rejected" and "cannot be compared" in status.reason
+
+
+@expect_known_issue("nothing can replace the absent column in the model in service")
+@pytest.mark.parametrize("loss", ["hessian", "checkpoint"])
+def test_healthy_hour_is_published(start_cluster, tmp_path, loss):
+    status = run_retrain(start_without_stored_fit(start_cluster, tmp_path, loss), 3)
+    check_expectation(status.state == "published", status.reason)

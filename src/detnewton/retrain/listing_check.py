@@ -1,6 +1,6 @@
 """Shards are listed at different times, so a file that moves meanwhile can be in two listings, or in none.
 
-Before a round closes, each shard is therefore listed again after the last file has appeared or changed in any listing.
+Before a round closes, each disk is therefore listed again after the last file has appeared or changed in any listing.
 """
 
 import math
@@ -23,7 +23,7 @@ class ListingCheck:
         self._deadline = self._repetition_time = -math.inf
 
     def confirm_listings(self, replies: list[Acknowledgement | Rejection], now: float) -> bool:
-        """Return whether no shard's listing is awaited. Append the requests that are due to `replies`."""
+        """Return whether no connected worker's listing is awaited. Append the requests that are due to `replies`."""
         if (request := str(sum(item.listing_change_count for item in self._comparisons))) != self._request:
             self._request, self._deadline, self._repetition_time = request, now + self._timeout_seconds, now
             self._workers = list(dict.fromkeys(w for item in self._comparisons for w in item.list_defining_workers()))

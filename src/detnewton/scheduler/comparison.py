@@ -240,16 +240,9 @@ class SnapshotComparison:
         return not (shard.files or shard.file_fingerprints or shard.fingerprint or self.has_exact_sizes)
 
     def list_defining_workers(self) -> list[Worker]:
-        """Return, of several shards that listings define, the connected workers with a complete listing.
-
-        A standby's mirror may lag, so the worker with the shard's name stands alone.
-        """
-        defining_workers = []
-        for name in filter(self.is_defined_by_listings, self.verdicts if len(self._shards) > 1 else ()):
-            holders = (worker for worker, files in self._copies[name].items() if files and worker.is_connected)
-            workers = [worker for worker in holders if worker.shard and self.holdings[worker].is_marked]
-            defining_workers += [worker for worker in workers if worker.name == worker.shard] or workers
-        return defining_workers
+        """Return those whose listing defines a shard, if there are several shards."""
+        names = filter(self.is_defined_by_listings, self.verdicts if len(self._shards) > 1 else ())
+        return [w for name in names for w in self._copies[name] if w.shard is not None and self.holdings[w].is_marked]
 
     def get_authority(self, file: FileEntry) -> str:
         """`file` is a table's. An unlisted one keeps the authority that the table was built with."""

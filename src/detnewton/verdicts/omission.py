@@ -36,12 +36,11 @@ def build_substitute(
     absent, omitted = _find_lost_features(
         model, served_settings, settings, group_feature_names(feature_names, encoding)
     )
-    substitute, reductions, is_known, is_calibrated = model, [], True, True
+    substitute, reductions, is_known = model, [], True
     # The model in service cannot use a column that has left the files either, so only an omitted one is charged.
     if lost_names := {name for names in (*absent.values(), *omitted.values()) for name in names}:
         reduction = fit.remove_features(model, lost_names) if fit else None
-        reduced = reduction.model if reduction else fit and fit.replace_by_means(model, lost_names)
-        substitute, is_known, is_calibrated = reduced or model, reduction is not None, reduced is not None
+        substitute, is_known = reduction.model if reduction else model, reduction is not None
         if fit and reduction and omitted:
             omitted_names = {name for names in omitted.values() for name in names}
             reductions.append((absent and fit.remove_features(model, omitted_names)) or reduction)
@@ -66,7 +65,7 @@ def build_substitute(
     if added_offset and state and state.moments:
         odds_ratio = served_settings.negative_sampling_rate / settings.negative_sampling_rate
         click_logit = compute_score_center(state.moments) + math.log(odds_ratio)
-    is_unknown = not is_calibrated or (omitted and not is_known) or (has_offset and not constant_offset)
+    is_unknown = not is_known or (has_offset and not constant_offset)
     return substitute, Omission(
         columns,
         None if is_unknown else increase,

@@ -73,15 +73,6 @@ class StoredFit:
         reduced = replace(model, coefficients=[coefficients[name] for name in model.feature_names], intercept=intercept)
         return Reduction(reduced, increase / self._entropy, math.fsum(self._parameter_shares[name] for name in names))
 
-    def replace_by_means(self, model: Model, names: Collection[str]) -> Model | None:
-        """Return `model` with the features `names` constant at their means, or None if the fit lacks one of them."""
-        if not set(names) <= set(self._names):
-            return None
-        coefficients = dict(zip(model.feature_names, model.coefficients, strict=True))
-        intercept = model.intercept + math.fsum(coefficients[name] * self._means[name] for name in names)
-        coefficients |= dict.fromkeys(names, 0.0)
-        return replace(model, coefficients=list(coefficients.values()), intercept=intercept)
-
     def merge_categories(
         self, model: Model, encoding: Encoding, category_shares: Mapping[str, Mapping[str, float]]
     ) -> Reduction:
