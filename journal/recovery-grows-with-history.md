@@ -87,5 +87,6 @@ in an attempt that could not succeed. Meanwhile its reason named those peers as 
 
 **Cost.** A replica that waits for an absent peer no longer copies from the others meanwhile.
 
-**Still failing.** On `db10386`, again at a load average of about 100, the cluster `replicas-5-shards-1` missed the limit once more. Its two emptied replicas had copied over 12,000
-blobs, and a third replica had needed 43 s for its own catch-up. So probably three disks lacked those blobs, and the copy was required. I did not confirm that.
+**Still failing.** On `db10386`, again at a load average of about 100, two clusters of five replicas missed the limit. In both, the files' times show that a third replica
+had been emptied under a minute before the restart, and had fetched few of the 13,000 blobs in the background. So they were on two disks, and three replicas copied them
+all before voting, which took the first 43 and 58 s. One such copy would restore the majority, and the background copy pauses during uploads. I changed neither.
