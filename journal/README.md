@@ -397,6 +397,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A revert to an expired version required a site that had left the configuration](expired-revert-requires-removed-site.md)
 - [An hour whose own retrain had failed shortened the window](failed-hour-shortens-window.md)
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
+- [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)

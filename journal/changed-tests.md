@@ -120,7 +120,7 @@ A further such model read `git diff --diff-filter=MD 582851d 59220c0 -- tests ac
 | `test_corrupt_buffer_length_names_the_file` | Removed behaviour: [the temporary error made `train` wait](corrupt-arrow-buffer-length-hangs-train.md). A new test keeps that error for a small allocation | |
 | The rest | New cases, new signatures, or a simulated worker that answers the new request for a listing | |
 
-Not yet checked: `test_moved_files.py` and `test_absent_column.py`, in each of which one passing case became an expected failure when its fix was undone.
+In `test_moved_files.py` and `test_absent_column.py`, one passing case each became an expected failure when its fix was undone. A further such model found both changes sound.
 
 ## Two outside scripts
 

@@ -208,7 +208,10 @@ async def test_resume_state_holds_a_checkpoint_only_for_the_unfinished_attempt(s
         reference_blob=b"old",
     )
     assert await successor.log.load_resume_state("second") == msgspec.structs.replace(
-        fresh, checkpoint=unfinished.blobs[unfinished.checkpoint_digest], reference_blob=b"new"
+        fresh,
+        checkpoint=unfinished.blobs[unfinished.checkpoint_digest],
+        reference_blob=b"new",
+        previous_reference_blob=b"old",
     )
     assert await successor.log.load_resume_state("second", after_version=2) == fresh
     assert await successor.log.load_resume_state("third") == fresh

@@ -85,6 +85,8 @@ class RetrainStart:
     """The last published retrain's."""
     reference_blob: bytes | None = None
     """The one that `checkpoint`, or else `previous_checkpoint`, names."""
+    previous_reference_blob: bytes | None = None
+    """With a `checkpoint`, the one that `previous_checkpoint` names, in case the retrain starts again."""
 
 
 class RetrainMachine:
@@ -360,7 +362,8 @@ class RetrainMachine:
         if len(feature_names) > MAX_FEATURE_COUNT:
             raise InputError(f"{len(feature_names)} features exceed the limit of {MAX_FEATURE_COUNT}")
         start, settings = self._start, self._start.spec.settings
-        previous = _load_parent(start.previous_checkpoint, start.reference_blob)
+        reference_blob = start.previous_reference_blob or start.reference_blob
+        previous = _load_parent(start.previous_checkpoint, reference_blob)
         initial_model = start.initial_model or (start.published_model if settings.warm_start else None)
         substitute = omission = None
         if start.published_model and not start.review_context.is_independent:
@@ -392,7 +395,7 @@ class RetrainMachine:
             attempt=start.attempt,
             encoding=encoding,
         )
-        return Parent.load(encode_value(checkpoint), start.reference_blob)
+        return Parent.load(encode_value(checkpoint), reference_blob)
 
     def _start_review(
         self, feature_names: list[str], encoding: Encoding | None, omission: Omission | None = None

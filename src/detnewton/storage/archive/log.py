@@ -45,6 +45,7 @@ class ResumeState(msgspec.Struct, frozen=True, kw_only=True):
     previous_checkpoint: bytes | None
     """Empty if the model has a published checkpoint that no replica can supply."""
     reference_blob: bytes | None
+    previous_reference_blob: bytes | None = None
 
 
 class VersionLog:
@@ -157,6 +158,7 @@ class VersionLog:
             checkpoint=checkpoint,
             previous_checkpoint=previous_checkpoint,
             reference_blob=previous_reference_blob if checkpoint is None else reference_blob,
+            previous_reference_blob=None if checkpoint is None else previous_reference_blob,
         )
 
     async def get_next_version(self) -> int:
