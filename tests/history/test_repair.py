@@ -4,7 +4,9 @@ import shutil
 import pytest
 
 from detnewton.config.consensus import compute_majority
+from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
+from detnewton.storage.archive import recovery
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import write_checksummed_file
 from detnewton.storage.archive.repair import Repairer
@@ -65,6 +67,30 @@ async def test_peer_that_starts_late_does_not_make_the_catch_up_copy_every_blob(
     await catch_up
     assert emptied.history.get_statistics().version == 4
     assert not any(emptied.index.blobs.has_blob(commit.record_digest) for commit in commits)
+
+
+@pytest.mark.parametrize("holder_count", [1, 2])
+async def test_replicas_that_catch_up_together_share_the_copy(start_replicas, monkeypatch, holder_count):
+    monkeypatch.setattr(recovery, "_MIN_BATCH_LENGTH", 1)
+    replicas = await start_replicas(5)
+    blobs = {compute_digest(data): data for data in (str(index).encode() for index in range(256))}
+    for replica in replicas:
+        await replica.stop()
+        await replica.serve_routes()
+    for replica in replicas[:holder_count]:
+        for digest, data in blobs.items():
+            replica.index.blobs.get_path(digest).write_bytes(data)
+
+    async def catch_up(replica):
+        await replica.history.catch_up()
+        # Until the others have finished, a blob may be on this disk and still on a minority.
+        for digest in replica.index.blobs.select_absent(blobs):
+            assert sum(other.index.blobs.has_blob(digest) for other in replicas) >= 3
+
+    await asyncio.gather(*map(catch_up, replicas[holder_count:]))
+    copy_counts = [sum(replica.index.blobs.has_blob(digest) for replica in replicas) for digest in blobs]
+    assert min(copy_counts) >= 3
+    assert sum(copy_counts) < 4 * len(blobs)
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])

@@ -1,8 +1,9 @@
 """What a starting replica copies from its peers before it votes. Its disk may be empty or old."""
 
 import asyncio
+import random
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 from detnewton.concurrency.tasks import start_task
@@ -13,6 +14,8 @@ from detnewton.storage.archive.peer import PeerArchive
 from detnewton.storage.archive.wire import BlobInventory, ReplicaState
 
 _SURPLUS_PEER_TIMEOUT_SECONDS = 1.0
+_MIN_BATCH_LENGTH = 256
+_MAX_BATCH_COUNT = 16
 
 
 def has_every_version(replica_count: int, caught_up_flags: Collection[bool]) -> bool:
@@ -39,13 +42,24 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
     if not is_forced:  # Too few inventories would also make every blob appear to be on a minority.
         _check_sources(replica_count, [item.catch_up_id is not None for item in inventories.values()], failures)
     report_start()
-    holder_counts = Counter(digest for inventory in inventories.values() for digest in inventory.digests)
-    deferred_digests = {digest for digest, count in holder_counts.items() if count >= compute_majority(replica_count)}
     lost_digests = archive.index.state.lost_digests.union(*(item.lost_digests for item in inventories.values()))
-    deferred_digests -= lost_digests
+    deferred_digests = _select_majority_digests(inventories.values(), replica_count) - lost_digests
+
+    async def copy_required_blobs(peer: PeerArchive, digests: set[str]) -> None:
+        """Replicas that catch up together share the work: each takes its own order, and omits what the others add."""
+        remaining = list(await asyncio.to_thread(archive.index.blobs.select_absent, digests - deferred_digests))
+        random.shuffle(remaining)
+        batch_length = max(_MIN_BATCH_LENGTH, len(remaining) // _MAX_BATCH_COUNT + 1)
+        while remaining:
+            await archive.copy_blobs(peer, set(remaining[:batch_length]))
+            if len(remaining) > batch_length:
+                new_inventories = (await _fetch_inventories(archive, is_forced, [])).values()
+                deferred_digests.update(_select_majority_digests(new_inventories, replica_count) - lost_digests)
+            remaining = [digest for digest in remaining[batch_length:] if digest not in deferred_digests]
+
     for peer, inventory in inventories.items():
         try:
-            await archive.copy_blobs(peer, inventory.digests - deferred_digests)
+            await copy_required_blobs(peer, inventory.digests)
             # After the blobs: an entry that left the peer's blob directory in the meantime is now in its index.
             await archive.copy_entries(peer)
             # A peer that has restarted since its inventory may have answered from another disk.
@@ -60,6 +74,11 @@ async def copy_from_peers(archive: Archive, report_start: Callable[[], None], *,
     lost_digests = frozenset(await asyncio.to_thread(archive.index.blobs.select_absent, lost_digests))
     await archive.local.run_write(partial(archive.index.update_state, lost_digests=lost_digests))
     archive.local.catch_up_id = archive.local.process_id
+
+
+def _select_majority_digests(inventories: Iterable[BlobInventory], replica_count: int) -> set[str]:
+    holder_counts = Counter(digest for inventory in inventories for digest in inventory.digests)
+    return {digest for digest, count in holder_counts.items() if count >= compute_majority(replica_count)}
 
 
 def _check_sources(replica_count: int, caught_up_flags: Collection[bool], failures: list[str]) -> None:
