@@ -13,9 +13,13 @@ from detnewton.data.listing import DataLocation, has_marker
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
-from detnewton.nodes.coordinator.snapshots import list_child_names
+from detnewton.nodes.coordinator.snapshots import iterate_older_snapshots, list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
+_TIME_PARTITION_NAME = re.compile(
+    r"(\w*(year|month|week|day|date|hour|minute|time)\w*|(\w*_)?(y|yr|m|mm|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
+    re.IGNORECASE,
+)
 _EXAMINED_NAME_COUNT = 48
 """`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
 
@@ -34,8 +38,27 @@ def find_newest_snapshot(location: DataLocation, marker: str, known_snapshots: S
         if example is not None and name in known_snapshots:
             return None
         if has_marker(location, name, marker):
-            return name
+            return name if example is not None else _select_snapshot_level(location, marker, name)
     return None
+
+
+def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> str:
+    """Return the complete directory `name` if its nested partitions are times. Any other may be a shard with a marker.
+
+    Its unmarked parent is then the newest snapshot, if the parent's predecessor has the marker.
+    """
+    components = name.split("/")
+    depth = next((i for i, part in enumerate(components) if i and not _TIME_PARTITION_NAME.fullmatch(part)), None)
+    if depth is None:
+        return name
+    parent = "/".join(components[:depth])
+    predecessor = next(iterate_older_snapshots(location, parent), None)
+    if predecessor is not None and has_marker(location, predecessor, marker):
+        return predecessor
+    raise DetnewtonError(
+        f"the schedule cannot tell whether {name!r} is a snapshot or a shard of {parent!r}, which has no {marker} "
+        "file; write that file, set snapshot_pattern, or publish one retrain by hand"
+    )
 
 
 def find_ignored_snapshot(
