@@ -112,6 +112,18 @@ def test_train_accepts_a_manifest_that_was_written_for_another_weight(tmp_path):
     assert result.returncode == 0, result.stderr
 
 
+def test_train_window_accepts_marked_snapshots_with_manifests_for_another_weight(tmp_path):
+    columns = build_columns()
+    for name in ("hour-1", "hour-2"):
+        write_columns(tmp_path / name / "part.parquet", columns | {"weight": 1 + abs(columns["x0"])})
+        assert run_command("manifest", tmp_path / name, "--write").returncode == 0
+        (tmp_path / name / "_SUCCESS").touch()
+    options = "--window", 2, "--weight", "weight", "--output", tmp_path / "model.json"
+    assert run_command("train", tmp_path / "hour-2", *options).returncode == 0
+    model = json.loads((tmp_path / "model.json").read_text())
+    assert (model["older_snapshots"], model["row_count"]) == (["hour-1"], 2 * len(columns["x0"]))
+
+
 @pytest.mark.parametrize("form", ["part-{:05}-of-00004.parquet", "k={0}/train-{0:05}-of-00004-{0}ab.parquet"])
 @pytest.mark.parametrize("first_index", [0, 1])
 def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, form, first_index):

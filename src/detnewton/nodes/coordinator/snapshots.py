@@ -189,7 +189,7 @@ class SnapshotInspector:
         known = self._known.get(name)
         if known and (known.manifest_digest, known.is_marked, known.files) == (manifest_digest, is_marked, files):
             return known
-        stored_manifest = _decode_manifests(manifest_files, self._settings)
+        stored_manifest = _decode_manifests(manifest_files, None if config.trust_listing else self._settings)
         entries, manifest = files.entries, sent_manifest or stored_manifest
         if is_marked and not (entries or manifest or config.shards):
             raise InputError(f"snapshot {name!r} has no .parquet, .arrow or .csv file, nor a directory of them")
@@ -198,6 +198,7 @@ class SnapshotInspector:
                 name, files, manifest if has_whole_manifest else (), bool(sent_manifest)
             )
         shards = self._build_expectations(entries, manifest, not sent_manifest)
+        shards = self._omit_other_weights(shards, manifest_files)
         return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
 
     def list_snapshot(self, name: str) -> Snapshot:
@@ -215,12 +216,18 @@ class SnapshotInspector:
                 f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
                 f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
             )
-        if any(file.has_other_weight(self._settings) for file in manifest_files.values()):
-            shards = [replace(shard, size=SplitSize(shard.size.row_count)) for shard in shards]
-        return _build_snapshot(name, files, shards, manifest)
+        return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)
 
     def has_marker(self, name: str) -> bool:
         return has_marker(self.location, name, self._marker or SUCCESS_MARKER)
+
+    def _omit_other_weights(
+        self, shards: list[ShardExpectation], manifest_files: Mapping[str, ManifestFile]
+    ) -> list[ShardExpectation]:
+        """Only `trust_listing` accepts a manifest with the weight sums of another column."""
+        if self._config.trust_listing and any(f.has_other_weight(self._settings) for f in manifest_files.values()):
+            return [replace(shard, size=SplitSize(shard.size.row_count)) for shard in shards]
+        return shards
 
     def _list_files(self, name: str) -> FileListing:
         if name not in self._listings:
