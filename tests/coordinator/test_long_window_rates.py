@@ -49,3 +49,20 @@ def test_rate_of_a_reverted_snapshot_outlasts_a_restore(tmp_path, has_copied_rat
         index.write_schedules(ScheduleCopy())
     with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
         assert list(run_retrain(client, "hour-2", window=3).skipped_snapshots) == ["hour-1"]
+
+
+def test_reverts_after_a_restore_keep_the_rates_of_their_snapshots(tmp_path):
+    options = ["--data", tmp_path / "data", "--no-gate"]
+    for hour in range(4):
+        write_hour(tmp_path / "data", hour, seed=hour)
+    with run_deployment(tmp_path / "first", options, WORKERS) as client:
+        versions = [
+            run_retrain(client, f"hour-{hour}", negative_sampling_rate=rate).version
+            for hour, rate in enumerate([RATE, 0.5, RATE])
+        ]
+    restore_history(tmp_path)
+    with run_deployment(tmp_path / "second", [*options, "--state-root", tmp_path / "restored"], WORKERS) as client:
+        client.revert_model(versions[1])
+        client.revert_model(versions[0])
+        status = run_retrain(client, "hour-3", window=3, negative_sampling_rate=RATE)
+        assert list(status.skipped_snapshots) == ["hour-1"]

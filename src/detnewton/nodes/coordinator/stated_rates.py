@@ -23,7 +23,7 @@ def store_finished_rate(control: ControlState, finished: RetrainRecord) -> None:
 
 
 def store_rate(control: ControlState, record: RetrainRecord) -> None:
-    """A record that was rebuilt from the version log has no rate, so that of its published model applies."""
+    """If the record has no rate, as `Publication.sampling` describes, that of its published checkpoint applies."""
     store_sampling(control, record.model, record.snapshot, record.get_sampling())
 
 

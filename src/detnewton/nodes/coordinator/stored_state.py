@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.publications import Publication
 from detnewton.nodes.coordinator.queue import RetrainQueue, apply_outcome, apply_publication, summarize_round
 from detnewton.nodes.coordinator.records import (
     CONTROL_KEY,
@@ -97,6 +98,7 @@ async def rebuild_record(log: VersionLog, entry: Entry) -> RetrainRecord | None:
         snapshot=model.snapshot,
         label=model.label,
         settings=None,
+        sampling=Publication.from_entry(entry).sampling,
         submitted_at=entry.committed_at,
         round_count=summary.round_number if summary else model.round_count,
         rounds=[summarize_round(summary, entry.committed_at)] if summary else [],
