@@ -359,3 +359,39 @@ def test_standard_file_keeps_its_backslashes(
         row = ["x", "y"] if text == "site" else [1, 2]
         writer.writerow([*row[:index], text, *row[index:]])
     assert read_texts(write_file(tmp_path, output.getvalue()), "site") == texts
+
+
+@pytest.mark.parametrize("names", [["income", "price"], ["price", "income"]], ids="-".join)
+@pytest.mark.parametrize("part_count", [None, 3])
+@pytest.mark.parametrize(
+    ("first_row", "last_row"),
+    [
+        ("45.300\t12,53", "45.300\t12,53"),
+        ("546\t12,53", "2.155\t12"),
+        ("45.300\t12", "45\t12,53"),
+        ("45.300\t1", "45.300\t1.234.567"),
+    ],
+)
+def test_point_is_not_assumed_beside_a_column_with_decimal_commas(tmp_path, names, part_count, first_row, last_row):
+    file = write_file(tmp_path, "income\tprice\n" + f"{first_row}\n" * 12_000 + f"{last_row}\n")
+    if part_count:
+        split_file(file, tmp_path / "parts", part_count, DETECTED_DIALECT)
+    with pytest.raises(InputError, match=r"'price' has a decimal comma, and column 'income'.*--decimal"):
+        for item in find_files(str(tmp_path / "parts")) if part_count else [file]:
+            read_rows(item, names)
+    assert read_rows(file, ["income"], decimal=",")[-1] == (int(last_row.split()[0].replace(".", "")),)
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ('1.520,0.5,"1,2"\n2.155,1,"3,4"\n', [(1.52, 0.5), (2.155, 1)]),
+        ('1.520,"1,234.5","a, b"\n2.155,"1,234",c\n', [(1.52, 1234.5), (2.155, 1234)]),
+        ('1.520,"12,53",a\n0.155,1,b\n', [(1.52, 12.53), (0.155, 1)]),
+        ('1520,"12,53",1.520\n546,1,2.155\n', [(1520, 12.53), (546, 1)]),
+    ],
+)
+def test_only_two_numeric_columns_contradict_an_assumed_point(tmp_path, rows, expected):
+    table = open_table(write_file(tmp_path, "x,y,category\n" + rows), DETECTED_DIALECT)
+    (span,) = table.read_spans(["x", "y", "category"])
+    assert list(zip(*cells.read_values(span, ["x", "y"]), strict=True)) == expected

@@ -221,3 +221,13 @@ def test_hard_link_to_a_file_that_is_being_scored_is_no_change(tmp_path, monkeyp
 
     monkeypatch.setattr("detnewton.export.predictions.sum_terms", link_and_sum)
     assert score_file(SINGLE_FEATURE_MODEL, str(path), None) == 1
+
+
+def test_only_the_scored_file_contradicts_an_assumed_point_in_another_column(tmp_path):
+    model = build_model(feature_names=["x", "y"], coefficients=[1.0, 0.0], intercept=0.0, decimal_comma_columns=["y"])
+    (path := tmp_path / "rows.tsv").write_text("x\ty\n1.500\t0.5\n")
+    score_file(model, str(path), tmp_path / "scores.csv")
+    np.testing.assert_allclose(pd.read_csv(tmp_path / "scores.csv")["probability"], [expit(1.5)])
+    path.write_text("x\ty\n1.500\t0,5\n")
+    with pytest.raises(InputError, match=r"'y' has a decimal comma, and column 'x'.*--decimal"):
+        score_file(model, str(path), None)
