@@ -14,7 +14,7 @@ from detnewton.data.profiling import profile_split
 from detnewton.data.row_ranges import slice_span
 from detnewton.data.snapshots import find_files
 from detnewton.data.tables import open_table
-from detnewton.errors import InputError
+from detnewton.errors import InputError, MemoryLimitError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from tests.support.shards import build_columns, write_columns
@@ -102,6 +102,24 @@ def test_batch_above_the_limit_is_refused_before_it_is_read(tmp_path, monkeypatc
     assert scan_sources(pipeline, [source]) == 0 and not opened
     error = pipeline.get_states()[0].failure.error
     assert isinstance(error, InputError) and "a.arrow: its record batches need 201 MB" in str(error)
+
+
+@pytest.mark.parametrize(
+    ("compression", "exempt_byte_count", "required_limit"),
+    [(None, 10**6, 2_560_000), ("lz4", 10**6, 2_560_000), ("lz4", 300_000, 4_160_000)],
+)
+def test_only_a_large_stored_size_raises_the_required_limit(
+    tmp_path, monkeypatch, compression, exempt_byte_count, required_limit
+):
+    """Each batch takes 800 kB, both stored and decompressed."""
+    monkeypatch.setattr(loading, "_PARSER_BYTES", 10**5)
+    monkeypatch.setattr("detnewton.data.arrow_batches._EXEMPT_STORED_BYTES", exempt_byte_count, raising=False)
+    columns = {"x": np.random.default_rng(0).normal(size=300_000)}
+    source = build_source(write_batches(tmp_path / "a.arrow", columns, 100_000, compression=compression))
+
+    assert loading.check_batch_bytes(source, int(1.01 * required_limit), ()) >= 1_600_000
+    with pytest.raises(MemoryLimitError):
+        loading.check_batch_bytes(source, int(0.99 * required_limit), ())
 
 
 def test_large_batches_are_reserved_one_file_at_a_time(tmp_path, monkeypatch):

@@ -39,6 +39,8 @@ _DICTIONARY_BATCH_TYPE, _RECORD_BATCH_TYPE = 2, 3
 _CONTINUATION_MARKER = b"\xff" * 4
 _REMOTE_MESSAGE_COUNT = 8
 """Of the record batches that are examined of a remote file, where each takes a serial request."""
+_EXEMPT_STORED_BYTES = 100 * 2**20
+"""Of each compressed record batch. The process's overhead covers that much, because no CSV parser runs for it."""
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -106,6 +108,8 @@ class BatchSizes(NamedTuple):
     """Of the two largest batches and versions of each dictionary: one is read while the previous one is referenced."""
     total_byte_count: int = 0
     """Of all record batches, if they are compressed."""
+    exempt_byte_count: int = 0
+    """The part of `peak_byte_count` that causes no refusal: see `_EXEMPT_STORED_BYTES`."""
 
 
 class BatchMetadata(NamedTuple):
@@ -304,15 +308,20 @@ def measure_batch_bytes(
     types = open_batches(source)[0].types
     layouts = {is_v4: _BatchLayout(types, is_v4) for is_v4 in (False, True)}
     byte_counts: dict[int | None, list[int]] = {}
+    limited_counts = []
     with suppress(*CORRUPTION_ERRORS):
         for batch in _select_measured_batches(source, is_remote=open_ranges is not None):
             counts = byte_counts.setdefault(batch.dictionary_id, [0])
             counts.append(
                 _measure_batch(source, batch, layouts[batch.is_v4], open_ranges) + batch.is_delta * counts[-1]
             )
+            if batch.dictionary_id is None:
+                limited_counts.append(counts[-1] - min(batch.body_size, _EXEMPT_STORED_BYTES) * bool(batch.codec))
             report_progress()
     peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
-    return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())))
+    record_counts = byte_counts.get(None, [])
+    exempt_byte_count = sum(heapq.nlargest(2, record_counts)) - sum(heapq.nlargest(2, limited_counts))
+    return BatchSizes(peak_byte_count, sum(record_counts), exempt_byte_count)
 
 
 def _count_nodes(data_type: pa.DataType) -> int:

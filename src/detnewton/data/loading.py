@@ -154,7 +154,9 @@ def check_batch_bytes(
     sizes = list(map_in_threads(measure_file, source.files, _choose_file_thread_count(source)))
     # Parquet needs no parser, so a page may also take that part of the process's overhead.
     required_limits = [
-        math.ceil((size.peak_byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE)
+        math.ceil(
+            (size.peak_byte_count - size.exempt_byte_count - _PARSER_BYTES * file.is_splittable) / _MAX_BATCH_SHARE
+        )
         * (size.peak_byte_count > _PARSER_BYTES)
         for file, size in zip(source.files, sizes, strict=True)
     ]
