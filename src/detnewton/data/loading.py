@@ -30,7 +30,7 @@ from detnewton.data.roles import RoleReader
 from detnewton.data.row_ranges import read_split_spans, slice_span
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, SPAN_BYTES
-from detnewton.data.tables import TableFile, open_stored_table, open_table
+from detnewton.data.tables import TableFile, is_empty_file, open_stored_table, open_table
 from detnewton.errors import DetnewtonError, InputError, MemoryLimitError
 from detnewton.formats.settings import DETECTED_DIALECT, DataSettings
 from detnewton.formats.splits import Split, SplitSize, sum_sizes
@@ -309,8 +309,13 @@ class SplitReader:
         tables = map_in_threads(open_file, files, thread_count if has_vectors else 1)
         for entry, file, table in zip(split.files, self.source.files, tables, strict=True):
             with translate_read_errors(f"file {table.path}"):
-                with _PLAN_LOCK:
-                    plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
+                try:
+                    with _PLAN_LOCK:
+                        plan = _plan_columns(_Schema(table), self._settings, self._feature_names, self._encoding)
+                except InputError:
+                    if is_empty_file(file):
+                        continue
+                    raise
                 # A part holds out the rows that its source would: as a whole snapshot, that has an empty entry path.
                 name = entry.path if table.path == file.path else ""
                 roles, seed = RoleReader(self._settings), xxhash.xxh3_64_intdigest(name.encode())

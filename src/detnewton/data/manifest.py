@@ -18,7 +18,7 @@ from detnewton.data.fingerprint import (
 from detnewton.data.listing import sum_weights
 from detnewton.data.names import FileFormat, get_format, validate_name
 from detnewton.data.snapshots import DataFile, list_shard_files, resolve_uri
-from detnewton.data.tables import count_rows
+from detnewton.data.tables import count_rows, is_empty_file
 from detnewton.errors import InputError
 from detnewton.formats.fingerprints import SAMPLED_PREFIX, get_byte_count
 from detnewton.formats.settings import DataSettings, ManifestEntry
@@ -183,8 +183,8 @@ def _measure_shard(shard: str, files: list[DataFile], settings: DataSettings) ->
     row_count, weight_sums, weight = 0, [], settings.weight
     for file in files:
         with translate_read_errors(f"shard {shard!r}: file {file.path}"):
-            row_count += count_rows(file, settings)
-            if weight is not None:
+            row_count += (file_row_count := count_rows(file, settings))
+            if weight is not None and (file_row_count or not is_empty_file(file)):
                 weight_sums.append(sum_weights(file, settings, weight))
     return ManifestEntry(
         shard=shard,

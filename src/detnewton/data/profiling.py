@@ -17,7 +17,8 @@ from detnewton.data.rounded_integers import check_categorical_element
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile
 from detnewton.data.table_file import MAX_SPAN_BYTES, read_column_parts
-from detnewton.data.tables import open_table
+from detnewton.data.tables import is_empty_file, open_table
+from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.objective.encoder import convert_to_category, find_category_value
@@ -56,7 +57,14 @@ def profile_split(
     missing_columns, row_count, weight_sums = set(), 0, []
     float32_names = set()
     with translate_read_errors(f"file {table.path}"):
-        check_columns(table, [*role_names, *numeric_names], categorical_names)
+        try:
+            check_columns(table, [*role_names, *numeric_names], categorical_names)
+        except InputError:
+            if is_empty_file(file):
+                return SplitProfile(
+                    size=SplitSize(0, 0.0), category_counts={name: {} for name in counts}, missing_columns=[]
+                )
+            raise
         for span in read_split_spans(table, [*role_names, *numeric_names, *categorical_names], split):
             row_count += span.row_count
             for name, part, column in read_column_parts(span, role_names):

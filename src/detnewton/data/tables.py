@@ -164,6 +164,14 @@ def count_rows(file: DataFile, dialect: CsvDialect) -> int:
     return sum(span.row_count for span in open_stored_table(file, dialect).read_spans([]))
 
 
+def is_empty_file(file: DataFile) -> bool:
+    """Return whether `file` has no rows, so that its columns do not matter. The header of a CSV file may be a row."""
+    if file.format is FileFormat.CSV:
+        return False
+    table = open_stored_table(file, DETECTED_DIALECT)
+    return not (table.is_text or any(table.read_spans([])))
+
+
 def _find_vector_lengths(
     file: DataFile, schema: pa.Schema, find_default_length: Callable[[pa.Field], int | None]
 ) -> tuple[dict[str, int], set[str]]:

@@ -8,7 +8,7 @@ from detnewton.data.columns import check_columns, get_role_columns
 from detnewton.data.csv_header import EmptyRows
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.roles import RoleReader
-from detnewton.data.tables import open_table
+from detnewton.data.tables import is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.export.predictions import (
     collect_model_conventions,
@@ -45,8 +45,13 @@ def evaluate_files(model: Model, input_path: str, settings: DataSettings) -> Eva
     with create_executor() as executor:
         for file in find_input_files(input_path):
             with translate_read_errors(f"file {file.path}"):
-                table, input_columns = open_input(model, file, settings, empty_rows=EmptyRows.OMIT)
-                check_columns(table, role_columns, parses_text=True)
+                try:
+                    table, input_columns = open_input(model, file, settings, empty_rows=EmptyRows.OMIT)
+                    check_columns(table, role_columns, parses_text=True)
+                except InputError:
+                    if is_empty_file(file):
+                        continue
+                    raise
                 for span in read_consistent_spans(file, table, input_columns + role_columns, conventions):
                     labels, weights, offsets = roles.read_columns(span)
                     margins = compute_span_margins(model, span, executor) + offsets

@@ -25,7 +25,7 @@ from detnewton.data.csv_header import EmptyRows
 from detnewton.data.encoded_columns import read_category_offsets
 from detnewton.data.errors import translate_path_errors, translate_read_errors
 from detnewton.data.snapshots import DataFile, find_files
-from detnewton.data.tables import RowSpan, TableFile, open_table
+from detnewton.data.tables import RowSpan, TableFile, is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.files import replace_atomically
 from detnewton.formats.conventions import Convention, ConventionKind, check_conventions
@@ -141,7 +141,7 @@ def _has_same_values(column: pa.ChunkedArray, other: pa.ChunkedArray) -> bool:
 
 
 def _read_kept_column(span: RowSpan, field: pa.Field) -> pa.ChunkedArray:
-    """`field` has the first file's type, which must hold the cells unchanged."""
+    """`field` has the type in the first file with rows, which must hold the cells unchanged."""
     (column,) = span.read_columns([field.name])
     try:
         if pa.types.is_dictionary(column.type):
@@ -165,19 +165,28 @@ def _score_files(
     model: Model, files: list[DataFile], dialect: CsvDialect, keep_columns: list[str], executor: Executor
 ) -> Iterator[pa.Table]:
     """Yield an empty table that has the output's schema, then the results in row order."""
-    schema, conventions = None, collect_model_conventions(model)
+    schema = file_schema = None
+    conventions = collect_model_conventions(model)
     can_score_empty_row = all(term.allows_missing for term in model.scorer.numeric_terms)
     empty_rows = EmptyRows.KEEP if can_score_empty_row else EmptyRows.OMIT_TRAILING
     for file in files:
         with translate_read_errors(f"file {file.path}"):
-            table, input_columns = open_input(model, file, dialect, empty_rows=empty_rows)
-            file_schema = _build_output_schema(table, keep_columns)
-            if schema is None:
-                schema = file_schema
-                yield pa.Table.from_batches([], schema)
+            try:
+                table, input_columns = open_input(model, file, dialect, empty_rows=empty_rows)
+                file_schema = _build_output_schema(table, keep_columns)
+            except InputError:
+                # Without any schema for the output, the last file's error is raised.
+                if (file_schema is not None or file is not files[-1]) and is_empty_file(file):
+                    continue
+                raise
             for span in read_consistent_spans(file, table, input_columns + keep_columns, conventions):
+                if schema is None:
+                    schema = file_schema
+                    yield pa.Table.from_batches([], schema)
                 kept = [_read_kept_column(span, schema.field(name)) for name in keep_columns]
                 yield pa.Table.from_arrays([*kept, _score_span(model, span, executor)], schema=schema)
+    if schema is None:
+        yield pa.Table.from_batches([], file_schema)
 
 
 def _check_output(output_path: Path | None, files: list[DataFile], keep_columns: list[str]) -> None:
