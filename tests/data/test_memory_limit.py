@@ -105,19 +105,25 @@ def test_batch_above_the_limit_is_refused_before_it_is_read(tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize(
-    ("compression", "exempt_byte_count", "required_limit"),
-    [(None, 10**6, 2_560_000), ("lz4", 10**6, 2_560_000), ("lz4", 300_000, 4_160_000)],
+    ("compression", "batch_count", "exempt_byte_count", "required_limit", "reserved_byte_count"),
+    [
+        (None, 3, 10**6, 2_560_000, 1_600_000),
+        ("lz4", 3, 10**6, 2_560_000, 1_920_000),
+        ("lz4", 3, 300_000, 4_160_000, 3_120_000),
+        ("lz4", 1, 10**6, 2_560_000, 1_600_000),
+    ],
 )
-def test_only_a_large_stored_size_raises_the_required_limit(
-    tmp_path, monkeypatch, compression, exempt_byte_count, required_limit
+def test_stored_size_of_two_compressed_batches_is_partly_exempt(
+    tmp_path, monkeypatch, compression, batch_count, exempt_byte_count, required_limit, reserved_byte_count
 ):
     """Each batch takes 800 kB, both stored and decompressed."""
     monkeypatch.setattr(loading, "_PARSER_BYTES", 10**5)
     monkeypatch.setattr("detnewton.data.arrow_batches._EXEMPT_STORED_BYTES", exempt_byte_count, raising=False)
-    columns = {"x": np.random.default_rng(0).normal(size=300_000)}
+    columns = {"x": np.random.default_rng(0).normal(size=100_000 * batch_count)}
     source = build_source(write_batches(tmp_path / "a.arrow", columns, 100_000, compression=compression))
 
-    assert loading.check_batch_bytes(source, int(1.01 * required_limit), ()) >= 1_600_000
+    byte_count = loading.check_batch_bytes(source, int(1.01 * required_limit), ())
+    assert byte_count == pytest.approx(reserved_byte_count, rel=0.02)
     with pytest.raises(MemoryLimitError):
         loading.check_batch_bytes(source, int(0.99 * required_limit), ())
 

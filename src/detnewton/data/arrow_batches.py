@@ -40,7 +40,7 @@ _CONTINUATION_MARKER = b"\xff" * 4
 _REMOTE_MESSAGE_COUNT = 8
 """Of the record batches that are examined of a remote file, where each takes a serial request."""
 _EXEMPT_STORED_BYTES = 100 * 2**20
-"""Of each compressed record batch. The process's overhead covers that much, because no CSV parser runs for it."""
+"""Of each of two compressed record batches. Arrow usually frees the first one's before it reads the second."""
 _END_MARKER_SIZES = 4, 8
 """Before and since Arrow 0.15. Every other message is longer."""
 
@@ -308,20 +308,19 @@ def measure_batch_bytes(
     types = open_batches(source)[0].types
     layouts = {is_v4: _BatchLayout(types, is_v4) for is_v4 in (False, True)}
     byte_counts: dict[int | None, list[int]] = {}
-    limited_counts = []
+    compressed_sizes = [(0, 0), (0, 0)]
     with suppress(*CORRUPTION_ERRORS):
         for batch in _select_measured_batches(source, is_remote=open_ranges is not None):
             counts = byte_counts.setdefault(batch.dictionary_id, [0])
             counts.append(
                 _measure_batch(source, batch, layouts[batch.is_v4], open_ranges) + batch.is_delta * counts[-1]
             )
-            if batch.dictionary_id is None:
-                limited_counts.append(counts[-1] - min(batch.body_size, _EXEMPT_STORED_BYTES) * bool(batch.codec))
+            if batch.codec and batch.dictionary_id is None:
+                compressed_sizes.append((counts[-1], batch.body_size))
             report_progress()
     peak_byte_count = sum(sum(heapq.nlargest(2, counts)) for counts in byte_counts.values())
-    record_counts = byte_counts.get(None, [])
-    exempt_byte_count = sum(heapq.nlargest(2, record_counts)) - sum(heapq.nlargest(2, limited_counts))
-    return BatchSizes(peak_byte_count, sum(record_counts), exempt_byte_count)
+    exempt_byte_count = 2 * min(_EXEMPT_STORED_BYTES, *(size for _, size in heapq.nlargest(2, compressed_sizes)))
+    return BatchSizes(peak_byte_count, sum(byte_counts.get(None, ())), exempt_byte_count)
 
 
 def _count_nodes(data_type: pa.DataType) -> int:

@@ -68,6 +68,8 @@ _TEXT_CELL_BYTES = 4
 _PROBED_FILE_BYTES = 2**20
 _MAX_BATCH_SHARE = 0.625
 """Of the memory limit, for the Arrow batches that one read holds."""
+_MAX_EXEMPT_BATCH_SHARE = 0.75
+"""Reserved instead for batches that are admitted only because of `BatchSizes.exempt_byte_count`."""
 _MEASURED_REMOTE_FILE_BYTES = _PARSER_BYTES // 8
 """Measuring a smaller one would multiply its requests. Unless it compresses over 8 times, the overhead covers it."""
 _EXACT_TYPES = {pa.float32(), pa.bool_(), pa.int8(), pa.uint8(), pa.int16(), pa.uint16()}
@@ -171,13 +173,15 @@ def check_batch_bytes(
             f"{math.ceil(required_memory_limit / 1e6)}MB",
             required_memory_limit,
         )
+    max_byte_count = max(_MAX_BATCH_SHARE * memory_limit, _PARSER_BYTES)
+    needs_exemption = any(size.exempt_byte_count and size.peak_byte_count > max_byte_count for size in sizes)
     memory_limit -= matrix_byte_count
     # The first batch of a packed file is read while the last one of the previous file is referenced.
     byte_count = sum(heapq.nlargest(2, (size.peak_byte_count for size in sizes)))
     total_byte_count = sum(size.total_byte_count for size in sizes)
     if total_byte_count > _PARSER_RATIO * source.split.byte_count:  # Merged batches exceed `estimate_parser_bytes`.
         byte_count = max(byte_count, min(total_byte_count, _PARSER_BYTES, int(PARSER_SHARE * memory_limit)))
-    return min(byte_count, int(_MAX_BATCH_SHARE * memory_limit))
+    return min(byte_count, int((_MAX_EXEMPT_BATCH_SHARE if needs_exemption else _MAX_BATCH_SHARE) * memory_limit))
 
 
 def _is_measurable(file: DataFile) -> bool:
