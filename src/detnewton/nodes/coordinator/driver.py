@@ -27,7 +27,7 @@ from detnewton.retrain.instructions import (
 )
 from detnewton.retrain.machine import RetrainMachine, RetrainStart
 from detnewton.retrain.members import Members
-from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason
+from detnewton.retrain.messages import Acknowledgement, Rejection, RejectionReason, WorkerIdentity
 from detnewton.scheduler.planning import Planner
 
 T = TypeVar("T")
@@ -44,6 +44,10 @@ _MEASURING_THREAD_COUNT = 8
 
 _EXECUTOR = ThreadPoolExecutor(1, "retrain")
 """Machines share a planner, so a cancelled one's last call must end before the next one's first."""
+
+
+class IdentityChangedError(Exception):
+    """A worker has reconnected with another site or shard. The machine's plan and verdicts assume the former ones."""
 
 
 class MachineDriver:
@@ -70,6 +74,20 @@ class MachineDriver:
         if self.machine is not None:
             self._events.append(event)
             self._wakeup.set()
+
+    def connect_worker(self, identity: WorkerIdentity) -> None:
+        """`run` raises `IdentityChangedError` if the machine knows `identity.name` with another site or shard."""
+
+        def add_member(members: Members, now: float) -> None:
+            known = members.workers.get(identity.name)
+            if known and (known.site, known.shard) != (identity.site, identity.shard):
+                raise IdentityChangedError(
+                    f"worker {identity.name!r} had site={known.site!r} and shard={known.shard!r}, "
+                    f"and has reconnected with site={identity.site!r} and shard={identity.shard!r}"
+                )
+            members.connect_worker(identity, now)
+
+        self.add_event(add_member)
 
     def take_decision(self) -> CloseRound | Finish | None:
         decision, self._decision = self._decision, None

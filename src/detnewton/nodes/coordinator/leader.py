@@ -16,7 +16,7 @@ from detnewton.concurrency.tasks import run_until_first_exit
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
-from detnewton.nodes.coordinator.driver import MachineDriver
+from detnewton.nodes.coordinator.driver import IdentityChangedError, MachineDriver
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.expected_workers import ExpectedWorkers, read_expected_workers
 from detnewton.nodes.coordinator.follow_up import list_partial_retrains, submit_follow_up
@@ -110,7 +110,7 @@ class Leader:
         if self.expected_workers:
             self.expected_workers.record_response(worker.identity.name)
         if self._driver:
-            self._driver.add_event(lambda members, now: members.connect_worker(worker.identity, now))
+            self._driver.connect_worker(worker.identity)
 
     def handle_disconnect(self, worker: ConnectedWorker) -> None:
         if self.term and self.expected_workers:
@@ -259,6 +259,8 @@ class Leader:
         try:
             with defer_full_collections():
                 yield self._driver
+        except IdentityChangedError as error:  # The retrain or the probe is still due, so it gets a new machine.
+            logger.info("resuming from the last saved round", extra={"reason": str(error)})
         finally:
             self._driver = None
             self.hub.set_assignment(None)
