@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from detnewton.errors import MissingClassError
 from detnewton.formats.codec import FORMAT_VERSION, compute_digest, encode_value
 from detnewton.formats.reports import MAX_LISTED_SHARD_COUNT, Outcome, RetrainState, RoundSummary
 from detnewton.formats.settings import RetrainSpec
@@ -80,7 +81,12 @@ class ClosedRound:
         Raise `InputError` as `apply_round` and `check_integer_ranges` do, and `UnfitSnapshotsError` as `judge_round`.
         """
         parent, collector = self.round.parent, self.round.collector
-        update = apply_round(self.round.state, parent.reference, self.inputs)
+        try:
+            update = apply_round(self.round.state, parent.reference, self.inputs)
+        except MissingClassError as error:
+            if cause := next(iter(self.shard_errors.values()), None):
+                raise MissingClassError(f"{error}, apart from the missing data: {cause}") from error
+            raise
         # An earlier round's moments may lack the splits that widen a column's range.
         if (update.gap_bound is not None or update.failure is not None) and (moments := update.state.moments):
             names, encoding = update.state.feature_names, self.round.draft.encoding

@@ -118,6 +118,11 @@ class ProgressReporter:
             subject = f"{_format_shard_count(table.name_counts[is_awaited].sum())} to {action}"
             if awaited_shards:
                 reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"]
+            if supervisor.is_awaiting_class:
+                names = table.list_shard_names(
+                    is_awaited | table.find_shards(~supervisor.is_included), _LISTED_ITEM_COUNT
+                )
+                reasons = [f"the rows so far have no clicks, or only clicks: waiting for {list_names(names)}"]
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
             failures = supervisor.scheduler.readers.failures.values()

@@ -49,6 +49,8 @@ class Supervisor:
         self.outdated_snapshots: set[str] = set()
         self.measured_sizes: dict[int, SplitSize] = {}
         self.quorum_time = math.inf
+        self.is_awaiting_class = False
+        """The open request has the minimum coverage, but only missing splits can supply one of the two labels."""
         self._timing = timing
         self._submit_time, self._deadline = submit_time, submit_time + _AWAITED_DEADLINE_SHARE * timing.deadline_seconds
         self._coverage = Coverage(self.table)
@@ -121,7 +123,9 @@ class Supervisor:
         if (invalid := self.exclusion.invalid_splits) and not (is_loading and max(invalid) >= table.offsets[1]):
             self.exclusion.check_invalid_splits(coverage, is_unknown & np.isinf(self._measurement_times))
         share = coverage.compute_share(self.is_included & ~is_open)
-        self.quorum_time = min(self.quorum_time, now) if share >= table.settings.minimum_coverage else math.inf
+        has_coverage = share >= table.settings.minimum_coverage
+        self.is_awaiting_class = has_coverage and now < self._deadline and self._may_miss_class(is_open)
+        self.quorum_time = min(self.quorum_time, now) if has_coverage and not self.is_awaiting_class else math.inf
         return Assessment(statuses, share)
 
     def update_exclusions(self, assessment: Assessment, is_awaited: bool, now: float) -> np.ndarray:
@@ -155,6 +159,20 @@ class Supervisor:
         table, indices, self._unmeasured_splits = self.table, self._unmeasured_splits, []
         splits = ((table.snapshots[table.get_age(index)], table.get_split(index)) for index in indices)
         return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
+
+    def _may_miss_class(self, is_open: np.ndarray) -> bool:
+        """Return whether the covered splits are known to lack a label, while another split may still report."""
+        if not (is_open.any() or self.exclusion.lost_splits.difference(self.exclusion.invalid_splits)):
+            return False
+        has_clicks = has_non_clicks = False
+        for index in np.flatnonzero(self.is_included & ~is_open & self.table.is_active):
+            if (summary := self.table.records[index].summary) is None:
+                return False
+            has_clicks |= summary.click_weight_sum > 0
+            has_non_clicks |= summary.click_weight_sum < summary.training_weight_sum * (1 - 1e-12)
+            if has_clicks and has_non_clicks:
+                return False
+        return True
 
     def _is_worth_waiting(self, assessment: Assessment, now: float) -> bool:
         """A slow reader, or one whose inventory is on its way, is awaited until the retrain's age has doubled."""
