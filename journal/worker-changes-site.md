@@ -3,6 +3,7 @@
 **Found by** a model that wrote none of the code, reading `retrain/members.py`. Another model reproduced it with `site_roots`. A worker had the wrong
 `--site`, so the retrain was delayed at 75%. After a restart with the correct site, `status` listed the worker there, but the retrain
 stayed delayed. A credential that was issued again for another shard had the same effect, and a partial model got no follow-up.
+A pool's worker that returned with a credential for another site still got its former site's files. It could read them, and the model had the right rows.
 
 **Cause.** A retrain kept the site and the shard that a name had at its first connection. It rejected the new inventory as `unauthorized`, without end.
 
