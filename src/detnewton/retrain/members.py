@@ -1,5 +1,7 @@
 """The workers of one retrain: passes their connections and messages on, and collects the replies."""
 
+import math
+
 from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.collector import compare_tags
 from detnewton.retrain.copies import CopyCheck
@@ -23,7 +25,7 @@ from detnewton.retrain.supervisor import Supervisor
 from detnewton.scheduler.comparison import SnapshotComparison
 from detnewton.scheduler.messages import FingerprintReport, Inventory, WorkerProgress
 from detnewton.scheduler.planning import Planner
-from detnewton.scheduler.readers import Readers, list_shard_names
+from detnewton.scheduler.readers import list_shard_names
 from detnewton.scheduler.workers import Worker
 
 
@@ -47,6 +49,10 @@ class Members:
         self.is_urgent = False
         """An event may allow the next step at once."""
         self.has_started = False
+        self.memory_wait_seconds: dict[int, float] = {}
+        """By round number: the total time for which the coverage has needed an absent worker's memory limit."""
+        self._memory_check_time: float | None = None
+        """That of the last check, if the round was in such a wait."""
         self._assignment = assignment
         self._planner = planner
         self._timing = timing
@@ -96,7 +102,7 @@ class Members:
         """A late verdict acts like a late inventory."""
         if self.supervisor:
             self.copies.check_row_counts(self.supervisor.table)
-            self._update_awaited_memory_limit(self.supervisor.scheduler.readers, now)
+            self._update_awaited_memory_limit(self.supervisor, now)
         for worker in self.copies.update_verdicts(now):
             self._update_worker(worker, now)
         if self.copies.has_new_verdicts and (supervisor := self.supervisor):
@@ -104,11 +110,24 @@ class Members:
             self.needs_plan |= self.copies.contradicts_table(supervisor.table)
             supervisor.exclusion.split_errors |= self.copies.find_split_errors(supervisor.table)
 
-    def _update_awaited_memory_limit(self, readers: Readers, now: float) -> None:
-        if any(failures.required_memory_limit for failures in readers.failures.values()):
-            readers.awaited_memory_limit = self._planner.memory_limits.find_awaited_limit(
-                self.workers, self._timing.straggler_timeout_seconds, now
-            )
+    def _update_awaited_memory_limit(self, supervisor: Supervisor, now: float) -> None:
+        """Each departure restarts a worker's timeout, so the round's total wait has that timeout too."""
+        readers, timeout_seconds = supervisor.scheduler.readers, self._timing.straggler_timeout_seconds
+        check_time, self._memory_check_time = self._memory_check_time, None
+        if not any(failures.required_memory_limit for failures in readers.failures.values()):
+            return
+        readers.awaited_memory_limit = self._planner.memory_limits.find_awaited_limit(
+            self.workers, timeout_seconds, now
+        )
+        if supervisor.collector is None or supervisor.exclusion.shortage_time == math.inf:
+            return
+        if all(any(readers.iterate_readers(index)) for index in readers.list_awaited_splits()):
+            return
+        round_number, self._memory_check_time = supervisor.collector.request.tag.round_number, now
+        seconds = self.memory_wait_seconds.get(round_number, 0.0) + (0.0 if check_time is None else now - check_time)
+        self.memory_wait_seconds[round_number] = seconds
+        if seconds >= timeout_seconds:
+            readers.awaited_memory_limit = 0
 
     def _update_worker(self, worker: Worker, now: float) -> None:
         if self.supervisor is None or self.supervisor.collector is None:

@@ -11,10 +11,13 @@ class SilenceHistory:
 
     def __init__(self) -> None:
         self.times: SilenceTimes = {}
+        self.memory_wait_seconds: dict[int, float] = {}
+        """See `Members.memory_wait_seconds`."""
         self._resumed_policies: weakref.WeakSet[ExclusionPolicy] = weakref.WeakSet()
 
     def resume_times(self, members: Members) -> None:
         """Call it periodically, because each new plan has a new policy."""
+        members.memory_wait_seconds = self.memory_wait_seconds or members.memory_wait_seconds
         if members.supervisor and (policy := members.supervisor.exclusion) not in self._resumed_policies:
             self._resumed_policies.add(policy)
             policy.resume_silence(self.times)
@@ -24,3 +27,4 @@ class SilenceHistory:
         if members.supervisor:
             self.resume_times(members)
             self.times = members.supervisor.exclusion.get_silence_times()
+            self.memory_wait_seconds = members.memory_wait_seconds

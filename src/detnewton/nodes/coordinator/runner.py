@@ -190,7 +190,7 @@ class RetrainRunner:
         """Runs until it is cancelled."""
         while True:
             await asyncio.sleep(POLL_SECONDS)
-            if self._silence.times:
+            if self._silence.times or self._silence.memory_wait_seconds:
                 self._driver.add_event(lambda members, _: self._silence.resume_times(members))
 
     async def _save_silence(self) -> None:
