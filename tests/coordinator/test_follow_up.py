@@ -23,6 +23,7 @@ from detnewton.nodes.coordinator.follow_up import (
 )
 from detnewton.nodes.coordinator.process import open_replica
 from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.return_watch import _select_probe_input
 from tests.support.commands import run_command
 from tests.support.deployment import run_node
 from tests.support.known_issues import check_expectation, expect_known_issue
@@ -217,11 +218,8 @@ async def test_watch_for_missing_data_starts_again_after_its_probe_has_ended(mon
     assert await asyncio.wait_for(leader.Leader._find_returned_data(replica, None, None), 30) == "partial"
 
 
-@pytest.mark.parametrize(
-    "is_corrected", [False, pytest.param(True, marks=expect_known_issue("the follow-up's first id is only an alias"))]
-)
-@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
-async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, is_corrected):
+async def fail_follow_up(deployment, paths, change_older_snapshot):
+    """Publish a window without the worker `tiny`, and run its follow-up without `small`. Return the partial retrain."""
     config, client, *_ = deployment
     older_directory = paths[0].parent.with_name("hour-0")
     shutil.copytree(paths[0].parent, older_directory)
@@ -229,13 +227,58 @@ async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, is_c
         partial = await run_with_workers(
             deployment, "small", lambda: asyncio.to_thread(client.submit_retrain, "hour-1", window=2)
         )
-    if is_corrected:
-        write_columns(older_directory / "large.parquet", build_columns(10_000, seed=1))
+    if change_older_snapshot:
+        change_older_snapshot(older_directory / "large.parquet")
     async with run_leader(config) as term:
         follow_up_id = await submit_follow_up(term, partial.id)
         follow_up = await run_with_workers(deployment, "tiny", lambda: asyncio.sleep(0, follow_up_id))
         assert follow_up.state == "failed" and follow_up.reason.endswith(COVERAGE_ADVICE), follow_up.reason
-        assert (follow_up.id != follow_up_id) == is_corrected
+        assert (follow_up.id != follow_up_id) == bool(change_older_snapshot)
         assert (await asyncio.to_thread(client.get_model)).retrain_id == partial.id
-        retrain_ids = [item.record.id for item in await list_partial_retrains(term, deadline_seconds=600)]
-    check_expectation(retrain_ids == [partial.id], retrain_ids)
+    return partial
+
+
+def correct_file(path):
+    write_columns(path, build_columns(10_000, seed=1))
+
+
+def truncate_file(path):
+    path.write_bytes(path.read_bytes()[:100])
+
+
+@pytest.mark.parametrize("change_older_snapshot", [None, correct_file])
+@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
+async def test_follow_up_that_loses_coverage_is_repeated(deployment, paths, change_older_snapshot):
+    config, client, run_worker, _ = deployment
+    partial = await fail_follow_up(deployment, paths, change_older_snapshot)
+    async with run_leader(config) as term:
+        assert [item.record.id for item in await list_partial_retrains(term, deadline_seconds=600)] == [partial.id]
+        revision = term.queue.control.revision
+        with run_worker("large"), run_worker("tiny"):
+            await asyncio.sleep(3)
+            assert term.queue.control.revision == revision, "it was repeated although no data has returned"
+            with run_worker("small"):
+                model = await asyncio.to_thread(client.wait_for_model, partial.version, timeout_seconds=60)
+    assert (model.coverage, model.older_snapshots) == (1, ["hour-0"])
+    assert compute_model_gap(model, sorted(paths[0].parent.parent.glob("*/*.parquet"))) <= 1e-8
+
+
+@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
+async def test_cancellation_of_a_follow_up_that_failed_under_a_new_id_ends_the_chain(deployment, paths):
+    config, client, *_ = deployment
+    partial = await fail_follow_up(deployment, paths, correct_file)
+    async with run_leader(config) as term:
+        assert await list_partial_retrains(term, deadline_seconds=600)
+        await asyncio.to_thread(client.cancel_retrain, term.queue.records[partial.id].follow_up_id)
+        assert await list_partial_retrains(term, deadline_seconds=600) == []
+
+
+@expect_known_issue("the failed follow-up's verdicts are not stored, so its window cannot be probed")
+@pytest.mark.parametrize("paths", [{"large": 10_000, "small": 500, "tiny": 200}], indirect=True)
+async def test_follow_up_that_skips_a_snapshot_and_loses_coverage_is_repeated(deployment, paths):
+    config, *_ = deployment
+    await fail_follow_up(deployment, paths, truncate_file)
+    async with run_leader(config) as term:
+        [partial] = await list_partial_retrains(term, deadline_seconds=600)
+        retrain = await _select_probe_input(term, config, partial)
+    check_expectation(retrain is not None, retrain)

@@ -88,9 +88,18 @@ def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainReco
     return record.submitted_at
 
 
+def find_follow_up(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> RetrainRecord | None:
+    """Return the record to which `partial.follow_up_id` leads through its aliases, unless one has expired."""
+    unvisited = dict(records)
+    follow_up = unvisited.pop(partial.follow_up_id or "", None)
+    while follow_up is not None and follow_up.resolved_id:
+        follow_up = unvisited.pop(follow_up.resolved_id, None)
+    return follow_up
+
+
 def _may_repeat(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> bool:
     """Return whether its follow-up has failed only because other data was missing by then."""
-    follow_up = records.get(partial.follow_up_id or "")
+    follow_up = find_follow_up(records, partial)
     if follow_up is None or follow_up.state is not RetrainState.FAILED or not follow_up.is_automatic_follow_up:
         return False
     return follow_up.reason.endswith(COVERAGE_ADVICE) and not follow_up.late_cancellation_revision
