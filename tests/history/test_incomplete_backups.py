@@ -59,16 +59,20 @@ def test_repeated_request_does_not_undo_a_revert_after_all_its_entries_are_lost(
     assert client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60).state == "published"
 
 
-@expect_known_issue("only a republication is checked for lost entries")
-def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lost(start_cluster, tmp_path):
-    data_directory = write_snapshots(tmp_path / "data", 3)
+@pytest.mark.parametrize("has_gate", [True, False])
+def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lost(start_cluster, tmp_path, has_gate):
+    data_directory = write_snapshots(tmp_path / "data", 4)
     original = start_cluster(data_directory, replica_count=1)
     index, versions = VersionIndex(original.state_directory / "replicas/replica-0"), []
+
+    def run_retrain(client, snapshot, **options):
+        return client.wait_for_retrain(client.submit_retrain(snapshot, gate=has_gate, **options), timeout_seconds=60)
+
     for snapshot in ("hour-0", "hour-2"):
-        versions.append(publish_snapshot(original, snapshot).version)
+        versions.append(run_retrain(original.client, snapshot).version)
         wait_until(lambda: index.read_state().version > versions[-1])
-    replacement = original.client.wait_for_retrain(original.client.submit_retrain("hour-1", allow_older=True))
-    original.client.wait_for_retrain(original.client.submit_retrain("hour-2"))
+    replacement = run_retrain(original.client, "hour-1", allow_older=True)
+    run_retrain(original.client, "hour-2")
     assert original.client.get_model().snapshot == "hour-1"
     original.stop()
     for version in range(versions[0] + 2, versions[1] + 2):  # From the first round of `hour-2` to its renewal.
@@ -77,10 +81,10 @@ def test_repeated_request_does_not_undo_allow_older_after_all_its_entries_are_lo
     restore_backup(tmp_path / "backup", tmp_path / "restored/replicas/replica-0", replacement.version)
 
     client = start_cluster(data_directory, replica_count=1, state_directory=tmp_path / "restored").client
+    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
+        run_retrain(client, "hour-2")
     assert client.get_model().snapshot == "hour-1"
-    try:
-        client.wait_for_retrain(client.submit_retrain("hour-2"), timeout_seconds=60)
-    except DetnewtonError as error:
-        assert "--allow-older" in str(error)
-    snapshot = client.get_model().snapshot
-    check_expectation(snapshot == "hour-1", snapshot)
+    assert run_retrain(client, "hour-1", l2=0.01).state == "published"
+    with pytest.raises(DetnewtonError, match=r"is lost.*--allow-older"):
+        run_retrain(client, "hour-2")
+    assert run_retrain(client, "hour-3").state == "published"  # Its files are as old, but it has never been in service.

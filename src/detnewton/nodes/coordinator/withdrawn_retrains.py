@@ -21,6 +21,7 @@ from detnewton.nodes.coordinator.versions import read_trained_entry
 from detnewton.storage.archive.entry import Channel, Entry
 from detnewton.storage.archive.errors import HistoryUnavailableError
 from detnewton.storage.archive.log import MAX_PAGE_LENGTH
+from detnewton.verdicts.baseline import decode_baseline
 
 
 async def read_earlier_publications(term: LeaderTerm, retrain: RetrainInput) -> list[Publication]:
@@ -91,12 +92,13 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
 
 
 async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
-    """Raise `ApiError` if the republication in service may have replaced a retrain of `retrain` whose entries are lost.
+    """Raise `ApiError` if an operator may have replaced a retrain of `retrain` whose entries are lost.
 
-    It examines at most `MAX_PAGE_LENGTH` versions between the republication and its source.
+    It examines at most `MAX_PAGE_LENGTH` versions before the one in service: those after a republication's source,
+    and those since the gate accepted the files of `retrain`.
     """
     spec, entry = retrain.spec, term.log.get_channel(Channel.PUBLISHED, retrain.spec.model)
-    if entry is None or not entry.is_operator_choice or not spec.publish or not spec.listing_digest:
+    if entry is None or not spec.publish or not spec.listing_digest:
         return
     if (retrain.allows_older and not retrain.is_scheduled) or retrain.modified_at > entry.committed_at:
         return
@@ -104,8 +106,11 @@ async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
         original = await term.log.read_version(entry.copied_version or entry.version) or entry
         if retrain.modified_at > original.committed_at:
             return
-        count = min(original.version - (original.source_version or 0) - 1, MAX_PAGE_LENGTH)
-        page = await term.log.read_page(original.version, count)
+        first_version = await _read_acceptance_version(term, retrain, entry) or original.version
+        if entry.is_operator_choice:
+            first_version = min(first_version, (original.source_version or 0) + 1)
+        count = min(original.version - first_version, MAX_PAGE_LENGTH)
+        page = await term.log.read_page(original.version, count) if count > 0 else []
         copied_versions = {item.source_version for item in page}  # A copy stands for its lost source.
         if lost := next((item for item in page if item.is_lost and item.version not in copied_versions), None):
             raise ApiError(
@@ -114,6 +119,17 @@ async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
                 f"version {lost.version} is lost; to replace the model in service anyway, set allow_older "
                 "(--allow-older)",
             )
+
+
+async def _read_acceptance_version(term: LeaderTerm, retrain: RetrainInput, published: Entry) -> int | None:
+    """Return `Traffic.version` of the files of `retrain`, unless its snapshot is that of `published` or older."""
+    snapshot, head = published.decode_model().snapshot, term.log.get_channel(Channel.HEAD) or published
+    checkpoint = head.get_state(published.model_name).published_checkpoint
+    if checkpoint is None or retrain.spec.snapshot == snapshot or is_older(retrain.spec.snapshot, snapshot):
+        return None
+    blobs = await term.log.read_blobs([checkpoint.digest]) or {}
+    traffic = decode_baseline(blobs.get(checkpoint.digest)).traffic
+    return next((item.version for item in traffic if item.key == retrain.snapshot_key), None)
 
 
 async def _compare_legacy_record(
