@@ -11,5 +11,5 @@
 
 **Test.** `test_counters_after_a_wrapping_schedule_are_ordered_by_their_numbers` in `tests/coordinator/test_wrapping_names.py`.
 
-**Cost.** While the deleted schedule's last hour is in service, a counter that skips 12 or more names needs `--allow-older`,
+**Cost.** While the deleted schedule's last hour is in service, a [counter that skips 12 or more names](deleted-schedule-refuses-skipping-counter.md) needs `--allow-older`,
 until the clock is within one interval of that hour.

@@ -333,6 +333,14 @@ def test_counters_after_a_wrapping_schedule_are_ordered_by_their_numbers(is_sche
         publish_input(queue, build_request(queue, 3, 2.1), 2.3, published)
 
 
+@expect_known_issue("the name may be that of an hour of the previous cycle")
+def test_counter_that_skips_12_names_after_a_wrapping_schedule_is_accepted():
+    queue, published, _ = publish_scheduled_hour(2)
+    with suppress(ApiError):
+        published = publish_input(queue, build_request(queue, 14, 2.1), 2.2, published)
+    check_expectation(published.snapshot == "hour-14", published.snapshot)
+
+
 def test_next_due_time_repeats_the_hour_that_a_request_with_allow_older_has_superseded():
     queue, retrain = RetrainQueue(ControlState(), {}), build_scheduled_input(5)
     waiting_id = queue.submit(retrain, MIDNIGHT + 11 * 3600, 0, "no marker")
