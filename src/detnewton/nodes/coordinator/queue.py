@@ -393,12 +393,16 @@ class RetrainQueue:
             )
 
     def cancel(self, retrain_id: str, revision: int | None, now: float) -> None:
+        """The request's other unfinished retrains end too, since each would continue with the same current files."""
         record = self.records[retrain_id]
-        if record.is_resubmitted or revision is not None:
+        copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
+        request_revision = max(item.last_request_revision for item in (*copies, record))
+        if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
-            require_revision(revision, record.last_request_revision, self.control.revision, change)
-        self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
-        self.fail(retrain_id, "cancelled by an operator", now)
+            require_revision(revision, request_revision, self.control.revision, change)
+        for item in (*copies, record):
+            self._put_record(replace(item, cancelled_revision=self.control.advance_revision()))
+            self.fail(item.id, "cancelled by an operator", now)
 
     def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
         """Record the cancellation of a retrain that has already failed. See `is_new_write`."""

@@ -1,0 +1,35 @@
+"""Cancellations, reverts and rejections while another retrain of the same model is unfinished."""
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
+
+
+@pytest.fixture
+def queue():
+    return RetrainQueue(ControlState(), {})
+
+
+@pytest.mark.parametrize("cancels_repetition", [True, False])
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+def test_cancellation_ends_every_retrain_of_its_request(queue, waiting_reason, cancels_repetition):
+    retrain = build_input("hour-3")
+    successor = replace(retrain, spec=replace(retrain.spec, window_digest="shorter"))
+    alias = queue.submit(retrain, 0.0, 0, waiting_reason)
+    origin = queue.records[alias]
+    queue.resolve(alias, successor_id := successor.spec.compute_id(), {})
+    assert queue.submit(successor, 0.0, 0, origin=origin) == successor_id
+    other_ids = [submit_retrain(queue, "hour-3", **fields) for fields in ({"l2": 1.0}, {"publish": False})]
+    earlier_revision = queue.control.revision
+    assert queue.submit(replace(retrain, revision=earlier_revision), 0.0, 0, waiting_reason) == alias
+    retrain_id = alias if cancels_repetition else successor_id
+    for revision in (None, earlier_revision):
+        with pytest.raises(ApiError, match="submitted again"):
+            queue.cancel(retrain_id, revision, 0.0)
+    queue.cancel(retrain_id, queue.control.revision, 0.0)
+    assert [record.id for record in queue.list_unfinished()] == other_ids
