@@ -33,3 +33,16 @@ def test_cancellation_ends_every_retrain_of_its_request(queue, waiting_reason, c
             queue.cancel(retrain_id, revision, 0.0)
     queue.cancel(retrain_id, queue.control.revision, 0.0)
     assert [record.id for record in queue.list_unfinished()] == other_ids
+
+
+@pytest.mark.parametrize("source", ["earlier", "candidate", "partial"])
+def test_revert_ends_a_requested_follow_up(queue, source):
+    retrain_ids = {"earlier": publish_partial_model(queue, "hour-1").retrain_id}
+    retrain_ids["candidate"] = submit_retrain(queue, "hour-2", l2=1.0, publish=False)
+    queue.finish(retrain_ids["candidate"], Outcome(state=RetrainState.CANDIDATE, reason=""), 0.0)
+    published = publish_partial_model(queue, "hour-2")
+    retrain_ids["partial"] = published.retrain_id
+    follow_up_id = queue.submit(build_input("hour-2"), 2.0, 5, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+    queue.republish(queue.records[retrain_ids[source]], 6, 3.0)
+    assert queue.control.runnable_ids == [follow_up_id] * (source == "partial")

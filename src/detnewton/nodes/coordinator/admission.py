@@ -170,7 +170,7 @@ def _is_repetition(record: RetrainRecord, earlier: RetrainRecord) -> bool:
 
 def is_uncorrected_repetition(record: RetrainRecord, published: RetrainRecord) -> bool:
     """Return whether the unfinished `record` would put the data of the retrain `published` in service again."""
-    if published.state != RetrainState.PUBLISHED or published.follow_up_id == record.id:
+    if published.state != RetrainState.PUBLISHED:
         return False
     window_size = record.settings.window if record.settings else len(published.window_keys) + 1
     change = classify_window_change(record, published, window_size)
