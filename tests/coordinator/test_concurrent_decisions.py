@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
@@ -46,3 +47,15 @@ def test_revert_ends_a_requested_follow_up(queue, source):
     assert queue.control.runnable_ids == [follow_up_id]
     queue.republish(queue.records[retrain_ids[source]], 6, 3.0)
     assert queue.control.runnable_ids == [follow_up_id] * (source == "partial")
+
+
+def test_requested_follow_up_keeps_the_coverage(queue):
+    published = publish_partial_model(queue, "hour-2")
+    follow_up_id = queue.submit(build_input("hour-2"), 2.0, 5, published=published)
+    assert queue.submitted_inputs[follow_up_id].keeps_coverage
+    queue.fail(follow_up_id, f"its coverage is lower; {COVERAGE_ADVICE}", 3.0)
+    partial = queue.records[published.retrain_id]
+    assert _may_repeat(queue.records, partial)
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    queue.finish(queue.submit_follow_up(partial, retrain, 4.0, 5), PUBLISHED, 5.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED

@@ -100,8 +100,10 @@ def find_follow_up(records: Mapping[str, RetrainRecord], partial: RetrainRecord)
 def _may_repeat(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> bool:
     """Return whether its follow-up has failed only because other data was missing by then."""
     follow_up = find_follow_up(records, partial)
-    if follow_up is None or follow_up.state is not RetrainState.FAILED or not follow_up.is_automatic_follow_up:
+    if follow_up is None or follow_up.state is not RetrainState.FAILED:
         return False
+    if not follow_up.is_automatic_follow_up and follow_up.id != partial.follow_up_id:
+        return False  # Its request is later than that of `partial`, so an automatic follow-up cannot take its id.
     return follow_up.reason.endswith(COVERAGE_ADVICE) and not follow_up.late_cancellation_revision
 
 

@@ -169,7 +169,7 @@ class RetrainQueue:
             self._merge_request(previous, admission)
             return retrain_id
         if previous and admission.is_follow_up_needed():
-            return self.submit_follow_up(previous, retrain, now, head_version, origin)
+            return self.submit_follow_up(previous, replace(retrain, keeps_coverage=True), now, head_version, origin)
         if not admission.is_new_attempt_needed():
             # A schedule does not repeat a failed or cancelled retrain.
             if previous and admission.has_other_change_times() and not (retrain.is_scheduled and follow_up):
