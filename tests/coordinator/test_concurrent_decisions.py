@@ -59,3 +59,17 @@ def test_requested_follow_up_keeps_the_coverage(queue):
     retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
     queue.finish(queue.submit_follow_up(partial, retrain, 4.0, 5), PUBLISHED, 5.0)
     assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED
+
+
+@pytest.mark.parametrize("follow_up_state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
+@pytest.mark.parametrize("state", [RetrainState.REJECTED, RetrainState.FAILED, None])
+def test_automatic_follow_up_keeps_the_outcome_of_a_later_request(queue, state, follow_up_state):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    if state:
+        queue.finish(later_id := submit_retrain(queue, "hour-3"), Outcome(state=state, reason=""), 2.0)
+    follow_up_id = queue.submit_follow_up(partial, replace(build_input("hour-2"), is_automatic_follow_up=True), 3.0, 5)
+    queue.finish(follow_up_id, Outcome(state=follow_up_state, reason=""), 4.0)
+    model = queue.control.get_model("default")
+    expected = (later_id, state) if state else (follow_up_id, follow_up_state)
+    assert (model.last_retrain_id, model.last_outcome) == expected
+    assert (model.published_retrain_id == follow_up_id) == (follow_up_state == RetrainState.PUBLISHED)

@@ -513,7 +513,9 @@ class RetrainQueue:
     def finish(self, retrain_id: str, outcome: Outcome, now: float) -> None:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
-        self._store_outcome(record)
+        last = self.records.get(self.control.get_model(record.model).last_retrain_id, record)
+        is_outdated = record.is_automatic_follow_up and last.request_revision > record.request_revision
+        self._store_outcome(record, is_last=not is_outdated)
         store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
