@@ -73,3 +73,12 @@ def test_automatic_follow_up_keeps_the_outcome_of_a_later_request(queue, state, 
     expected = (later_id, state) if state else (follow_up_id, follow_up_state)
     assert (model.last_retrain_id, model.last_outcome) == expected
     assert (model.published_retrain_id == follow_up_id) == (follow_up_state == RetrainState.PUBLISHED)
+
+
+@pytest.mark.parametrize(("model", "round_count", "attempt"), [("default", 0, 2), ("default", 1, 1), ("other", 0, 1)])
+def test_republication_restarts_a_candidate_without_a_saved_round(queue, model, round_count, attempt):
+    earlier, _ = (publish_partial_model(queue, snapshot) for snapshot in ("hour-1", "hour-2"))
+    candidate_id = submit_retrain(queue, "hour-3", publish=False, model=model)
+    queue.records[candidate_id] = replace(queue.records[candidate_id], round_count=round_count)
+    queue.republish(queue.records[earlier.retrain_id], 9, 2.0)
+    assert (queue.get_active().id, queue.get_active().attempt) == (candidate_id, attempt)

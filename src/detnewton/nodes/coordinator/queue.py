@@ -590,6 +590,7 @@ class RetrainQueue:
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
         replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
+        restart_reason = f"restarted, because version {version} was published"
         for record in self.list_unfinished_publishing(source.model):
             if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
@@ -598,7 +599,10 @@ class RetrainQueue:
                 self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
-                self._restart(record, f"restarted, because version {version} was published", version)
+                self._restart(record, restart_reason, version)
+        active = self.get_active()
+        if active and not active.publish and active.model == source.model and active.round_count == 0:
+            self._restart(active, restart_reason, version)  # No checkpoint retains the Hessian that it has loaded.
 
     def _put_record(self, record: RetrainRecord) -> None:
         self.records[record.id] = record
