@@ -6,7 +6,7 @@
 
 **Cause.** Every finished retrain became its model's last one.
 
-**Fix.** An automatic follow-up does not if the last one was requested after the partial retrain. Revisions decide that, since names may wrap around.
+**Fix.** An automatic follow-up does not if the last one is of another, later request. Revisions decide that, since names may wrap around.
 
 **Test.** `test_automatic_follow_up_keeps_the_outcome_of_a_later_request` in `tests/coordinator/test_concurrent_decisions.py`.
 

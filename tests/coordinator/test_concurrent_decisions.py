@@ -82,3 +82,11 @@ def test_republication_restarts_a_candidate_without_a_saved_round(queue, model, 
     queue.records[candidate_id] = replace(queue.records[candidate_id], round_count=round_count)
     queue.republish(queue.records[earlier.retrain_id], 9, 2.0)
     assert (queue.get_active().id, queue.get_active().attempt) == (candidate_id, attempt)
+
+
+def test_automatic_follow_up_replaces_the_outcome_of_its_own_repeated_request(queue):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    corrected = replace(retrain := build_input("hour-2"), spec=replace(retrain.spec, window_digest="corrected"))
+    queue.fail(queue.submit(corrected, 2.0, 5), "no convergence", 2.0)
+    queue.finish(queue.submit_follow_up(partial, replace(retrain, is_automatic_follow_up=True), 3.0, 5), PUBLISHED, 4.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED

@@ -514,8 +514,8 @@ class RetrainQueue:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
         last = self.records.get(self.control.get_model(record.model).last_retrain_id, record)
-        is_outdated = record.is_automatic_follow_up and last.request_revision > record.request_revision
-        self._store_outcome(record, is_last=not is_outdated)
+        has_later_request = last.request_revision > record.request_revision and last.request_id != record.request_id
+        self._store_outcome(record, is_last=not (record.is_automatic_follow_up and has_later_request))
         store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
