@@ -90,3 +90,15 @@ def test_automatic_follow_up_replaces_the_outcome_of_its_own_repeated_request(qu
     queue.fail(queue.submit(corrected, 2.0, 5), "no convergence", 2.0)
     queue.finish(queue.submit_follow_up(partial, replace(retrain, is_automatic_follow_up=True), 3.0, 5), PUBLISHED, 4.0)
     assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+def test_resumed_schedule_does_not_repeat_a_cancelled_retrain(queue, waiting_reason, is_cancelled):
+    retrain = replace(build_input("hour-2"), is_scheduled=True)
+    retrain_id = queue.submit(retrain, 0.0, 0, waiting_reason)
+    queue.withdraw_scheduled("default", 1.0)
+    if is_cancelled:
+        queue.confirm_cancellation(queue.records[retrain_id], queue.control.revision)
+    queue.submit(replace(retrain, spec=replace(retrain.spec, listing_digest="files" * bool(waiting_reason))), 2.0, 0)
+    assert len(queue.list_unfinished()) == (not is_cancelled)

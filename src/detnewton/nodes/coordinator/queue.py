@@ -408,7 +408,11 @@ class RetrainQueue:
         """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
         if not is_new_write(revision, max(failed.last_request_revision, failed.last_cancellation_revision)):
             return
-        if stored := self.records.get(failed.id):
+        stored = self.records.get(failed.id)
+        if stored and stored.is_scheduled and stored.is_withdrawn and stored.superseding_snapshot is None:
+            # The schedule would submit it again when it resumes, so this cancellation is the one that ends it.
+            self._put_record(replace(stored, is_withdrawn=False, cancelled_revision=self.control.advance_revision()))
+        elif stored:
             self._put_record(replace(stored, late_cancellation_revision=self.control.advance_revision()))
         elif is_new_write(revision, self.control.get_model(failed.model).expired_cancellation_revision):
             self.control.ensure_model(failed.model).expired_cancellation_revision = self.control.advance_revision()
