@@ -102,3 +102,15 @@ def test_resumed_schedule_does_not_repeat_a_cancelled_retrain(queue, waiting_rea
         queue.confirm_cancellation(queue.records[retrain_id], queue.control.revision)
     queue.submit(replace(retrain, spec=replace(retrain.spec, listing_digest="files" * bool(waiting_reason))), 2.0, 0)
     assert len(queue.list_unfinished()) == (not is_cancelled)
+
+
+@pytest.mark.parametrize(("listing_digest", "is_requested"), [("corrected", True), ("corrected", False), ("", True)])
+def test_request_for_corrected_files_outlasts_a_revert(queue, listing_digest, is_requested):
+    earlier, published = (publish_partial_model(queue, snapshot) for snapshot in ("hour-1", "hour-2"))
+    retrain = replace(retrain := build_input("hour-2"), spec=replace(retrain.spec, listing_digest=listing_digest))
+    automatic = replace(retrain, is_automatic_follow_up=True)
+    follow_up_id = queue.submit_follow_up(queue.records[published.retrain_id], automatic, 2.0, 5)
+    if is_requested:
+        assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
+    queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
+    assert queue.control.runnable_ids == [follow_up_id] * (is_requested and bool(listing_digest))

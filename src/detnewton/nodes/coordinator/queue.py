@@ -141,6 +141,7 @@ class RetrainQueue:
                 allows_older=origin.allows_older,
                 allows_label_change=origin.allows_label_change,
                 is_scheduled=origin.is_scheduled,
+                is_automatic_follow_up=origin.is_automatic_follow_up,
                 revision=origin.request_revision,
             )
         records = {item.id: item for item in (expired, *follow_ups) if item} | self.records
@@ -217,6 +218,8 @@ class RetrainQueue:
             merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
+        if admission.is_operator_request() and record.content_digest != admission.model.content_digest:
+            merged = replace(merged, is_automatic_follow_up=False)  # It now stands for a requested correction.
         if merged != unfinished:
             self._put_record(merged)
 

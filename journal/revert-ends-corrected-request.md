@@ -1,0 +1,13 @@
+# A revert silently ended a request for corrected files
+
+**Found by** a model that wrote none of the code, testing requests and follow-ups on real processes.
+
+**Symptom.** The files of a partial model were corrected and requested. A revert ended that retrain, and `status` had no problem.
+
+**Cause.** The change had already started an automatic follow-up, into which the request was merged. A publication ends those, and their failures are not reported.
+
+**Fix.** A request for other files than those in service makes that follow-up an ordinary retrain, also under a later id.
+
+**Test.** `test_request_for_corrected_files_outlasts_a_revert` in `tests/coordinator/test_concurrent_decisions.py`.
+
+**Cost.** None. A correction of only an older snapshot of the window is not covered: the revert ends it, and the request can be repeated.
