@@ -1,4 +1,4 @@
-# A revert silently ended a request for corrected files
+# A revert silently ended a request for corrected files (partly open)
 
 **Found by** a model that wrote none of the code, testing requests and follow-ups on real processes.
 
@@ -10,4 +10,7 @@
 
 **Test.** `test_request_for_corrected_files_outlasts_a_revert` in `tests/coordinator/test_concurrent_decisions.py`.
 
-**Cost.** None. A correction of only an older snapshot of the window is not covered: the revert ends it, and the request can be repeated.
+**Cost.** None.
+
+**Still open.** A correction of only an older snapshot of the window is ended as before, and the next test is an expected failure. That follow-up
+has `keeps_coverage`, so as an ordinary retrain it would not be repeated after a loss of coverage.

@@ -4,11 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 @pytest.fixture
@@ -114,3 +116,18 @@ def test_request_for_corrected_files_outlasts_a_revert(queue, listing_digest, is
         assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
     queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
     assert queue.control.runnable_ids == [follow_up_id] * (is_requested and bool(listing_digest))
+
+
+@expect_known_issue("only the newest snapshot's files are compared with those in service")
+def test_request_for_a_corrected_window_outlasts_a_revert(queue):
+    earlier = publish_partial_model(queue, "hour-1")
+    retrain = replace(build_input("hour-2"), window_keys={"hour-1": "original"})
+    queue.finish(partial_id := queue.submit(retrain, 1.0, 0), PUBLISHED, 1.0)
+    retrain = replace(retrain, spec=replace(retrain.spec, window_digest="other"), window_keys={"hour-1": "corrected"})
+    follow_up_id = queue.submit_follow_up(
+        queue.records[partial_id], replace(retrain, is_automatic_follow_up=True), 2, 5
+    )
+    published = PublishedModel(retrain_id=partial_id, snapshot="hour-2", is_partial=True)
+    assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
+    queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
+    check_expectation(queue.control.runnable_ids == [follow_up_id], queue.records[follow_up_id].reason)
