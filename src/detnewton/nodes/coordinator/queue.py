@@ -141,6 +141,7 @@ class RetrainQueue:
                 allows_older=origin.allows_older,
                 allows_label_change=origin.allows_label_change,
                 is_scheduled=origin.is_scheduled,
+                is_automatic_follow_up=origin.is_automatic_follow_up,
                 revision=origin.request_revision,
             )
         records = {item.id: item for item in (expired, *follow_ups) if item} | self.records
@@ -169,7 +170,7 @@ class RetrainQueue:
             self._merge_request(previous, admission)
             return retrain_id
         if previous and admission.is_follow_up_needed():
-            return self.submit_follow_up(previous, retrain, now, head_version, origin)
+            return self.submit_follow_up(previous, replace(retrain, keeps_coverage=True), now, head_version, origin)
         if not admission.is_new_attempt_needed():
             # A schedule does not repeat a failed or cancelled retrain.
             if previous and admission.has_other_change_times() and not (retrain.is_scheduled and follow_up):
@@ -217,6 +218,8 @@ class RetrainQueue:
             merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
+        if admission.is_operator_request() and record.content_digest != admission.model.content_digest:
+            merged = replace(merged, is_automatic_follow_up=False)  # It now stands for a requested correction.
         if merged != unfinished:
             self._put_record(merged)
 
@@ -393,18 +396,26 @@ class RetrainQueue:
             )
 
     def cancel(self, retrain_id: str, revision: int | None, now: float) -> None:
+        """The request's other unfinished retrains end too, since each would continue with the same current files."""
         record = self.records[retrain_id]
-        if record.is_resubmitted or revision is not None:
+        copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
+        request_revision = max(item.last_request_revision for item in (*copies, record))
+        if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
-            require_revision(revision, record.last_request_revision, self.control.revision, change)
-        self._put_record(replace(record, cancelled_revision=self.control.advance_revision()))
-        self.fail(retrain_id, "cancelled by an operator", now)
+            require_revision(revision, request_revision, self.control.revision, change)
+        for item in (*copies, record):
+            self._put_record(replace(item, cancelled_revision=self.control.advance_revision()))
+            self.fail(item.id, "cancelled by an operator", now)
 
     def confirm_cancellation(self, failed: RetrainRecord, revision: int | None) -> None:
         """Record the cancellation of a retrain that has already failed. See `is_new_write`."""
         if not is_new_write(revision, max(failed.last_request_revision, failed.last_cancellation_revision)):
             return
-        if stored := self.records.get(failed.id):
+        stored = self.records.get(failed.id)
+        if stored and stored.is_scheduled and stored.is_withdrawn and stored.superseding_snapshot is None:
+            # The schedule would submit it again when it resumes, so this cancellation is the one that ends it.
+            self._put_record(replace(stored, is_withdrawn=False, cancelled_revision=self.control.advance_revision()))
+        elif stored:
             self._put_record(replace(stored, late_cancellation_revision=self.control.advance_revision()))
         elif is_new_write(revision, self.control.get_model(failed.model).expired_cancellation_revision):
             self.control.ensure_model(failed.model).expired_cancellation_revision = self.control.advance_revision()
@@ -509,7 +520,9 @@ class RetrainQueue:
     def finish(self, retrain_id: str, outcome: Outcome, now: float) -> None:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
-        self._store_outcome(record)
+        last = self.records.get(self.control.get_model(record.model).last_retrain_id, record)
+        has_later_request = last.request_revision > record.request_revision and last.request_id != record.request_id
+        self._store_outcome(record, is_last=not (record.is_automatic_follow_up and has_later_request))
         store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
@@ -584,6 +597,7 @@ class RetrainQueue:
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
         replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
+        restart_reason = f"restarted, because version {version} was published"
         for record in self.list_unfinished_publishing(source.model):
             if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
@@ -592,7 +606,10 @@ class RetrainQueue:
                 self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
-                self._restart(record, f"restarted, because version {version} was published", version)
+                self._restart(record, restart_reason, version)
+        active = self.get_active()
+        if active and not active.publish and active.model == source.model and active.round_count == 0:
+            self._restart(active, restart_reason, version)  # No checkpoint retains the Hessian that it has loaded.
 
     def _put_record(self, record: RetrainRecord) -> None:
         self.records[record.id] = record
