@@ -2,10 +2,11 @@
 
 import pytest
 
-from detnewton.formats.reports import MoveCause
-from tests.retrain.faults import DeadWorkers, UnreachableWorkers
+from detnewton.formats.reports import MoveCause, WorkerState
+from detnewton.scheduler.messages import SplitFailure
+from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES
-from tests.retrain.test_pool import NAMES, VICTIM, assert_complete, run_undisturbed, run_warm
+from tests.retrain.test_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
 
 
 class DeathAfterAnswer(DeadWorkers):
@@ -38,3 +39,11 @@ def test_frozen_site_delays_the_retrain_within_seconds_of_the_last_advance():
 def test_one_awaited_shard_is_named_in_the_singular():
     _, reason = run_warm(UnreachableWorkers(NAMES[3:5], round_number=2), reader_count=2).delays[0]
     assert "1 shard to report" in reason and "1 shard has only silent workers" in reason
+
+
+def test_worker_whose_splits_are_excluded_is_still_failed_when_the_last_round_has_closed():
+    failure = SplitFailure(message="I/O error", is_input_error=False)
+    result = run_warm(LoadFailures(PATHS, failure, workers=[VICTIM]), reader_count=1)
+    assert result.model.coverage < 1 and result.progress.reason == "committing"
+    failed_workers = [item for item in result.progress.workers if item.state is WorkerState.FAILED]
+    assert [(item.worker, item.error) for item in failed_workers] == [(VICTIM, "I/O error")]

@@ -108,7 +108,7 @@ class ProgressReporter:
         reasons = ["waiting for the workers' inventories" if is_waiting else "committing"]
         if is_waiting and (unverified_names := sorted(worker.name for worker in unverified_workers)):
             reasons = [f"waiting for the file fingerprints of {list_names(unverified_names)}"]
-        awaited_shards, errors, worker_errors = list[str](), dict[str, str](), dict[Worker, str]()
+        awaited_shards, errors = list[str](), dict[str, str]()
         if supervisor and assessment and is_waiting:
             table = supervisor.table
             is_awaited = table.find_shards(assessment.statuses != SplitStatus.COVERED)
@@ -120,12 +120,12 @@ class ProgressReporter:
                 reasons = [f"waiting for {subject} ({list_names(awaited_shards)})"]
             is_doubtful = (assessment.statuses < SplitStatus.EXPECTED) | ~supervisor.is_included
             errors = supervisor.exclusion.explain_splits(is_doubtful, only_errors=True)
-            failures = supervisor.scheduler.readers.failures.values()
-            worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
             if is_delayed:
                 if assessment.share < (minimum := table.settings.minimum_coverage):
                     reasons = [f"coverage is {assessment.share:.1%}, below {minimum:.0%}: {reasons[0]}"]
                 reasons += _explain_delay(supervisor, assessment.statuses)
+        failures = supervisor.scheduler.readers.failures.values() if supervisor else ()
+        worker_errors = {w: c.message for item in failures for w, c in item.causes.items() if not c.is_input_error}
         activities = [_describe_worker(worker, worker_errors.get(worker, "")) for worker in self._workers.values()]
         if is_delayed:
             reasons += list(filter(None, [*errors.values(), *(activity.error for activity in activities)]))[:1]

@@ -82,6 +82,10 @@ class MachineDriver:
         self._wakeup.set()
         return result
 
+    async def refresh_progress(self) -> None:
+        """Call it before an outcome is saved: the last `progress` keeps the errors of the workers, and may be old."""
+        self.progress = await self.call_machine(lambda machine: machine.get_progress(time.monotonic()))
+
     async def run(self, machine_type: type[RetrainMachine], start: RetrainStart, files: FileWatcher) -> None:
         """Runs until it is cancelled."""
         arguments = start, self._timing, self._planner, len(self._hub.get_workers()), time.monotonic()
