@@ -21,6 +21,7 @@ unexport PYTHONDONTWRITEBYTECODE
 demo: $(RUNTIME) $(ETCD)
 	$(BIN)/python scripts/demo.py
 
+test: export PATH := $(CURDIR)/.tools/bin:$(PATH)
 test: setup
 	$(BIN)/python -m pytest --numprocesses $(TEST_PROCESSES) --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
 
