@@ -15,5 +15,6 @@ Names still order the snapshots of older checkpoints. Those after the first occu
 **Rejected.** A retrain's id does not order it, and the served model's own snapshot has usually left the baseline by the time that its record expires.
 
 **Tests.** `test_revert_to_an_expired_version_does_not_depend_on_the_order_of_names` in `tests/history/test_gate_commands.py`, and `tests/verdicts/test_expired_reverts.py`.
+Both files also test a revert to a later version: without the fix, a model of 2,000 rows replaces one of 50,000.
 
 **Cost.** A checkpoint gains a version for itself and for each accepted snapshot. The fields have defaults.

@@ -69,6 +69,7 @@ def test_standby_replaces_a_lost_disk_but_not_an_emptied_one(has_marker, expecte
     retrain.set_files("s", CURRENT, repeated_listings={"hour": has_marker})
     retrain.set_files("large", COMPACTED)
     assert retrain.get_readers() == dict.fromkeys(CURRENT, expected_readers)
+    assert has_marker or not retrain.members.supervisor.exclusion.split_errors
 
 
 def test_retention_on_a_standby_does_not_block_the_primary():
@@ -77,6 +78,7 @@ def test_retention_on_a_standby_does_not_block_the_primary():
     retrain.set_files("standby", CURRENT, repeated_listings={"hour": True})
     retrain.set_files("large", COMPACTED)
     assert retrain.get_readers() == OWN_READERS
+    assert not retrain.members.supervisor.exclusion.split_errors
 
 
 def test_next_leader_does_not_readmit_a_withdrawn_listing():

@@ -140,3 +140,19 @@ def test_revert_to_an_expired_version_does_not_depend_on_the_order_of_names(star
     client.revert_model(healthy.version)
     assert "clicks are missing" in train_hour(3, "next-3").reason
     assert train_hour(4, "next-4").state == "published"
+
+
+def test_revert_to_a_later_expired_version_does_not_use_the_volume_of_the_earlier_one(start_cluster, tmp_path):
+    for hour, row_count in enumerate([2000, 50_000, 400, 2000, 50_000]):
+        write_columns(tmp_path / f"data/hour-{hour}/part.parquet", build_columns(row_count, 80, seed=hour))
+    cluster = start_cluster(tmp_path / "data", replica_count=1)
+    earlier_version, later_version = (run_retrain(cluster, hour).version for hour in (0, 1))
+    cluster.client.revert_model(earlier_version)
+    assert run_retrain(cluster, 2).state == "rejected"  # Otherwise the newest checkpoint would be the later one.
+    cluster.stop()
+    options = "--set=history.record_retention_hours=0", "--set=history.maintenance_interval_seconds=0.05"
+    cluster = start_cluster(tmp_path / "data", *options, replica_count=1)
+    (index,) = open_indexes(cluster.state_directory)
+    wait_until(lambda: not index.blobs.has_blob(read_published_checkpoint(index, later_version).digest))
+    cluster.client.revert_model(later_version)
+    assert [run_retrain(cluster, hour).state for hour in (3, 4)] == ["rejected", "published"]

@@ -74,3 +74,15 @@ def test_revert_to_the_restored_model_in_service_is_an_operators_choice(start_cl
     client = restore_cluster(start_cluster, tmp_path, original, 60)
     restored_version = client.get_model().version
     assert restored_version < client.revert_model(version).version == client.revert_model(version).version
+
+
+def test_rejected_rewrite_of_the_snapshot_in_service_can_be_overridden_after_a_restore(start_cluster, tmp_path):
+    """Equal names are ordered by their requests, and the restore renumbers the request of the model in service."""
+    original = start_cluster(write_hours(tmp_path / "data", 1, unfit_hours=set()), replica_count=1)
+    run_retrain(original, 0)
+    write_hours(tmp_path / "data", 1, unfit_hours={0})
+    rejected = run_retrain(original, 0)
+    assert rejected.state == "rejected"
+    client = restore_cluster(start_cluster, tmp_path, original, 0)
+    client.override_gate(rejected.id)
+    assert client.get_model().retrain_id == rejected.id

@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.nodes.coordinator.withdrawn_snapshots import find_later_traffic
-from detnewton.verdicts.baseline import WithdrawnSnapshots, decode_baseline
-from detnewton.verdicts.traffic import Traffic
+from detnewton.verdicts.baseline import WithdrawnSnapshots, append_traffic, decode_baseline
+from detnewton.verdicts.traffic import Retirement, Traffic
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.verdicts.population import Population
 from tests.verdicts.test_baseline_changes import override_hour
 from tests.verdicts.test_judge import SITES, build_hour
 from tests.verdicts.trainer import Trainer
@@ -124,6 +125,27 @@ def test_a_snapshot_that_a_withdrawn_model_has_judged_again_stays_accepted():
     assert [trainer.run_retrain([hour]).violations for _ in range(2)] == [[], []]
     trainer.revert_model(1)
     assert trainer.run_retrain([build_hour(1)]).violations == []
+
+
+@pytest.mark.parametrize(("has_passed", "expected_version"), [(True, 1), (False, 9)])
+def test_a_snapshot_that_is_judged_again_keeps_its_retirements_and_only_a_passed_version(has_passed, expected_version):
+    added = Traffic("hour-0", (0, 1), {}, {}, None, key="key", version=9)
+    accepted = replace(added, version=1, retirements=[Retirement(5, {"south": 0.25}, {})])
+    assert append_traffic([accepted], added, has_passed) == [replace(accepted, version=expected_version)]
+
+
+@pytest.mark.parametrize("row_count", [2000, 50_000])
+def test_a_revert_to_a_later_version_does_not_use_the_volume_of_the_earlier_one(row_count):
+    """The checkpoint is that of a model of 2,000 rows, and the model in service has 50,000."""
+    population, trainer = Population(10, 60, 0.1), VersionedTrainer()
+    trainer.run_retrain([population.draw_hour(2000)])
+    first_checkpoint = trainer.checkpoint
+    assert trainer.run_retrain([population.draw_hour(50_000)]).violations == []
+    trainer.checkpoint, trainer.context = first_checkpoint, replace(trainer.context, served_row_count=50_000)
+    trainer.revert_model(2)
+    assert not trainer.context.withdrawn_snapshots.indices
+    result = trainer.run_retrain([population.draw_hour(row_count)])
+    assert bool(result.violations) == (row_count == 2000)
 
 
 @pytest.mark.parametrize(
