@@ -17,7 +17,7 @@ from detnewton.concurrency.tasks import (
     wait_for_first,
 )
 from detnewton.config.deployment import DeploymentConfig
-from detnewton.errors import DetnewtonError, MissingClassError
+from detnewton.errors import DetnewtonError, InputError, MissingClassError
 from detnewton.formats.reports import Outcome, Progress, RetrainState
 from detnewton.formats.splits import FileEntry
 from detnewton.nodes.coordinator import operations
@@ -126,8 +126,10 @@ class RetrainRunner:
                 except UnfitSnapshotsError as error:
                     assert files.listing is not None
                     await self._skip_snapshots(retrain, files.listing, error)
-                except MissingClassError as error:
-                    await self._save_refusal(error)
+                except InputError as error:
+                    await self._driver.refresh_progress()
+                    if isinstance(error, MissingClassError):
+                        await self._save_refusal(error)
                     raise
 
     async def _save_refusal(self, error: MissingClassError) -> None:
@@ -230,6 +232,7 @@ class RetrainRunner:
         return bool(is_confirmed)
 
     async def _save_outcome(self, outcome: Outcome, files: FileWatcher) -> None:
+        await self._driver.refresh_progress()
         files.request_check()  # A file that is being replaced looks invalid.
         if await self._confirm_files(files, []):
             if files.listing and (verdicts := self._find_unusable_snapshots(files.listing, outcome)):
@@ -298,6 +301,8 @@ class RetrainRunner:
         is_overlapped = draft.record.outcome is None and not self.is_renewing
         if is_overlapped:
             await self._driver.call_machine(RetrainMachine.confirm_commit)
+        elif not self.is_renewing:
+            await self._driver.refresh_progress()
         commit = await run_in_daemon_thread(draft.encode_record)
         if self.is_renewing:
             await self._term.save_renewal(commit, self.record.model, combine_seconds)
