@@ -87,6 +87,18 @@ in an attempt that could not succeed. Meanwhile its reason named those peers as 
 
 **Cost.** A replica that waits for an absent peer no longer copies from the others meanwhile.
 
-**Still failing.** On `db10386`, again at a load average of about 100, two clusters of five replicas missed the limit. In both, the files' times show that a third replica
+## Three replicas each copied the same blobs
+
+On `db10386`, again at a load average of about 100, two clusters of five replicas missed the limit. In both, the files' times show that a third replica
 had been emptied under a minute before the restart, and had fetched few of the 13,000 blobs in the background. So they were on two disks, and three replicas copied them
-all before voting, which took the first 43 and 58 s. One such copy would restore the majority, and the background copy pauses during uploads. I changed neither.
+all before voting, which took the first 43 and 58 s. One such copy would restore the majority.
+
+**Fix.** A replica copies the required blobs in a random order, in at most 16 batches, and fetches the inventories again after each. It omits what a majority then lists, which is the
+rule of its first inventories, so the argument for P2 is unchanged.
+
+**Not changed.** The background copy starts only between uploads, but does not pause once it has begun. One sync of the directory for 16 blobs wrote 1,088 instead of 664 a second,
+but peers would count blobs that are not yet durable.
+
+**Test.** `test_replicas_that_catch_up_together_share_the_copy` in `tests/history/test_repair.py`.
+
+**Cost.** Up to 15 further listings of each peer's blobs, if more than 256 must be copied. Each can wait 1 s for a frozen peer.

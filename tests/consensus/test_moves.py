@@ -39,6 +39,22 @@ def test_former_machine_does_not_take_the_name_of_a_stopped_replica(start_replic
     assert [replicas.read_version(name) for name in "abc"] == [1] * 3
 
 
+@pytest.mark.parametrize(("replica_count", "moved_names", "emptied_names"), [(3, "c", "a"), (5, "de", "ab")])
+def test_moved_replicas_that_the_first_quorum_needs_are_verified(
+    start_replica_set, replica_count, moved_names, emptied_names
+):
+    replicas = start_replica_set(replica_count)
+    names = list(replicas.replicas)
+    replicas.kill_replicas(names)
+    for name in emptied_names:
+        replicas.replace_disk(name)
+    for name in moved_names:
+        move_replica(replicas, name)
+    replicas.start_replicas(names)
+    replicas.wait_until_ready(names)
+    assert [replicas.read_version(name) for name in names] == [1] * replica_count
+
+
 @pytest.mark.xfail(strict=True, reason="etcd resumes with the peer URLs in its log")
 def test_majority_that_moves_while_all_are_stopped_forms_a_quorum(start_replica_set):
     replicas = start_replica_set()

@@ -10,7 +10,7 @@ from detnewton.concurrency.tasks import run_in_background, wait_for_event, wait_
 from detnewton.config.consensus import ConsensusConfig
 from detnewton.errors import DetnewtonError
 from detnewton.storage.consensus.etcd.comparison import DatabaseComparer, DatabaseComparison
-from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberStatus
+from detnewton.storage.consensus.etcd.gateway import GatewayError, MemberList, MemberStatus
 from detnewton.storage.consensus.etcd.member import EtcdMember, InitialCluster, MemberProcess, lacks_space
 from detnewton.storage.consensus.etcd.store import COPY_PROBLEM, EtcdStore
 from detnewton.storage.consensus.recovery.messages import LearnerAdmission, Phase, PromotionRequest
@@ -165,6 +165,7 @@ class MemberRunner:
         try:
             async with asyncio.timeout(self._timeouts.unresponsive_member):
                 while True:
+                    await self._update_peer_url()
                     with suppress(StoreError):
                         if (comparison := await self._confirm_database(witness_names)).is_confirmed:
                             return
@@ -176,6 +177,22 @@ class MemberRunner:
                     await asyncio.sleep(self._timeouts.raft_election)
         except TimeoutError:
             raise MemberError(f"the etcd member was not verified: {self._state.problem}") from None
+
+    async def _update_peer_url(self) -> None:
+        """A member that resumes at a new address still has its former URL, at which the others ask for its hash.
+
+        Raft drops a change while that of another moved member is pending. etcd refuses a URL that another member has.
+        """
+        peer_urls = [self._member.peer_url]
+        for _ in range(self._config.majority):
+            with suppress(StoreError):
+                status, members = await self._probe_member(), await self._store.list_members()
+                own = next((item for item in members if status and item.member_id == status.header.member_id), None)
+                if own is None or own.peer_urls == peer_urls:
+                    return
+                body: dict[str, object] = {"ID": str(own.member_id), "peerURLs": peer_urls}
+                request = self._store.gateway.call_method("cluster/member/update", body, MemberList)
+                await self._store.submit_proposal(request)
 
     async def _monitor_database(self) -> NoReturn:
         """Stop a member that has a quorum, but whose database no majority confirms. Time is counted in comparisons."""
