@@ -1,0 +1,133 @@
+"""Cancellations, reverts and rejections while another retrain of the same model is unfinished."""
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator.admission import PublishedModel
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _may_repeat
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
+from tests.support.known_issues import check_expectation, expect_known_issue
+
+
+@pytest.fixture
+def queue():
+    return RetrainQueue(ControlState(), {})
+
+
+@pytest.mark.parametrize("cancels_repetition", [True, False])
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+def test_cancellation_ends_every_retrain_of_its_request(queue, waiting_reason, cancels_repetition):
+    retrain = build_input("hour-3")
+    successor = replace(retrain, spec=replace(retrain.spec, window_digest="shorter"))
+    alias = queue.submit(retrain, 0.0, 0, waiting_reason)
+    origin = queue.records[alias]
+    queue.resolve(alias, successor_id := successor.spec.compute_id(), {})
+    assert queue.submit(successor, 0.0, 0, origin=origin) == successor_id
+    other_ids = [submit_retrain(queue, "hour-3", **fields) for fields in ({"l2": 1.0}, {"publish": False})]
+    earlier_revision = queue.control.revision
+    assert queue.submit(replace(retrain, revision=earlier_revision), 0.0, 0, waiting_reason) == alias
+    retrain_id = alias if cancels_repetition else successor_id
+    for revision in (None, earlier_revision):
+        with pytest.raises(ApiError, match="submitted again"):
+            queue.cancel(retrain_id, revision, 0.0)
+    queue.cancel(retrain_id, queue.control.revision, 0.0)
+    assert [record.id for record in queue.list_unfinished()] == other_ids
+
+
+@pytest.mark.parametrize("source", ["earlier", "candidate", "partial"])
+def test_revert_ends_a_requested_follow_up(queue, source):
+    retrain_ids = {"earlier": publish_partial_model(queue, "hour-1").retrain_id}
+    retrain_ids["candidate"] = submit_retrain(queue, "hour-2", l2=1.0, publish=False)
+    queue.finish(retrain_ids["candidate"], Outcome(state=RetrainState.CANDIDATE, reason=""), 0.0)
+    published = publish_partial_model(queue, "hour-2")
+    retrain_ids["partial"] = published.retrain_id
+    follow_up_id = queue.submit(build_input("hour-2"), 2.0, 5, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+    queue.republish(queue.records[retrain_ids[source]], 6, 3.0)
+    assert queue.control.runnable_ids == [follow_up_id] * (source == "partial")
+
+
+def test_requested_follow_up_keeps_the_coverage(queue):
+    published = publish_partial_model(queue, "hour-2")
+    follow_up_id = queue.submit(build_input("hour-2"), 2.0, 5, published=published)
+    assert queue.submitted_inputs[follow_up_id].keeps_coverage
+    queue.fail(follow_up_id, f"its coverage is lower; {COVERAGE_ADVICE}", 3.0)
+    partial = queue.records[published.retrain_id]
+    assert _may_repeat(queue.records, partial)
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    queue.finish(queue.submit_follow_up(partial, retrain, 4.0, 5), PUBLISHED, 5.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED
+
+
+@pytest.mark.parametrize("follow_up_state", [RetrainState.PUBLISHED, RetrainState.REJECTED])
+@pytest.mark.parametrize("state", [RetrainState.REJECTED, RetrainState.FAILED, None])
+def test_automatic_follow_up_keeps_the_outcome_of_a_later_request(queue, state, follow_up_state):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    if state:
+        queue.finish(later_id := submit_retrain(queue, "hour-3"), Outcome(state=state, reason=""), 2.0)
+    follow_up_id = queue.submit_follow_up(partial, replace(build_input("hour-2"), is_automatic_follow_up=True), 3.0, 5)
+    queue.finish(follow_up_id, Outcome(state=follow_up_state, reason=""), 4.0)
+    model = queue.control.get_model("default")
+    expected = (later_id, state) if state else (follow_up_id, follow_up_state)
+    assert (model.last_retrain_id, model.last_outcome) == expected
+    assert (model.published_retrain_id == follow_up_id) == (follow_up_state == RetrainState.PUBLISHED)
+
+
+@pytest.mark.parametrize(("model", "round_count", "attempt"), [("default", 0, 2), ("default", 1, 1), ("other", 0, 1)])
+def test_republication_restarts_a_candidate_without_a_saved_round(queue, model, round_count, attempt):
+    earlier, _ = (publish_partial_model(queue, snapshot) for snapshot in ("hour-1", "hour-2"))
+    candidate_id = submit_retrain(queue, "hour-3", publish=False, model=model)
+    queue.records[candidate_id] = replace(queue.records[candidate_id], round_count=round_count)
+    queue.republish(queue.records[earlier.retrain_id], 9, 2.0)
+    assert (queue.get_active().id, queue.get_active().attempt) == (candidate_id, attempt)
+
+
+def test_automatic_follow_up_replaces_the_outcome_of_its_own_repeated_request(queue):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    corrected = replace(retrain := build_input("hour-2"), spec=replace(retrain.spec, window_digest="corrected"))
+    queue.fail(queue.submit(corrected, 2.0, 5), "no convergence", 2.0)
+    queue.finish(queue.submit_follow_up(partial, replace(retrain, is_automatic_follow_up=True), 3.0, 5), PUBLISHED, 4.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.PUBLISHED
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+def test_resumed_schedule_does_not_repeat_a_cancelled_retrain(queue, waiting_reason, is_cancelled):
+    retrain = replace(build_input("hour-2"), is_scheduled=True)
+    retrain_id = queue.submit(retrain, 0.0, 0, waiting_reason)
+    queue.withdraw_scheduled("default", 1.0)
+    if is_cancelled:
+        queue.confirm_cancellation(queue.records[retrain_id], queue.control.revision)
+    queue.submit(replace(retrain, spec=replace(retrain.spec, listing_digest="files" * bool(waiting_reason))), 2.0, 0)
+    assert len(queue.list_unfinished()) == (not is_cancelled)
+
+
+@pytest.mark.parametrize(("listing_digest", "is_requested"), [("corrected", True), ("corrected", False), ("", True)])
+def test_request_for_corrected_files_outlasts_a_revert(queue, listing_digest, is_requested):
+    earlier, published = (publish_partial_model(queue, snapshot) for snapshot in ("hour-1", "hour-2"))
+    retrain = replace(retrain := build_input("hour-2"), spec=replace(retrain.spec, listing_digest=listing_digest))
+    automatic = replace(retrain, is_automatic_follow_up=True)
+    follow_up_id = queue.submit_follow_up(queue.records[published.retrain_id], automatic, 2.0, 5)
+    if is_requested:
+        assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
+    queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
+    assert queue.control.runnable_ids == [follow_up_id] * (is_requested and bool(listing_digest))
+
+
+@expect_known_issue("only the newest snapshot's files are compared with those in service")
+def test_request_for_a_corrected_window_outlasts_a_revert(queue):
+    earlier = publish_partial_model(queue, "hour-1")
+    retrain = replace(build_input("hour-2"), window_keys={"hour-1": "original"})
+    queue.finish(partial_id := queue.submit(retrain, 1.0, 0), PUBLISHED, 1.0)
+    retrain = replace(retrain, spec=replace(retrain.spec, window_digest="other"), window_keys={"hour-1": "corrected"})
+    follow_up_id = queue.submit_follow_up(
+        queue.records[partial_id], replace(retrain, is_automatic_follow_up=True), 2, 5
+    )
+    published = PublishedModel(retrain_id=partial_id, snapshot="hour-2", is_partial=True)
+    assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
+    queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
+    check_expectation(queue.control.runnable_ids == [follow_up_id], queue.records[follow_up_id].reason)
