@@ -48,7 +48,8 @@ def test_empty_shards_are_trained_on(snapshot, kind, options):
 @pytest.mark.parametrize("kind", EMPTY_FRAMES)
 def test_empty_shards_are_scored_and_do_not_decide_the_kept_types(snapshot, kind):
     write_empty_shards(snapshot, EMPTY_FRAMES[kind])
-    assert score_file(MODEL, str(snapshot), path := snapshot.parent / "scores.parquet", ["id"]) == len(FRAME)
+    path = snapshot.parent / "scores.parquet"
+    assert score_file(MODEL, str(snapshot), path, ["id"]) == len(FRAME)
     pd.testing.assert_series_equal(pd.read_parquet(path)["id"], FRAME["id"])
     assert evaluate_files(MODEL, str(snapshot), DataSettings(weight="w")).row_count == len(FRAME)
 
@@ -59,7 +60,8 @@ def test_input_without_rows_needs_one_file_with_the_columns(tmp_path):
     with pytest.raises(InputError, match="column 'x' is missing"):
         score_file(MODEL, str(directory), None)
     FRAME[:0].to_parquet(directory / "part-1.parquet")
-    assert score_file(MODEL, str(directory), path := tmp_path / "scores.parquet", ["id"]) == 0
+    path = tmp_path / "scores.parquet"
+    assert score_file(MODEL, str(directory), path, ["id"]) == 0
     assert list(pd.read_parquet(path)) == ["id", "probability"]
 
 
