@@ -5,7 +5,7 @@ It was a known limit of release 0.3.0. A model that wrote none of the code repro
 
 **Cause.** Completeness was inferred only from earlier snapshots, and there was none.
 
-**Fix.** A snapshot without a marker waits while it has a staging entry of Hadoop, Spark, Hive, Flink, Databricks or rsync,
+**Fix.** A snapshot without a marker waits while it has a [staging entry](staging-in-shard-without-files-is-missed.md) of a running job,
 and `train` refuses it. Without a manifest, it also waits for the file count that names such as `part-00002-of-00008` state.
 `train` does not check that count, because a few files of such a data set are a common sample.
 

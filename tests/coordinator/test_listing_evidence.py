@@ -61,7 +61,25 @@ def test_etag_identifies_a_remote_file_although_the_first_sites_root_is_local(tm
 
 @pytest.mark.parametrize(
     "name",
-    ["_temporary/0/task/b.parquet", "k=1/_temporary/0", ".spark-staging-1f/b", "k=1/.b.parquet.a1B2c3", "_started_7"],
+    [
+        "_temporary/0/task/b.parquet",
+        "k=1/_temporary/0",
+        ".spark-staging-1f/b",
+        "k=1/.b.parquet.a1B2c3",
+        "_started_7",
+        "k=2/_temporary/0/task/b.parquet",
+        "k=1/j=3/_started_7",
+        "k=2/j=1/.b.parquet.a1B2c3",
+        "k=1/_j=3/_temporary/0",
+        "_impala_insert_staging/1f/b",
+        ".emrfs_staging_0_attempt_1/b",
+        ".distcp.tmp.attempt_1",
+        ".~tmp~/b.csv",
+        ".b.tsv.a1B2c3",
+        ".b.feather.a1B2c3",
+        ".b.csv.zst.a1B2c3",
+        ".000000_0.a1B2c3",
+    ],
 )
 def test_snapshot_with_a_running_job_waits_for_its_marker(tmp_path, name):
     create_files(tmp_path / "hour-1", "k=1/j=2/a.parquet", "k=1/j=2/.a.parquet.crc")
@@ -76,6 +94,21 @@ def test_snapshot_with_a_running_job_waits_for_its_marker(tmp_path, name):
         run_listing(trusting)
     create_files(tmp_path / "hour-1", "_SUCCESS")
     assert list(describe_shards(config)) == list(describe_shards(trusting)) == ["k=1"]
+
+
+def test_remains_of_finished_jobs_are_no_staging_entries(tmp_path):
+    create_files(tmp_path / "hour-1", "a.tsv", ".a.tsv.sha256", ".a.tsv.backup", "k=2/_SUCCESS", ".old/_temporary/0")
+    (tmp_path / "hour-1/_impala_insert_staging").mkdir()
+    for trust_listing in False, True:
+        config = SnapshotSettings(root=str(tmp_path), require_marker=False, trust_listing=trust_listing)
+        assert list(describe_shards(config)) == ["a"]
+
+
+def test_staging_entry_is_found_in_a_site_root_without_files(tmp_path):
+    create_files(tmp_path, "eu/hour-1/a.parquet", "us/hour-1/_temporary/0/a.parquet")
+    site_roots = {site: str(tmp_path / site) for site in ("eu", "us")}
+    with pytest.raises(DataUnavailableError, match="still being written"):
+        run_listing(SnapshotSettings(site_roots=site_roots, require_marker=False))
 
 
 def test_shards_worker_applies_commit_markers_and_refuses_a_tables_log(tmp_path):

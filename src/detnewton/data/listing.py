@@ -1,8 +1,6 @@
 """The files of a window of snapshots, named in the same way by the coordinators and by every worker."""
 
 import math
-import posixpath
-import re
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -15,8 +13,9 @@ from msgspec import structs
 
 from detnewton.data import cells
 from detnewton.data.columns import check_columns, get_role_columns, select_features
+from detnewton.data.data_file import Directory
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.names import SUCCESS_MARKER
+from detnewton.data.names import SUCCESS_MARKER, is_listed_directory, is_staging
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import (
     DataFile,
@@ -38,10 +37,8 @@ EVERY_SITE = ""
 
 _NULL_PARTITION_VALUE = "__HIVE_DEFAULT_PARTITION__"
 """What Spark, Hive and Arrow write for a null."""
-_STAGING_NAME = re.compile(
-    r"_temporary|_tmp\..+|__magic.*|\.(spark|hive)-staging.*|\..+\.inprogress.*|\..+\.(parquet|arrow|csv|gz)\.\w{6}"
-)
-"""Where Hadoop, Spark, Hive, Flink and rsync keep what they have not committed yet."""
+_IMPALA_STAGING_NAME = "_impala_insert_staging"
+"""Impala leaves this directory behind, empty, when it has committed."""
 
 
 @dataclass(frozen=True)
@@ -158,21 +155,29 @@ def has_marker(location: DataLocation, snapshot: str, marker: str = SUCCESS_MARK
 
 
 def find_staging_path(location: DataLocation, snapshot: str, entries: Iterable[FileEntry]) -> str | None:
-    """Return the path of an entry, beside or above the files `entries`, which shows that a job is still writing."""
-    directories = {posixpath.dirname(entry.path) for entry in entries if entry.path}
-    for prefix, uri in location.get_snapshot_uris(snapshot).items():
+    """Return the path of an entry in any visible directory of the snapshot which shows that a job is still writing.
+
+    Return None if `entries`, the snapshot's files, are empty or are the snapshot itself.
+    """
+    if not any(entry.path for entry in entries):
+        return None
+    for uri in location.get_snapshot_uris(snapshot).values():
         store, root = resolve_uri(uri)
-        paths = [
-            f"{path}/".removeprefix(prefix).split("/")[:-1] for path in directories if f"{path}/".startswith(prefix)
-        ]
-        parents = {posixpath.join(root, *path[:depth]).rstrip("/") for path in paths for depth in range(len(path) + 1)}
-        for directory in sorted(parents):
-            with translate_read_errors(f"directory {directory}"):
-                names = store.list_directory(directory)
-            for name in names:
-                is_running = name.startswith("_started_") and name.replace("_started_", "_committed_") not in names
-                if is_running or _STAGING_NAME.fullmatch(name):
-                    return f"{directory}/{name}"
+        with translate_read_errors(f"directory {root}"):
+            if path := _find_staging_entry(store.list_tree(root), root):
+                return path
+    return None
+
+
+def _find_staging_entry(list_directory: Callable[[str], Directory], directory: str) -> str | None:
+    children = list_directory(directory)
+    for name, file in children.items():
+        path = f"{directory}/{name}"
+        is_running = name.startswith("_started_") and name.replace("_started_", "_committed_") not in children
+        if is_running or is_staging(name) or (file is None and name == _IMPALA_STAGING_NAME and list_directory(path)):
+            return path
+        if file is None and is_listed_directory(name) and (staging_path := _find_staging_entry(list_directory, path)):
+            return staging_path
     return None
 
 

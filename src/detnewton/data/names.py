@@ -35,6 +35,13 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
+_STAGING_NAME = re.compile(
+    r"_temporary|_tmp\..+|__magic.*|\.(spark|hive)-staging.*|\.emrfs_staging.*|\.distcp\.tmp\..+|\..+\.inprogress.*"
+    r"|\.~tmp~"
+)
+"""Where Hadoop, Spark, Hive, EMRFS, DistCp, Flink and `rsync --delay-updates` keep what they have not committed yet."""
+_RSYNC_TEMPORARY_NAME = re.compile(r"\.(?P<target>.+)\.(?!backup|md5sum|sha\d{3})[A-Za-z0-9]{6}")
+"""The last six characters are random."""
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -86,3 +93,14 @@ def is_auxiliary(name: str) -> bool:
 def is_hidden(name: str) -> bool:
     """Return whether `name` is a marker or temporary entry, such as `_SUCCESS` or `.part-0.crc`."""
     return name.startswith((".", "_"))
+
+
+def is_listed_directory(name: str) -> bool:
+    """Return whether a listing descends into the directory `name`. A partition's key may start with `_`."""
+    return not is_hidden(name) or (name.startswith("_") and "=" in name)
+
+
+def is_staging(name: str) -> bool:
+    """Return whether `name` is that of a file or a directory that exists only until its writer has committed."""
+    match = _RSYNC_TEMPORARY_NAME.fullmatch(name)
+    return bool(_STAGING_NAME.fullmatch(name) or (match and parse_file_name(match["target"])[1]))

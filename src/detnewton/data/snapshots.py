@@ -18,6 +18,7 @@ from detnewton.data.names import (
     get_format,
     is_auxiliary,
     is_hidden,
+    is_listed_directory,
     parse_file_name,
     sort_names,
     validate_name,
@@ -176,7 +177,7 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
         file = directory[name]
         if name in uncommitted_names:
             continue
-        if not is_hidden(name) or (file is None and name.startswith("_") and "=" in name):
+        if not is_hidden(name) or (file is None and is_listed_directory(name)):
             if file is None or (file.size and name.endswith(".parquet")) or _may_hold_rows(file, name, directory):
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
