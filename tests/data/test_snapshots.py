@@ -68,6 +68,51 @@ def test_file_that_may_hold_rows_is_an_error(tmp_path, name):
             count_rows(find_shard_files(str(tmp_path), shard)[0], DETECTED_DIALECT)
 
 
+def write_rows(directory, *names):
+    create_files(directory, *names)
+    for name in names:
+        (directory / name).write_text("x,label\n" + "1,0\n" * 20)
+
+
+@pytest.mark.parametrize(
+    "name", ["_unknown/a.csv", "_unknown/k=1/a.parquet", "__NULL__/_other/000000_0", "us/_other/a.csv"]
+)
+def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_error(tmp_path, name):
+    write_rows(tmp_path, "eu/a.csv", "README.txt", name)
+    for list_path in list_shards, find_files:
+        with pytest.raises(InputError, match="may hold rows, but a leading '_'"):
+            list_path(str(tmp_path))
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "_temporary/0/a.parquet",
+        "_tmp.-ext-10000/000000_0",
+        "_impala_insert_staging/1f/a.parq",
+        "__magic_job-1/a.csv",
+        "_SCRATCH0.5/a.csv",
+        "_checkpoints/a.parquet",
+        "_logs/stdout.txt",
+        ".ipynb_checkpoints/a.csv",
+        ".snapshot/1/a.csv",
+        "__MACOSX/eu/._a.csv",
+        "_symlink_format_manifest/manifest",
+        "_docs/README.txt",
+        "_unknown/_temporary/0/a.csv",
+    ],
+)
+def test_directory_of_a_tool_or_without_data_is_skipped(tmp_path, name):
+    write_rows(tmp_path, "eu/a.csv", name)
+    assert list_shards(str(tmp_path)) == ["eu"]
+
+
+@pytest.mark.parametrize("name", ["eu.csv", "region=eu/a.csv"])
+def test_directory_with_a_leading_underscore_is_skipped_beside_files_or_keyed_partitions(tmp_path, name):
+    write_rows(tmp_path, name, "_quarantine/a.csv")
+    assert [file.path for file in find_files(str(tmp_path))] == [f"{tmp_path}/{name}"]
+
+
 @pytest.mark.parametrize("orient", ["columns", "index", "split", "table", "records"])
 def test_json_table_is_an_error(tmp_path, orient):
     pd.DataFrame({"x": [0.5, 1.5], "label": [0, 1]}).to_json(tmp_path / "b.json", orient=orient)

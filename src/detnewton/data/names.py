@@ -42,6 +42,11 @@ _STAGING_NAME = re.compile(
 """Where Hadoop, Spark, Hive, EMRFS, DistCp, Flink and `rsync --delay-updates` keep what they have not committed yet."""
 _RSYNC_TEMPORARY_NAME = re.compile(r"\.(?P<target>.+)\.(?!backup|md5sum|sha\d{3})[A-Za-z0-9]{6}")
 """The last six characters are random."""
+_TOOL_DIRECTORY_NAME = re.compile(
+    r"\..*|__magic.*|_dyn\d.*|_(.*[-_.])?"
+    r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
+    re.IGNORECASE,
+)
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -104,3 +109,8 @@ def is_staging(name: str) -> bool:
     """Return whether `name` is that of a file or a directory that exists only until its writer has committed."""
     match = _RSYNC_TEMPORARY_NAME.fullmatch(name)
     return bool(_STAGING_NAME.fullmatch(name) or (match and parse_file_name(match["target"])[1]))
+
+
+def is_tool_directory(name: str) -> bool:
+    """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a tool's state."""
+    return bool(_TOOL_DIRECTORY_NAME.fullmatch(name))

@@ -19,6 +19,7 @@ from detnewton.data.names import (
     is_auxiliary,
     is_hidden,
     is_listed_directory,
+    is_tool_directory,
     parse_file_name,
     sort_names,
     validate_name,
@@ -182,7 +183,30 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
             raise _describe_hidden_data(f"{path}/{name}")
+    if shard is None and not any(file or "=" in name for name, file in entries.items()):
+        # Beside `eu` and `us`, `_unknown` may be a value. Beside files or `KEY=VALUE`, a `_` marks other output.
+        for name, file in directory.items():
+            if file is None and name not in entries and _has_data_file(list_directory, f"{path}/{name}"):
+                raise _describe_hidden_data(f"{path}/{name}")
     return entries
+
+
+def _has_data_file(list_directory: Callable[[str], Directory], path: str) -> bool:
+    """Return whether a data file is below `path`, outside the directories of tools and those that deny access."""
+    if is_tool_directory(os.path.basename(path)):
+        return False
+    with _translate_listing_errors(path):
+        try:
+            directory = list_directory(path)
+        except (FileNotFoundError, PermissionError):
+            return False
+    for name, file in directory.items():
+        if file is None:
+            if _has_data_file(list_directory, f"{path}/{name}"):
+                return True
+        elif file.size and file.format is not FileFormat.UNKNOWN and not (is_hidden(name) or is_auxiliary(name)):
+            return True
+    return False
 
 
 def _may_hold_rows(file: DataFile, name: str, directory: Directory) -> bool:
