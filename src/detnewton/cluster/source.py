@@ -11,7 +11,7 @@ from urllib.parse import unquote
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
-from detnewton.data.names import FileFormat, validate_name
+from detnewton.data.names import FileFormat, is_time_partition, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
@@ -25,6 +25,7 @@ _DATE_DIRECTORIES = re.compile(
     r"/((year=)?(19|20)\d\d|(\w+=)?(19|20)\d\d([-_]?[0-3]\d|/(\w+=)?[0-3]?\d){1,2})$", re.IGNORECASE
 )
 """The end of a path such as `dt=2027-03-01` or `2027/03/01`. The siblings of `customer=7` are not older snapshots."""
+_CALENDAR_DATE = re.compile(r"\d{4}(?P<separator>[-_]?)(0[1-9]|1[0-2])(?P<day>[-_]?(0[1-9]|[12]\d|3[01]))?")
 
 
 class Source(NamedTuple):
@@ -56,8 +57,8 @@ def prepare_source(
         except AmbiguousEscapeError:  # The parts have every column, whereas a worker reads only those in use.
             shutil.rmtree(scratch_path)
     snapshot = name
-    if settings.window > 1 and (date := _DATE_DIRECTORIES.search(os.path.dirname(path))) and _is_valid_name(date[1]):
-        snapshot = f"{date[1]}/{name}"  # The window then continues in the previous date's directory.
+    if settings.window > 1 and (date := _find_date_directories(os.path.dirname(path))):
+        snapshot = f"{date}/{name}"  # The window then continues in the previous date's directory.
     if not store.is_local:
         return Source(*_split_uri(location, path, snapshot.count("/") + 1), files)
     if scratch_name == name:
@@ -73,6 +74,21 @@ def choose_worker_count(files: list[DataFile], settings: TrainingSettings) -> in
         feature_count = len(read_feature_names(files[0], settings)[0])
     minimum_bytes = max(MINIMUM_BYTES_PER_WORKER, 4 * MINIMUM_ROWS_PER_FEATURE * feature_count**2)
     return max(1, min(count_cores() // THREADS_PER_WORKER, sum(file.size for file in files) // minimum_bytes))
+
+
+def _find_date_directories(path: str) -> str:
+    """Return the last components of `path` if they state a date, and otherwise an empty string."""
+    match = _DATE_DIRECTORIES.search(path)
+    return match[1] if match and _is_valid_name(match[1]) and all(map(_is_date_component, match[1].split("/"))) else ""
+
+
+def _is_date_component(name: str) -> bool:
+    """Unless the key is a unit of time, the value must show that it is a date and not an id."""
+    key, _, value = name.rpartition("=")
+    if is_time_partition(name) or (not key and (len(value) <= len("2027") or not value.isdigit())):
+        return True
+    date = _CALENDAR_DATE.fullmatch(value)
+    return bool(date and (not key or date["separator"] or (date["day"] and not key.lower().endswith("id"))))
 
 
 def _is_valid_name(name: str) -> bool:

@@ -47,6 +47,11 @@ _TOOL_DIRECTORY_NAME = re.compile(
     r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
     re.IGNORECASE,
 )
+_TIME_PARTITION_NAME = re.compile(
+    r"(\w*(year|month|week|day|(?<!candi)date|hour|minute|time)\w*"
+    r"|(\w*_)?(y+(m+d*)?|yr|m|mm|mo|mon|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
+    re.IGNORECASE,
+)
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -114,3 +119,8 @@ def is_staging(name: str) -> bool:
 def is_tool_directory(name: str) -> bool:
     """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a tool's state."""
     return bool(_TOOL_DIRECTORY_NAME.fullmatch(name))
+
+
+def is_time_partition(name: str) -> bool:
+    """Return whether `name` is `KEY=VALUE` with a unit of time in its key."""
+    return bool(_TIME_PARTITION_NAME.fullmatch(name))
