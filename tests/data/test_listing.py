@@ -72,8 +72,9 @@ def test_located_file_equals_the_listed_one(tmp_path, scheme, snapshot):
     assert {entry: locate_file(location, snapshot, entry) for entry in files} == remove_inodes(files)
 
 
-def test_every_site_reads_the_null_partition(tmp_path):
-    write_files(tmp_path / "hour", "region=eu/a.parquet", "region=__HIVE_DEFAULT_PARTITION__/a.parquet")
+@pytest.mark.parametrize("value", ["__HIVE_DEFAULT_PARTITION__", ""])
+def test_every_site_reads_the_null_partition(tmp_path, value):
+    write_files(tmp_path / "hour", "region=eu/a.parquet", f"region={value}/a.parquet")
     location = DataLocation(str(tmp_path), site_partition="region")
     assert [entry.site for entry in list_snapshot_files(location, "hour", site="eu")] == ["", "eu"]
     assert [entry.site for entry in list_snapshot_files(location, "hour", site="us")] == [""]

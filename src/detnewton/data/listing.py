@@ -75,8 +75,9 @@ class DataLocation:
             return path.partition("/")[0]
         if self.site_partition is None:
             return EVERY_SITE
-        if value := self.find_site_directory(path).partition("=")[2]:
-            return EVERY_SITE if value == _NULL_PARTITION_VALUE else unquote(value)
+        if directory := self.find_site_directory(path):
+            value = directory.partition("=")[2]
+            return EVERY_SITE if value in ("", _NULL_PARTITION_VALUE) else unquote(value)
         raise InputError(
             f"file {path} belongs to no site: snapshots.site_partition is {self.site_partition!r}, "
             f"so its path needs a directory {self.site_partition}=SITE"
@@ -85,8 +86,8 @@ class DataLocation:
     def find_site_directory(self, path: str) -> str:
         """Return the component `KEY=SITE` of `path` whose key is `site_partition`, or "" if there is none."""
         for component in path.split("/")[:-1]:
-            key, _, value = component.partition("=")
-            if unquote(key) == self.site_partition and value:
+            key, separator, _ = component.partition("=")
+            if unquote(key) == self.site_partition and separator:
                 return component
         return ""
 
