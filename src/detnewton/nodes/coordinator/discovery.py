@@ -10,13 +10,16 @@ from itertools import islice, pairwise
 
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import DataLocation, has_marker
-from detnewton.data.names import is_time_partition
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
 from detnewton.nodes.coordinator.snapshots import iterate_older_snapshots, list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
+_TIME_PARTITION_NAME = re.compile(
+    r"(\w*(year|month|week|day|date|hour|minute|time)\w*|(\w*_)?(y|yr|m|mm|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
+    re.IGNORECASE,
+)
 _EXAMINED_NAME_COUNT = 48
 """`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
 
@@ -45,7 +48,7 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
     Its unmarked parent is then the newest snapshot, if the parent's predecessor has the marker.
     """
     components = name.split("/")
-    depth = next((i for i, part in enumerate(components) if i and not is_time_partition(part)), None)
+    depth = next((i for i, part in enumerate(components) if i and not _TIME_PARTITION_NAME.fullmatch(part)), None)
     if depth is None:
         return name
     parent = "/".join(components[:depth])
