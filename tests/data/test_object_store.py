@@ -24,7 +24,7 @@ from pyarrow import feather, fs
 from detnewton.data import data_file, downloads, remote_parquet, s3_store, snapshots, stores
 from detnewton.data.chunks import summarize_split
 from detnewton.data.errors import DataUnavailableError, translate_path_errors, translate_read_errors
-from detnewton.data.listing import measure_row_group
+from detnewton.data.listing import DataLocation, find_staging_path, list_snapshot_files, measure_row_group
 from detnewton.data.loading import SplitReader, SplitSource
 from detnewton.data.manifest import build_manifest, read_manifest_file, write_manifest
 from detnewton.data.snapshots import describe_file, find_files, get_snapshot_uri, list_shards, list_snapshots
@@ -138,6 +138,15 @@ def test_snapshot_takes_one_listing_and_its_files_are_described_without_a_reques
     ]
     assert [request.operation for request in bucket.proxy.requests] == ["LIST"]
     assert resolve_uri(bucket.root_uri)[0] is files[0].store
+
+
+def test_staging_entry_is_found_in_a_partition_without_files(bucket):
+    location = DataLocation(bucket.root_uri)
+    bucket.put_objects({"k=1/a.csv": CSV, "_impala_insert_staging/": b""})
+    entries = list_snapshot_files(location, SNAPSHOT)
+    assert find_staging_path(location, SNAPSHOT, entries) is None
+    bucket.put_objects({"k=2/_temporary/0/a.csv": CSV})
+    assert find_staging_path(location, SNAPSHOT, entries).endswith("/k=2/_temporary")
 
 
 def test_commit_markers_apply_in_every_partition(bucket):
