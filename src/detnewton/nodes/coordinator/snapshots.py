@@ -198,6 +198,8 @@ class SnapshotInspector:
                 name, files, manifest if has_whole_manifest else (), bool(sent_manifest)
             )
         shards = self._build_expectations(entries, manifest, not sent_manifest)
+        if config.trust_listing:
+            _check_listed_shards(name, shards)
         shards = self._omit_other_weights(shards, manifest_files)
         return _build_snapshot(name, files, shards, stored_manifest, sent_manifest, is_marked, manifest_digest)
 
@@ -211,11 +213,7 @@ class SnapshotInspector:
         manifest_files = self._read_manifest_files(name) if is_directory else {}
         manifest = _decode_manifests(manifest_files, None)
         shards = self._build_expectations(files.entries, manifest)
-        if absent := [shard.shard for shard in shards if not shard.files]:
-            raise InputError(
-                f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
-                f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
-            )
+        _check_listed_shards(name, shards)
         return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)
 
     def has_marker(self, name: str) -> bool:
@@ -369,6 +367,15 @@ def _decode_manifests(files: Mapping[str, ManifestFile], settings: DataSettings 
         for prefix, file in files.items()
         for entry in file.decode_entries(settings)
     ]
+
+
+def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
+    """Raise `InputError` if a shard has no listed files. With `trust_listing`, no worker can supply them."""
+    if absent := [shard.shard for shard in shards if not shard.files]:
+        raise InputError(
+            f"snapshot {name!r} lacks {len(absent)} of the shards in its {MANIFEST_FILE_NAME} (first: "
+            f"{absent[0]!r}): restore them, or rebuild the manifest with `detnewton manifest --write`"
+        )
 
 
 def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
