@@ -1,4 +1,4 @@
-# Closing a site delayed every window (partly open)
+# Closing a site delayed every window
 
 A model that wrote none of the code suspected it from reading. On a cluster with `site_partition`, a site with 46% of the rows stopped
 writing, and its worker was shut down. The next retrain stayed `delayed` at a coverage of 63%.
@@ -12,4 +12,4 @@ for a site without files in the newest one. The gate then reports the absent sit
 **Test.** `tests/retrain/test_closed_site.py`.
 
 **Cost.** Each retrain restarts once, after 5 s, until those snapshots have left the window. A site that only the workers' disks define
-is unknown for files that nobody reports, so by the code its windows still wait.
+is unknown for files that nobody reports, so its older snapshots are [skipped after 120 s](window-waits-for-expired-shards-of-older-snapshot.md).

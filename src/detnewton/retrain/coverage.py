@@ -32,16 +32,23 @@ class Coverage:
 
     def compute_attainable_share(self, is_lost: np.ndarray) -> float:
         """Return the highest coverage that can be reached without the splits in `is_lost`."""
-        is_kept = self._table.is_active & ~is_lost
-        # The unknown part of a shard is attributed to its lost splits once all of its other splits are measured.
-        is_settled = self._table.find_shards(is_lost) & (self._sum_by_shard(self._is_unknown, is_kept) == 0)
-        remainders = self._totals - self._sum_by_shard(self._sizes, is_kept)
-        lost = np.where(is_settled, remainders, self._sum_by_shard(self._sizes, is_lost))
+        lost = self._compute_lost_sizes(is_lost)
         if np.isinf(lost).any():
             return 0.0
         if np.isinf(self._totals).any():
             return 1.0
         return float(self._divide_by_totals(self._totals - lost).min())
+
+    def compute_snapshot_shares(self, is_lost: np.ndarray) -> np.ndarray:
+        """Return, by age, the `compute_attainable_share` that each snapshot would have on its own."""
+        ages, snapshot_count = self._table.ages, len(self._table.snapshots)
+        lost, totals = (
+            np.array([np.bincount(ages, row, snapshot_count) for row in sizes])
+            for sizes in (self._compute_lost_sizes(is_lost), self._totals)
+        )
+        shares, is_bounded = np.isfinite(lost).astype(float), np.isfinite(totals) & (totals > 0)
+        shares[is_bounded] = (totals[is_bounded] - lost[is_bounded]) / totals[is_bounded]
+        return np.asarray(shares.min(axis=0))
 
     def bound_size(self, mask: np.ndarray) -> np.ndarray:
         """Return upper bounds on the row count and on the weight sum of the splits in `mask`."""
@@ -51,6 +58,13 @@ class Coverage:
 
     def find_unbounded_shards(self) -> np.ndarray:
         return np.asarray(np.isinf(self._totals).any(axis=0))
+
+    def _compute_lost_sizes(self, is_lost: np.ndarray) -> np.ndarray:
+        is_kept = self._table.is_active & ~is_lost
+        # The unknown part of a shard is attributed to its lost splits once all of its other splits are measured.
+        is_settled = self._table.find_shards(is_lost) & (self._sum_by_shard(self._is_unknown, is_kept) == 0)
+        remainders = self._totals - self._sum_by_shard(self._sizes, is_kept)
+        return np.where(is_settled, remainders, self._sum_by_shard(self._sizes, is_lost))
 
     def _sum_by_shard(self, values: np.ndarray, mask: np.ndarray) -> np.ndarray:
         shard_indices, shard_count = self._table.shard_indices, len(self._table.shards)

@@ -12,6 +12,7 @@ from detnewton.formats.settings import TimingSettings
 from detnewton.retrain.availability import SplitStatus
 from detnewton.retrain.conventions import ConventionCheck
 from detnewton.retrain.coverage import Coverage
+from detnewton.retrain.incomplete_snapshots import IncompleteSnapshotTimer
 from detnewton.scheduler.scheduler import Scheduler
 
 _LISTED_ERROR_COUNT = 5
@@ -21,6 +22,8 @@ _MINOR_SHARE = 0.02
 """More of a site's data than this may be unusual, and is awaited for longer."""
 _RESUMED_SILENCE_SECONDS = 10.0
 """After a yield, a split must be silent again for this long before its earlier silence counts. A turn is longer."""
+_WHOLE_SNAPSHOT = "/"
+"""In `SilenceTimes`, the name for a time of `IncompleteSnapshotTimer`. No path or shard has it."""
 
 SilenceTimes = Mapping[tuple[str, str], float]
 """By snapshot, and by path or shard name: the monotonic time since which the readers have been silent."""
@@ -60,17 +63,24 @@ class ExclusionPolicy:
         self._readmitted_splits: set[int] = set()
         self._unavailable_since, self._silent_since = np.full((2, len(self._table)), math.inf)
         self._earlier_silent_since = np.full(len(self._table), math.inf)
+        self._snapshot_timer = IncompleteSnapshotTimer(
+            scheduler, timing.straggler_timeout_seconds, _RESUMED_SILENCE_SECONDS
+        )
 
     def resume_silence(self, earlier_silence: SilenceTimes) -> None:
         for index in range(len(self._table)) if earlier_silence else ():
             times = (earlier_silence.get(key, math.inf) for key in self._list_silence_keys(index))
             self._earlier_silent_since[index] = max(times, default=math.inf)
+        self._snapshot_timer.earlier_times = {
+            snapshot: time for (snapshot, name), time in earlier_silence.items() if name == _WHOLE_SNAPSHOT
+        }
 
     def get_silence_times(self) -> SilenceTimes:
         """Return the `earlier_silence` for the retrain's next turn, so that a yield does not reset the timeout."""
         times = np.minimum(self._silent_since, self._earlier_silent_since)
         indices = np.flatnonzero(times < math.inf).tolist()
-        return {key: float(times[index]) for index in indices for key in self._list_silence_keys(index)}
+        split_times = {key: float(times[index]) for index in indices for key in self._list_silence_keys(index)}
+        return split_times | {(name, _WHOLE_SNAPSHOT): time for name, time in self._snapshot_timer.get_times().items()}
 
     def _list_silence_keys(self, index: int) -> list[tuple[str, str]]:
         """Unlike the splits, they do not depend on the plan."""
@@ -117,12 +127,14 @@ class ExclusionPolicy:
                 evidence_times[index] = failures.last_time
         is_due = evidence_times >= self._unavailable_since + self._disconnect_grace
         if not has_shortage:
+            self._snapshot_timer.reset_times(is_round_complete=bool((statuses == SplitStatus.COVERED).all()))
             self.lost_splits.update(np.flatnonzero(is_due).tolist())
             return
         self.lost_splits = set()
         is_due[self._readers.list_awaited_splits()] = False
         newest, *older = np.split(is_due, self._table.offsets[1:-1])
-        causes, has_newest = {}, not is_unavailable[: len(newest)].any()
+        causes = self._snapshot_timer.find_expired_snapshots(self._expand_mask(is_lost), coverage, now) if older else {}
+        has_newest = not is_unavailable[: len(newest)].any()
         for age, flags in enumerate(older, 1):
             if flags.all():
                 causes[self._table.snapshots[age]] = "no worker has any of its files"
