@@ -2,7 +2,7 @@ import pytest
 
 from detnewton.data.listing import DataLocation
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator.discovery import find_newest_snapshot
+from detnewton.nodes.coordinator.discovery import find_nested_marker, find_newest_snapshot
 
 
 @pytest.mark.parametrize(
@@ -57,3 +57,27 @@ def test_marked_partition_that_may_be_a_shard_is_reported(tmp_path, hours):
         (tmp_path / f"hour={hour}/region=us-east-1/_SUCCESS").touch()
     with pytest.raises(DetnewtonError, match="'hour=3/region=us-east-1' is a snapshot or a shard of 'hour=3'"):
         find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", [])
+
+
+@pytest.mark.parametrize(
+    ("complete", "incomplete", "expected"),
+    [
+        ("2027/03/01/22 2027/03/01/23", "2027/03/02/00 2027/errors 2027/tmp", "2027/03/01/23"),
+        ("2027/12/31/23", "2028/01/01/00", "2027/12/31/23"),
+        ("2027-03-01/hour=05", "", "2027-03-01/hour=05"),
+        ("dt=2027-03-01/05", "", "dt=2027-03-01/05"),
+        ("day-1/hour-23 day-2/hour-0", "", "day-2/hour-0"),
+        ("hour-1/eu hour-2/eu", "", "hour-2/eu"),
+        ("", "", None),
+        ("", "hour-1/eu 2027-copy hour-2/eu", None),
+        ("hour-1/eu hour-1/us-east-1 hour-1/shard-00 hour-1/0", "", None),
+        ("hour-1/_temporary/00", "", None),
+        ("hour-1 hour-1/00 hour-2/00", "", None),
+    ],
+)
+def test_nested_marker_is_found_unless_it_may_be_a_shard_of_a_first_snapshot(tmp_path, complete, incomplete, expected):
+    for name in complete.split() + incomplete.split():
+        (tmp_path / name).mkdir(parents=True, exist_ok=True)
+    for name in complete.split():
+        (tmp_path / name / "_SUCCESS").touch()
+    assert find_nested_marker(DataLocation(str(tmp_path)), "_SUCCESS") == expected

@@ -133,3 +133,15 @@ async def test_storage_that_is_slower_than_the_longest_timeout_is_not_starved(mo
         except DataUnavailableError:
             error_count += 1
     assert error_count < 1000
+
+
+async def test_schedule_names_a_nested_marker_until_a_pattern_has_set_the_depth(run_due_times):
+    names, causes = await run_due_times(["2027/03/01/21", "=2027/03/01/22", "2027/03/01/23"])
+    assert names[1:] == ["2027/03/01/22", "2027/03/01/23"]
+    assert all("'2027/03/01/21' is ignored" in cause and "set snapshot_pattern" in cause for cause in causes[:4])
+    assert not any(causes[4:])
+
+
+async def test_first_snapshot_with_a_marked_shard_is_no_problem(run_due_times):
+    names, causes = await run_due_times(["hour-1/us-east-1", "", "", "hour-1"])
+    assert names[1:] == ["hour-1"] and not any(causes)

@@ -20,6 +20,7 @@ _TIME_PARTITION_NAME = re.compile(
     r"(\w*(year|month|week|day|date|hour|minute|time)\w*|(\w*_)?(y|yr|m|mm|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
     re.IGNORECASE,
 )
+_DATE_DIRECTORY_NAME = re.compile(r"[0-9]{2}[-0-9T_:.Z]*")
 _EXAMINED_NAME_COUNT = 48
 """`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
 
@@ -59,6 +60,39 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
         f"the schedule cannot tell whether {name!r} is a snapshot or a shard of {parent!r}, which has no {marker} "
         "file; write that file, set snapshot_pattern, or publish one retrain by hand"
     )
+
+
+def find_nested_marker(location: DataLocation, marker: str) -> str | None:
+    """Return a directory with `marker` inside an unmarked top-level one, unless it may be a first snapshot's shard.
+
+    That is unlikely if its inner names are times, or if the previous top-level directory has only nested markers too.
+    """
+    top_names = list_child_names(location, "")
+    if not (form_counts := Counter(form for form in map(get_form, top_names) if len(form) > 1)):
+        return None
+    form, marked_names = _choose_form(form_counts), []
+    for top_name in _select_last_names(name for name in top_names if get_form(name) == form):
+        names = islice(_iterate_last_directories(location, top_name), _EXAMINED_NAME_COUNT)
+        if name := next((name for name in names if has_marker(location, name, marker)), None):
+            if name == top_name:
+                return None
+            marked_names.append(name)
+    for name in marked_names:
+        parts = name.split("/")[1:]
+        if all(_DATE_DIRECTORY_NAME.fullmatch(part) or _TIME_PARTITION_NAME.fullmatch(part) for part in parts):
+            return name
+    return marked_names[0] if len(marked_names) > 1 else None
+
+
+def _select_last_names(names: Iterable[str]) -> list[str]:
+    """Return the newest name, which may be incomplete, and its predecessor. Names with a number take precedence."""
+    return sorted(names, key=lambda name: (len(get_form(name)) > 1, get_sort_key(name)), reverse=True)[:2]
+
+
+def _iterate_last_directories(location: DataLocation, path: str) -> Iterator[str]:
+    yield path
+    for name in _select_last_names(list_child_names(location, path)):
+        yield from _iterate_last_directories(location, f"{path}/{name}")
 
 
 def find_ignored_snapshot(

@@ -24,7 +24,7 @@ from detnewton.data.listing import has_marker
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import find_ignored_snapshot, find_newest_snapshot
+from detnewton.nodes.coordinator.discovery import find_ignored_snapshot, find_nested_marker, find_newest_snapshot
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
@@ -107,6 +107,8 @@ class ScheduleRunner:
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
         self._ignored_snapshot: tuple[tuple[float, str], str | None] | None = None
         """The due time and the last snapshot for which `find_ignored_snapshot` was last called, and its result."""
+        self._nested_marker: tuple[tuple[float, str], str | None] | None = None
+        """The due time and the marker for which `find_nested_marker` was last called, and its result."""
         self._empty_due_times: deque[float] = deque(maxlen=2)
         """The last due times for which discovery found no new snapshot at first."""
         self._midpoint: tuple[float, str | None] | None = None
@@ -199,11 +201,33 @@ class ScheduleRunner:
                 "form of name; if the series has been renamed, set snapshot_pattern for one due time"
             )
 
+    async def _check_nested_markers(self, settings: ScheduleSettings, due_at: float) -> None:
+        """Raise if a model without any snapshot has markers below the depth of the search. It searches once a due time.
+
+        The schedule does not follow them: they may be those of shards.
+        """
+        if self._state.last_snapshot or self._term.queue.list_queued(self._model_name):
+            return
+        if not self._config.snapshots.has_root or await self._read_published_snapshot():
+            return
+        if self._nested_marker is None or self._nested_marker[0] != (due_at, settings.marker):
+            search, name = partial(find_nested_marker, self._location, settings.marker), None
+            with suppress(DetnewtonError):  # The schedule does not depend on the nested directories being readable.
+                name = await self._form_timeout.run_call(search, settings.interval_seconds)
+            self._nested_marker = (due_at, settings.marker), name
+        if name := self._nested_marker[1]:
+            raise DetnewtonError(
+                f"it has found no complete snapshot: {name.split('/')[0]!r} has no {settings.marker} file, and the one "
+                f"in {name!r} is ignored, because that directory may be a shard; if it is a snapshot, set "
+                "snapshot_pattern or publish one retrain by hand, otherwise write that file in the snapshot's directory"
+            )
+
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None:
             if due_at > max(self._empty_due_times, default=-math.inf):
                 self._empty_due_times.append(due_at)
+            await self._check_nested_markers(settings, due_at)
             await self._check_ignored_snapshots(settings, due_at)
             return
         # A snapshot that has waited for over half an interval belongs to the previous due time.
