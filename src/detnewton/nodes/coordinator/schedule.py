@@ -39,6 +39,15 @@ logger = logging.getLogger(__name__)
 RECORDED_DUE_TIME_COUNT = 100
 MAX_POLL_SECONDS = 1.0
 _EPOCH_DIRECTIVE = re.compile(r"(%%)|%[-_0^#]*[0-9]*[EO]?s")
+_DIRECTIVE = re.compile(r"%[-_0^#]*[0-9]*[EO]?(.)")
+_TIME_FIELDS = "YmdHMS"
+_DIRECTIVE_FIELDS = (
+    {field: field for field in _TIME_FIELDS}
+    | dict.fromkeys("yGg", "Y")
+    | dict.fromkeys("UVW", "m")
+    | {"e": "d", "k": "H", "j": "md", "F": "Ymd", "D": "mdY", "R": "HM", "T": "HMS", "s": _TIME_FIELDS}
+)
+"""The `_TIME_FIELDS` that each numeric directive writes. A week has the rank of a month."""
 
 
 def compute_due_time(settings: ScheduleSettings, now: float, interval_count: int = 0) -> float:
@@ -73,6 +82,12 @@ def describe_schedule(configured: ScheduleSettings, state: ScheduleState, now: f
 def has_ordered_names(pattern: str) -> bool:
     """Return whether later times give newer names. Those of a pattern such as `%H` wrap around."""
     return re.match(r"[^%]*%[YyFs]", pattern) is not None
+
+
+def has_misordered_fields(pattern: str) -> bool:
+    """Return whether `pattern` has the year, and a field before a longer one. Its names then do not sort by time."""
+    fields = list(dict.fromkeys("".join(_DIRECTIVE_FIELDS.get(item, "") for item in _DIRECTIVE.findall(pattern))))
+    return "Y" in fields and fields != sorted(fields, key=_TIME_FIELDS.index)
 
 
 async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
@@ -223,6 +238,12 @@ class ScheduleRunner:
             )
 
     async def _submit_due_retrain(self, settings: ScheduleSettings, due_at: float) -> None:
+        window_size = self._config.get_training(self._model_name).window
+        if window_size > 1 and has_misordered_fields(settings.snapshot_pattern or ""):
+            raise DetnewtonError(
+                f"window={window_size} orders snapshots by their numbers, and those of snapshot_pattern "
+                f"{settings.snapshot_pattern!r} do not follow the time; name them as in '%Y-%m-%d', or set window=1"
+            )
         snapshot = await self._find_snapshot(settings, due_at)
         if snapshot is None:
             if due_at > max(self._empty_due_times, default=-math.inf):
