@@ -10,16 +10,13 @@ from itertools import islice, pairwise
 
 from detnewton.data.errors import translate_read_errors
 from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.names import is_time_partition
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
 from detnewton.nodes.coordinator.snapshots import iterate_older_snapshots, list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
-_TIME_PARTITION_NAME = re.compile(
-    r"(\w*(year|month|week|day|date|hour|minute|time)\w*|(\w*_)?(y|yr|m|mm|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
-    re.IGNORECASE,
-)
 _DATE_DIRECTORY_NAME = re.compile(r"[0-9]{2}[-0-9T_:.Z]*")
 _EXAMINED_NAME_COUNT = 48
 """`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
@@ -49,7 +46,7 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
     Its unmarked parent is then the newest snapshot, if the parent's predecessor has the marker.
     """
     components = name.split("/")
-    depth = next((i for i, part in enumerate(components) if i and not _TIME_PARTITION_NAME.fullmatch(part)), None)
+    depth = next((i for i, part in enumerate(components) if i and not is_time_partition(part)), None)
     if depth is None:
         return name
     parent = "/".join(components[:depth])
@@ -79,7 +76,7 @@ def find_nested_marker(location: DataLocation, marker: str) -> str | None:
             marked_names.append(name)
     for name in marked_names:
         parts = name.split("/")[1:]
-        if all(_DATE_DIRECTORY_NAME.fullmatch(part) or _TIME_PARTITION_NAME.fullmatch(part) for part in parts):
+        if all(_DATE_DIRECTORY_NAME.fullmatch(part) or is_time_partition(part) for part in parts):
             return name
     return marked_names[0] if len(marked_names) > 1 else None
 
