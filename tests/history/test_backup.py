@@ -11,7 +11,7 @@ from detnewton.storage.archive.backup import create_backup, restore_backup
 from detnewton.storage.archive.entry import Channel
 from detnewton.storage.archive.errors import CorruptFileError, UnknownVersionError
 from detnewton.storage.archive.index import VersionIndex
-from tests.history.replicas import FENCE, flip_byte
+from tests.history.replicas import FENCE, build_commit, flip_byte
 from tests.support.waiting import wait_until_async
 
 
@@ -47,6 +47,27 @@ async def test_restore_passes_the_version_that_readers_have_seen(deployment, sta
     replicas = await start_replicas(name="restored")
     model = (await replicas[1].log.read_channel(Channel.PUBLISHED)).decode_model()
     assert (model.version, model.coefficients) == (11, commits[1].model.coefficients)
+
+
+@pytest.mark.parametrize("last_state", [None, RetrainState.REJECTED, RetrainState.CANDIDATE])
+@pytest.mark.parametrize(
+    ("minimum_version", "expected"), [(0, [1, 3]), (1, [1, 3]), (3, [6, 3]), (4, [6, 7]), (5, [1, 3]), (6, [7, 8])]
+)
+async def test_restore_republishes_each_model_below_the_minimum_version(
+    start_replicas, tmp_path, last_state, minimum_version, expected
+):
+    """Readers may have seen `minimum_version` after the restore of an older backup."""
+    (source,) = await start_replicas(1)
+    rounds = [("default", RetrainState.PUBLISHED), ("other", None), ("other", RetrainState.PUBLISHED)]
+    for version, (name, state) in enumerate([*rounds, ("default", None), ("default", last_state)], start=1):
+        commit = build_commit(version, state=state, retrain_id=str(version))
+        await source.log.append_commit(commit, FENCE, None, name, is_candidate=state == RetrainState.CANDIDATE)
+    await source.log.confirm_head()
+    restore_backup(source.data_directory, tmp_path / "restored/replica-0", minimum_version)
+    (restored,) = await start_replicas(1, name="restored")
+    published = [await restored.log.read_channel(Channel.PUBLISHED, name) for name in ("default", "other")]
+    assert [entry.version for entry in published] == expected
+    assert [entry.retrain_id for entry in published] == ["1", "3"]
 
 
 @pytest.mark.usefixtures("deployment")

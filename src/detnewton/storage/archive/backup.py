@@ -53,8 +53,10 @@ def restore_backup(
 ) -> BackupReport:
     """Fill the empty `data_directory` of a replica of a new deployment, before that deployment first starts.
 
-    Readers refuse to go back, so if they have seen `minimum_version` and the backup ends before it, each published
-    model is republished above it, as it is above a lost version that may have replaced it.
+    Readers refuse to go back, so each model that is published below `minimum_version` is republished above it, as
+    it is above a lost version that may have replaced it. That includes a backup that ends above `minimum_version`,
+    because readers may have seen that number in the history of an earlier restore. A `minimum_version` that equals
+    the backup's version states that readers have seen this history alone.
     The chain is the same on every replica, whichever blobs its copy lacks.
     `minimum_version` has no default, because a backup cannot show how far its deployment went on after it.
     """
@@ -69,8 +71,8 @@ def restore_backup(
         copy = HistoryCopy(sources, target, skips_damaged, skips_entries=False)
         omissions = copy.run()
         target.adopt_schedules(ScheduleCopy())
-        if minimum_version > target.state.version or copy.may_lack_publication:
-            append_in_batches(target, _build_gap_entries(target, minimum_version))
+        if minimum_version != target.state.version or copy.may_lack_publication:
+            append_in_batches(target, _build_gap_entries(target, minimum_version, copy.may_lack_publication))
         target.update_state(is_authoritative=True)
         return _build_report(target, omissions)
 
@@ -105,11 +107,15 @@ def _create_history(data_directory: Path) -> Iterator[VersionIndex]:
     sync_path(data_directory)
 
 
-def _build_gap_entries(target: VersionIndex, minimum_version: int) -> Iterator[EncodedEntry]:
-    """Yield placeholders up to `minimum_version`, and then a copy of each published model, with the same origin."""
+def _build_gap_entries(target: VersionIndex, minimum_version: int, copies_all: bool) -> Iterator[EncodedEntry]:
+    """Yield placeholders up to `minimum_version`, and then a copy of each model that is published below it.
+
+    With `copies_all`, every published model is copied. A copy has the origin of its source.
+    """
     parent = target.read_resolved_entry(target.state.version)
     published_versions = [state.published_version for state in parent.entry.models.values()]
-    published = [target.read_entry(version).entry for version in published_versions if version > 0]
+    copied_versions = [version for version in published_versions if copies_all or version < minimum_version]
+    published = [target.read_entry(version).entry for version in copied_versions if version > 0]
     sources = [(target.read_entry(entry.source_version or entry.version).entry, entry) for entry in published]
     sources = [(entry if source.is_lost else source, entry) for source, entry in sources]
     committed_at = parent.entry.committed_at
