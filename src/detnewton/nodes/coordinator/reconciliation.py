@@ -12,7 +12,8 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.publications import Publication
-from detnewton.nodes.coordinator.records import RetrainRecord
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord
 from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
 from detnewton.nodes.coordinator.stated_rates import MAX_MODEL_RATE_COUNT, store_sampling
@@ -26,6 +27,11 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
     """Each step is its own transaction, because their number of operations is limited, and may be repeated."""
     async with term.lock_queue() as queue:
         await term.read_head_version()
+        queue.control.archived_models = {
+            name: archived
+            for name, archived in queue.control.archived_models.items()
+            if archived.last_failure and _is_newer_than_queue(queue, archived.last_failure)
+        }
         for record in queue.list_unfinished():
             finished = await rebuild_expired_record(term.log, record.id, is_head_current=True)
             if finished is not None and (finished.version or 0) > record.after_version:
@@ -37,11 +43,39 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
         for name in sorted({*queue.control.models, *(head.models if head else ())}):
             failure = None if is_model_reconciled(queue.control, name) else queue.control.get_model(name).last_failure
             await _reconcile_model(term, name, head.get_state(name) if head else ModelState())
+            if archived := queue.control.archived_models.pop(name, None):
+                failure = archived.last_failure
+                _adopt_archived_model(queue, name, archived)
             if failure is not None:
                 await _restore_failure(term, failure)
             if not (queue.control.get_schedule(name).override or config.get_schedule(name)).enabled:
                 queue.withdraw_scheduled(name, time.time())
             await _save_if_changed(term)
+
+
+def _is_newer_than_queue(queue: RetrainQueue, failure: RetrainRecord) -> bool:
+    """Return whether `failure` ended a submission that is still queued, or followed every stored event of its model."""
+    if any(
+        (record.id, record.submitted_at) == (failure.id, failure.submitted_at) for record in queue.list_unfinished()
+    ):
+        return True
+    stored = [*queue.records.values(), queue.control.get_model(failure.model).last_failure]
+    return all(
+        (record.finished_at or record.submitted_at) < (failure.finished_at or 0.0)
+        for record in stored
+        if record and record.model == failure.model
+    )
+
+
+def _adopt_archived_model(queue: RetrainQueue, name: str, archived: ModelRecord) -> None:
+    """The request of `archived.last_failure` may be queued under the id that it had before its files were listed."""
+    if failure := archived.last_failure:
+        for record in queue.list_unfinished_publishing(name):
+            if record.id != failure.id and failure.request_id and record.request_id == failure.request_id:
+                queue.withdraw(record.id, failure.reason, time.time())
+    model = queue.control.ensure_model(name)
+    model.last_failure, model.verdicts, model.name_cycle = failure, archived.verdicts, archived.name_cycle
+    model.stated_rates, model.rate_columns = archived.stated_rates, archived.rate_columns
 
 
 async def _reconcile_model(term: LeaderTerm, name: str, state: ModelState) -> None:

@@ -259,6 +259,8 @@ class ControlState(msgspec.Struct, kw_only=True):
     models: dict[str, ModelRecord] = {}
     revision: int = 0
     """Incremented by each submission, cancellation, publication and change of a schedule."""
+    archived_models: dict[str, ModelRecord] = {}
+    """After a forced recovery, until a leader has compared them with `models`: the archive's copies with a failure."""
 
     def get_schedule(self, model_name: str) -> ScheduleState:
         return self.schedule if model_name == DEFAULT_MODEL else self.named_schedules.get(model_name, ScheduleState())

@@ -67,10 +67,10 @@ class ControlScheduleCodec:
                 state.fired_due_times = [*state.fired_due_times, firing.due_time]
                 state.last_snapshot, state.last_retrain_id, state.resolved_retrain_id = firing.snapshot, None, None
         names = {*schedules.verdicts, *schedules.failures, *schedules.rates, *schedules.name_cycles}
-        for name in sorted(names - control.models.keys()):
+        for name in sorted(names):
             failure = msgspec.convert(schedules.failures.get(name), RetrainRecord | None)
             stated = schedules.rates.get(name, StatedRates())
-            control.models[name] = ModelRecord(
+            archived = ModelRecord(
                 published_version=RESTORED_VERSION,
                 verdicts=schedules.verdicts.get(name, {}),
                 last_outcome=failure.state if failure else None,
@@ -79,6 +79,10 @@ class ControlScheduleCodec:
                 rate_columns=stated.columns,
                 name_cycle=msgspec.convert(schedules.name_cycles.get(name), NameCycle | None),
             )
+            if name not in control.models:
+                control.models[name] = archived
+            elif failure is not None:  # Only the stored records show which state is newer.
+                control.archived_models[name] = archived
         return encode_stored(control)
 
 

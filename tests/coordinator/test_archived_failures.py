@@ -1,0 +1,83 @@
+"""A forced recovery applies the archive's copy of a model's last failure only if the recovered store precedes it."""
+
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from detnewton.formats.reports import RetrainState
+from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.reconciliation import reconcile_queue
+from detnewton.nodes.coordinator.records import ControlState, decode_stored, encode_stored
+from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
+from detnewton.nodes.coordinator.stored_state import read_queue
+from detnewton.verdicts.ledger import Verdict
+from tests.coordinator.idle_leader import run_idle_leader
+from tests.coordinator.test_queue import build_input
+
+
+def copy_queue(queue):
+    return RetrainQueue(decode_stored(encode_stored(queue.control), ControlState), dict(queue.records))
+
+
+async def recover_queue(deployment, stored, archived):
+    """Return the queue that a leader saves if the store holds `stored`, and the archive a copy of `archived`."""
+    codec = ControlScheduleCodec()
+    schedules = codec.extract_schedules(encode_stored(archived.control))
+    control = decode_stored(codec.insert_schedules(encode_stored(stored.control), schedules), ControlState)
+    async with run_idle_leader(deployment.config) as term:
+        async with term.lock_queue() as queue:
+            queue.control = control
+            for record in stored.records.values():
+                queue._put_record(record)
+        await reconcile_queue(term, deployment.config)
+        return await read_queue(term.store)
+
+
+@pytest.mark.parametrize(("is_listed", "clock_offset"), [(False, 1), (False, -60), (True, 1)])
+async def test_cancellation_ends_the_recovered_retrain(deployment, is_listed, clock_offset):
+    stored, now = RetrainQueue(ControlState(), {}), time.time()
+    other_id = stored.submit(build_input("hour-2"), now, 0, "no marker")
+    retrain_id = cancelled_id = stored.submit(retrain := build_input("hour-1"), now, 0, "no marker")
+    archived = copy_queue(stored)
+    if is_listed:
+        listed = replace(retrain, spec=replace(retrain.spec, listing_digest="files"))
+        cancelled_id = archived.submit(listed, now, 0, origin=archived.records[retrain_id])
+        archived.resolve(retrain_id, cancelled_id, {})
+    archived.cancel(cancelled_id, None, now + clock_offset)
+    queue = await recover_queue(deployment, stored, archived)
+    assert [record.id for record in queue.list_unfinished()] == [other_id]
+    assert queue.records[retrain_id].reason == "cancelled by an operator"
+    assert queue.records[cancelled_id].cancelled_revision and not queue.control.archived_models
+
+
+async def test_later_failure_is_recovered_with_its_verdicts_and_rates(deployment):
+    stored = RetrainQueue(ControlState(), {})
+    stored.fail(stored.submit(build_input("hour-1"), 1.0, 0), "corrupt", 2.0)
+    archived = copy_queue(stored)
+    archived.fail(failed_id := archived.submit(build_input("hour-2"), 3.0, 0), "truncated", 4.0)
+    expected = archived.control.get_model("default")
+    expected.verdicts, expected.stated_rates = {"hour-2": Verdict("key", "truncated", True)}, {"hour-2": 0.2}
+    queue = await recover_queue(deployment, stored, archived)
+    model = queue.control.get_model("default")
+    assert (model.last_outcome, queue.records[model.last_retrain_id].reason) == (RetrainState.FAILED, "truncated")
+    assert (model.last_failure.id, model.verdicts, model.stated_rates) == (
+        failed_id,
+        expected.verdicts,
+        {"hour-2": 0.2},
+    )
+
+
+@pytest.mark.parametrize("has_failed_again", [False, True])
+async def test_older_copy_changes_nothing(deployment, has_failed_again):
+    archived = RetrainQueue(ControlState(), {})
+    retrain_id = archived.submit(build_input("hour-1"), 1.0, 0, "no marker")
+    archived.cancel(retrain_id, None, 2.0)
+    stored = copy_queue(archived)
+    stored.submit(replace(build_input("hour-1"), revision=stored.control.revision), 3.0, 0, "no marker")
+    if has_failed_again:
+        stored.fail(retrain_id, "corrupt", 4.0)
+    stored.control.get_model("default").stated_rates["hour-1"] = 0.2
+    queue = await recover_queue(deployment, stored, archived)
+    assert (queue.records, queue.control.models) == (stored.records, stored.control.models)
+    assert queue.records[retrain_id].is_finished == has_failed_again
