@@ -99,7 +99,7 @@ tests:
         eval_time: 11m
         exp_alerts:
           - exp_labels: {job: detnewton, severity: page}
-            exp_annotations: {summary: The active retrain has passed its deadline.}
+            exp_annotations: {summary: An unfinished retrain has passed its deadline.}
       - alertname: DetnewtonNoModel
         eval_time: 71m
         exp_alerts:

@@ -63,7 +63,7 @@ groups:
         expr: max by (job) (detnewton_retrain_age_seconds - detnewton_retrain_deadline_seconds) > 0
         labels: {severity: page}
         annotations:
-          summary: The active retrain has passed its deadline.
+          summary: An unfinished retrain has passed its deadline.
       - alert: DetnewtonRetrainRejected
         expr: max by (job) (detnewton_last_retrain_state{state="rejected"}) == 1
         labels: {severity: page}

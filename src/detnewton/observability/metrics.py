@@ -73,7 +73,7 @@ def _list_gauge_values(state: ReplicaReadings) -> Iterator[tuple[str, str, float
     yield "live_replicas", "Ready replicas that this replica can reach.", state.live_replica_count
     yield "latest_version", "The highest saved version.", state.latest_version
     yield "published_timestamp_seconds", _TRAINED_TIME_HELP, state.trained_time
-    yield "retrain_age_seconds", "Age of the unfinished retrain.", state.retrain_age_seconds
+    yield "retrain_age_seconds", "Age of the oldest unfinished retrain.", state.retrain_age_seconds
     yield "retrain_deadline_seconds", "The age at which a retrain is late.", state.deadline_seconds
     yield "disk_free_bytes", "Free space in the data directory's file system.", state.disk_free_bytes
     yield "disk_size_bytes", "Size of the data directory's file system.", state.disk_size_bytes

@@ -1,7 +1,7 @@
 """What an operator must know and do, derived from the status. The dashboard and `detnewton status` both show it."""
 
 import shlex
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -20,13 +20,17 @@ def list_problems(
     unpublished: Mapping[str, tuple[RetrainRecord, Action]],
     mismatched_labels: Mapping[str, tuple[str, str]] = {},
     schedule_problems: Mapping[str, str] = {},
+    late_retrains: Sequence[RetrainStatus] = (),
 ) -> list[Problem]:
     """Return the critical problems first. `unpublished` has each model's last retrain, if it was rejected or failed.
 
     `mismatched_labels` has the label in service and the configured one, for each model where they differ.
     `schedule_problems` has the cause for each model whose schedule cannot proceed.
+    `late_retrains` are past their deadline, and are neither `status.retrain` nor `yielded`.
     """
-    problems = [*_check_replicas(status), *_check_retrain(status.retrain), *_check_retrain(yielded)]
+    problems = list(_check_replicas(status))
+    for retrain in (status.retrain, yielded, *late_retrains):
+        problems += _check_retrain(retrain)
     for model in status.models:
         if model.name in unpublished:
             problems += _check_last_retrain(model, *unpublished[model.name])

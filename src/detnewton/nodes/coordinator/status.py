@@ -141,7 +141,9 @@ class StoredView:
     control: ControlState | None = None
     current: RetrainRecord | None = None
     yielded: RetrainRecord | None = None
-    """The retrain after `current`, if it has yielded because of a delay."""
+    """The first retrain after `current` that has yielded because of a delay."""
+    oldest: list[RetrainRecord] = field(default_factory=list)
+    """Each model's unfinished retrain with the earliest submission."""
     head: Entry | None = None
     latest: dict[str, Entry | None] = field(default_factory=dict)
     published: dict[str, Entry | None] = field(default_factory=dict)
@@ -205,10 +207,12 @@ async def _read_stored_view(replica: Replica) -> StoredView:
             view.unpublished[record.model] = record, describe_resubmission(retrain, configured)
         if latest := view.latest[DEFAULT_MODEL]:
             view.latest_record = next(iter(await read_records(store, [latest.retrain_id])), None)
-        current_ids = (view.control.runnable_ids + view.control.waiting_ids[::-1])[:2]
-        records = await read_records(store, current_ids)
+        records = await read_records(store, view.control.runnable_ids + view.control.waiting_ids[::-1])
         view.current = next(iter(records), None)
         view.yielded = next((record for record in records[1:] if record.yielded_at and not record.is_finished), None)
+        unfinished = [record for record in records if not (record.is_finished or record.resolved_id)]
+        unfinished.sort(key=lambda record: record.submitted_at, reverse=True)
+        view.oldest = list({record.model: record for record in unfinished}.values())
         if view.current and view.current.is_finished:
             await replica.log.confirm_head()
     return view
@@ -242,7 +246,10 @@ async def read_cluster_status(replica: Replica) -> ClusterStatus:
     )
     yielded = describe_retrain(replica, stored.yielded, view.live) if stored.yielded else None
     schedule_problems = view.live.schedule_problems if view.live else {}
-    problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems)
+    others = [record for record in stored.oldest if record not in (stored.current, stored.yielded)]
+    queued = [describe_retrain(replica, record, view.live) for record in others]
+    late = [retrain for retrain in queued if retrain.age_seconds > retrain.deadline_seconds]
+    problems = list_problems(status, yielded, stored.unpublished, stored.mismatched_labels, schedule_problems, late)
     return replace(status, problems=problems)
 
 

@@ -73,7 +73,6 @@ async def get_metrics(call: Call) -> web.Response:
     control, publication = stored.control or ControlState(), stored.publications.get(DEFAULT_MODEL)
     is_ready = view.health.is_ready and stored.control is not None
     has_leader_workers = view.live is not None and view.live.workers is not None
-    unfinished = [record for record in (stored.current, stored.yielded) if record]
     rounds = stored.latest_record.rounds if stored.latest_record else []
     state = ReplicaReadings(
         is_leader=view.health.is_leader,
@@ -92,7 +91,7 @@ async def get_metrics(call: Call) -> web.Response:
         models=[_measure_model(replica.config, stored, control, name) for name in stored.published],
         progress=view.live.progress if view.live and view.health.is_leader else None,
         has_yielded_retrain=stored.yielded is not None and view.health.is_leader,
-        retrain_age_seconds=max((time.time() - record.submitted_at for record in unfinished), default=None),
+        retrain_age_seconds=max((time.time() - record.submitted_at for record in stored.oldest), default=None),
         deadline_seconds=replica.config.timing.deadline_seconds,
         disk_free_bytes=disk.free,
         disk_size_bytes=disk.total,

@@ -1,0 +1,60 @@
+"""What `status` and the gauges report for a retrain that is late, or whose round cannot be saved."""
+
+import asyncio
+import time
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+from unittest.mock import patch
+
+import pytest
+
+from detnewton.nodes.coordinator.http.monitoring import get_metrics
+from detnewton.nodes.coordinator.leader import Leader
+from detnewton.nodes.coordinator.process import open_replica
+from detnewton.nodes.coordinator.status import read_cluster_status
+from tests.coordinator.test_queue import build_input
+from tests.observability.test_metrics import parse_samples
+from tests.support.waiting import wait_until_async
+
+
+@asynccontextmanager
+async def run_idle_replica(config):
+    """Yield a replica that leads, and neither runs a retrain nor looks for its snapshot."""
+
+    async def wait_until_cancelled(*_):
+        await asyncio.Event().wait()
+
+    with (
+        patch.object(Leader, "_run_queue", wait_until_cancelled),
+        patch("detnewton.nodes.coordinator.leader.resolve_waiting_retrains", wait_until_cancelled),
+    ):
+        async with open_replica(config, "replica-0") as replica, asyncio.TaskGroup() as tasks:
+            await replica.history.catch_up(force=False)
+            task = tasks.create_task(replica.run())
+            await wait_until_async(lambda: replica.leader.term)
+            yield replica
+            task.cancel()
+
+
+async def submit_retrain(replica, retrain, age_seconds=0, waiting_reason=""):
+    async with replica.leader.term.lock_queue() as queue:
+        retrain_id = queue.submit(retrain, time.time() - age_seconds, 0, waiting_reason)
+        await replica.leader.term.save_changes()
+    return retrain_id
+
+
+async def read_gauge(replica, name):
+    response = await get_metrics(SimpleNamespace(replica=replica))
+    return parse_samples(response.body.decode()).get((f"detnewton_{name}",))
+
+
+@pytest.mark.parametrize("waiting_reason", ["", "no marker"])
+async def test_later_requests_hide_no_late_retrain(deployment, waiting_reason):
+    age_seconds = deployment.config.timing.deadline_seconds + 1
+    async with run_idle_replica(deployment.config) as replica:
+        late_id = await submit_retrain(replica, build_input("hour-1"), age_seconds, "no marker")
+        for name in ("first", "second", "third"):
+            await submit_retrain(replica, build_input("hour-1", model=name), waiting_reason=waiting_reason)
+            problems = (await read_cluster_status(replica)).problems
+            assert [problem.retrain_id for problem in problems if problem.retrain_id] == [late_id]
+            assert await read_gauge(replica, "retrain_age_seconds") >= age_seconds
