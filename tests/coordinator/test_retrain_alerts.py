@@ -58,3 +58,18 @@ async def test_later_requests_hide_no_late_retrain(deployment, waiting_reason):
             problems = (await read_cluster_status(replica)).problems
             assert [problem.retrain_id for problem in problems if problem.retrain_id] == [late_id]
             assert await read_gauge(replica, "retrain_age_seconds") >= age_seconds
+
+
+@pytest.mark.parametrize("has_resigned", [False, True])
+async def test_failed_write_sets_the_delay_gauge(deployment, has_resigned):
+    async with run_idle_replica(deployment.config) as replica:
+        with patch.object(Leader, "get_commit_problem", return_value="no room"):
+            assert not await read_gauge(replica, "retrain_delayed")
+        await submit_retrain(replica, build_input("hour-1"))
+        assert not await read_gauge(replica, "retrain_delayed")
+        with (
+            patch.object(Leader, "get_commit_problem", return_value="no room"),
+            patch.object(replica.leader, "term", None if has_resigned else replica.leader.term),
+        ):
+            assert (await read_cluster_status(replica)).retrain.state == "delayed"
+            assert await read_gauge(replica, "retrain_delayed") == 1

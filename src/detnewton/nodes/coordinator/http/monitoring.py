@@ -8,13 +8,17 @@ from aiohttp import web
 
 from detnewton.api import ErrorCode, WorkerList
 from detnewton.config.deployment import DeploymentConfig
+from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import DEFAULT_MODEL
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.records import ControlState
+from detnewton.nodes.coordinator.replica import Replica
 from detnewton.nodes.coordinator.status import (
+    ClusterView,
     StoredView,
     compute_max_age_seconds,
+    describe_retrain,
     read_cluster_status,
     read_cluster_view,
 )
@@ -62,6 +66,13 @@ def _measure_model(config: DeploymentConfig, stored: StoredView, control: Contro
     )
 
 
+def _is_commit_delayed(replica: Replica, view: ClusterView) -> bool:
+    """Return whether a failed write of this replica delays the current retrain. The replica may have resigned."""
+    if view.stored.current is None or not replica.leader.get_commit_problem():
+        return False
+    return describe_retrain(replica, view.stored.current, view.live).state == RetrainState.DELAYED
+
+
 async def get_metrics(call: Call) -> web.Response:
     replica = call.replica
     view = await read_cluster_view(replica)
@@ -91,6 +102,7 @@ async def get_metrics(call: Call) -> web.Response:
         models=[_measure_model(replica.config, stored, control, name) for name in stored.published],
         progress=view.live.progress if view.live and view.health.is_leader else None,
         has_yielded_retrain=stored.yielded is not None and view.health.is_leader,
+        has_delayed_commit=_is_commit_delayed(replica, view),
         retrain_age_seconds=max((time.time() - record.submitted_at for record in stored.oldest), default=None),
         deadline_seconds=replica.config.timing.deadline_seconds,
         disk_free_bytes=disk.free,
