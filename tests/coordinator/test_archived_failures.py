@@ -1,4 +1,4 @@
-"""A forced recovery applies the archive's copy of a model's last failure only if the recovered store precedes it."""
+"""The archive's copy of a model's last failure, after a forced recovery and after an upgrade."""
 
 import time
 
@@ -13,7 +13,7 @@ from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.verdicts.ledger import Verdict
 from tests.coordinator.idle_leader import run_idle_leader
-from tests.coordinator.test_queue import build_input
+from tests.coordinator.test_queue import PUBLISHED, build_input
 
 
 def copy_queue(queue):
@@ -81,3 +81,14 @@ async def test_older_copy_changes_nothing(deployment, has_failed_again):
     queue = await recover_queue(deployment, stored, archived)
     assert (queue.records, queue.control.models) == (stored.records, stored.control.models)
     assert queue.records[retrain_id].is_finished == has_failed_again
+
+
+@pytest.mark.parametrize("state", [RetrainState.REJECTED, RetrainState.FAILED, RetrainState.PUBLISHED])
+async def test_archive_gets_the_last_failure_that_an_earlier_release_stored(deployment, state):
+    stored, codec = RetrainQueue(ControlState(), {}), ControlScheduleCodec()
+    stored.finish(stored.submit(build_input("hour-1"), 1.0, 0), replace(PUBLISHED, state=state), 2.0)
+    expected = codec.extract_schedules(encode_stored(stored.control)).failures
+    assert bool(expected) == (state != RetrainState.PUBLISHED)
+    stored.control.get_model("default").last_failure = None
+    queue = await recover_queue(deployment, stored, stored)
+    assert codec.extract_schedules(encode_stored(queue.control)).failures == expected

@@ -12,7 +12,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.publications import Publication
-from detnewton.nodes.coordinator.queue import RetrainQueue
+from detnewton.nodes.coordinator.queue import RetrainQueue, _shorten_record
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord
 from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
@@ -48,9 +48,20 @@ async def reconcile_queue(term: LeaderTerm, config: DeploymentConfig) -> None:
                 _adopt_archived_model(queue, name, archived)
             if failure is not None:
                 await _restore_failure(term, failure)
+            _migrate_last_failure(queue, name)
             if not (queue.control.get_schedule(name).override or config.get_schedule(name)).enabled:
                 queue.withdraw_scheduled(name, time.time())
             await _save_if_changed(term)
+
+
+def _migrate_last_failure(queue: RetrainQueue, name: str) -> None:
+    """Fill in `last_failure`, which earlier releases did not store, and from which the archive takes its copy."""
+    model = queue.control.get_model(name)
+    last = queue.records.get(model.last_retrain_id)
+    if model.last_failure or last is None or last.superseding_snapshot is not None:
+        return
+    if last.state == model.last_outcome and last.state in (RetrainState.REJECTED, RetrainState.FAILED):
+        model.last_failure = _shorten_record(last)
 
 
 def _is_newer_than_queue(queue: RetrainQueue, failure: RetrainRecord) -> bool:
