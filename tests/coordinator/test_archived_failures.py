@@ -92,3 +92,14 @@ async def test_archive_gets_the_last_failure_that_an_earlier_release_stored(depl
     stored.control.get_model("default").last_failure = None
     queue = await recover_queue(deployment, stored, stored)
     assert codec.extract_schedules(encode_stored(queue.control)).failures == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the archive has only the last publishing retrain")
+@pytest.mark.parametrize("publish", [False, True])
+async def test_every_cancellation_is_recovered(deployment, publish):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_ids = [stored.submit(build_input(f"hour-{hour}", publish=publish), 1.0, 0, "no marker") for hour in (1, 2)]
+    archived = copy_queue(stored)
+    for retrain_id in retrain_ids:
+        archived.cancel(retrain_id, None, 2.0)
+    assert (await recover_queue(deployment, stored, archived)).list_unfinished() == []

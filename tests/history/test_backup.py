@@ -70,6 +70,15 @@ async def test_restore_republishes_each_model_below_the_minimum_version(
     assert [entry.retrain_id for entry in published] == ["1", "3"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the backup's own version implies that nothing followed")
+@pytest.mark.usefixtures("deployment")
+async def test_second_restore_passes_a_seen_version_that_equals_its_own(start_replicas, tmp_path):
+    seen_version = 3  # As published by the restore of an older backup.
+    restore_backup(tmp_path / "cluster", tmp_path / "restored/replica-0", seen_version)
+    (replica,) = await start_replicas(1, name="restored")
+    assert (await replica.log.read_channel(Channel.PUBLISHED)).version >= seen_version
+
+
 @pytest.mark.usefixtures("deployment")
 async def test_skipped_numbers_name_no_model(start_replicas, tmp_path):
     """Readers may have seen other models under them."""
