@@ -131,3 +131,14 @@ def test_request_for_a_corrected_window_outlasts_a_revert(queue):
     assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
     queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
     check_expectation(queue.control.runnable_ids == [follow_up_id], queue.records[follow_up_id].reason)
+
+
+@pytest.mark.parametrize("is_same_request", [False, True])
+def test_override_ends_a_repetition_of_the_replaced_retrain(queue, is_same_request):
+    published = publish_partial_model(queue, "hour-2")
+    rejected_id = queue.submit(build_input("hour-2", l2=1e-6 if is_same_request else 1.0), 2.0, 5, published=published)
+    queue.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="", shard_errors={"shard-0": "absent"}), 2.0)
+    follow_up_id = queue.submit(build_input("hour-2"), 3.0, 6, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+    queue.republish(queue.records[rejected_id], 7, 4.0)
+    assert queue.control.runnable_ids == [follow_up_id] * is_same_request

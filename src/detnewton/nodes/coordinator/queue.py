@@ -582,6 +582,9 @@ class RetrainQueue:
     def republish(self, source: RetrainRecord, version: int, now: float) -> None:
         """Record that an operator has published the model of the retrain `source` as `version`."""
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
+        replaced = self.records.get(self.control.get_model(source.model).published_retrain_id)
+        if replaced and (replaced.id == source.id or (is_withheld and replaced.request_id == source.request_id != "")):
+            replaced = None  # Its repetitions are those of `source`.
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
             is_last = last is None or not is_older(source.snapshot, last.snapshot)
@@ -596,7 +599,6 @@ class RetrainQueue:
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
-        replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         restart_reason = f"restarted, because version {version} was published"
         for record in self.list_unfinished_publishing(source.model):
             if _has_older_snapshot(record, source):
