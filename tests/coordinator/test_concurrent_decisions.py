@@ -142,3 +142,15 @@ def test_override_ends_a_repetition_of_the_replaced_retrain(queue, is_same_reque
     assert queue.control.runnable_ids == [follow_up_id]
     queue.republish(queue.records[rejected_id], 7, 4.0)
     assert queue.control.runnable_ids == [follow_up_id] * is_same_request
+
+
+def test_request_that_precedes_a_confirmed_revert_starts_no_follow_up(queue):
+    partial_id = publish_partial_model(queue, "hour-1").retrain_id
+    publish_partial_model(queue, "hour-2")
+    queue.republish(queue.records[partial_id], 6, 2.0)
+    delayed = replace(build_input("hour-1"), revision=queue.control.revision)
+    queue.confirm_publication(queue.records[partial_id], queue.control.revision, is_decision=True)
+    published = PublishedModel(retrain_id=partial_id, snapshot="hour-1", is_republished=True, is_partial=True)
+    assert (queue.submit(delayed, 3.0, 6, published=published), queue.list_unfinished()) == (partial_id, [])
+    follow_up_id = queue.submit(replace(delayed, revision=queue.control.revision), 4.0, 6, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]

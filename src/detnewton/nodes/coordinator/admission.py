@@ -283,7 +283,8 @@ class Admission:
             return False
         if self.retrain.is_scheduled or self.queued or not self.record.publish:
             return False
-        return not published.is_republished if revision is None else revision >= self.model.publication_revision
+        change_revision = max(self.model.publication_revision, self.model.decision_revision)
+        return not published.is_republished if revision is None else revision >= change_revision
 
     def is_operator_request(self) -> bool:
         """Return whether a client has just sent it, as opposed to the schedule or a change of its files."""
