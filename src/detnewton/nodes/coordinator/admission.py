@@ -9,6 +9,8 @@ therefore accepted only with a `revision` that shows that its client knew of the
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from detnewton.api import ErrorCode
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.errors import ApiError
@@ -235,6 +237,9 @@ class Admission:
         withdrawn_ids = {other.id for other in self.withdrawn}
         records = {other.id: other for other in self.withdrawn}
         records |= {other.id: other for other in self.history if other.request_id or other.id not in withdrawn_ids}
+        for other in self.withdrawn:  # Its digest is that of `record` if its snapshot has only gained a manifest.
+            if other.content_digest:
+                records[other.id] = replace(records[other.id], content_digest=other.content_digest)
         copies = [r for r in records.values() if r.state == RetrainState.PUBLISHED and _is_repetition(record, r)]
         copies.sort(key=lambda other: other.submitted_revision, reverse=True)
         if record.is_scheduled or not (published.is_republished or is_older(published.snapshot, record.snapshot)):

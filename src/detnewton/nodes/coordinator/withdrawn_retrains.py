@@ -1,10 +1,12 @@
 """The retrains whose models have left service, from the version log, which outlasts their records."""
 
 from contextlib import suppress
+from itertools import product
 
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
+from detnewton.formats.codec import encode_array
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import Model
@@ -14,7 +16,7 @@ from detnewton.nodes.coordinator.identity import adopt_issued_id
 from detnewton.nodes.coordinator.publications import Publication
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, compute_content_digest
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
-from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest
+from detnewton.nodes.coordinator.snapshots import Snapshot, compute_snapshots_digest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import read_trained_entry
@@ -72,8 +74,11 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
     # A name that has been reused for other files makes the entries before format version 4 irrelevant.
     is_name_reused = retrain.allows_older and not (published and published.is_republished)
     records = []
-    for publication in await read_earlier_publications(term, retrain):
-        if publication.content_digest not in ("", content_digest):
+    publications = await read_earlier_publications(term, retrain)
+    listing_digests = _list_equivalent_digests(term, retrain) if publications else []
+    content_digests = ["", *(compute_content_digest(spec.manifest, digest) for digest in listing_digests)]
+    for publication in publications:
+        if publication.content_digest not in content_digests:
             is_name_reused = True
             continue
         entry = await term.log.read_version(publication.version)
@@ -84,11 +89,30 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
             continue  # A later attempt has the id.
         if not record.request_id:
             record = None if is_name_reused else await _compare_legacy_record(term, retrain, entry, record, stored)
+        elif record.content_digest in content_digests:
+            record = replace(record, content_digest=content_digest)
         if record is not None:
             records.append(record)
     if all(record.request_id != spec.compute_request_id() for record in records):
         await _check_lost_entries(term, retrain)
     return records
+
+
+def _remove_manifest(snapshot: Snapshot) -> bytes:
+    """Return `snapshot.identity` as it is without a stored manifest, unless only that describes some shard."""
+    if not (snapshot.files.entries and all(shard.files for shard in snapshot.catalog.shards)):
+        return snapshot.identity
+    prefix, file_identities, _ = snapshot.identity.partition(snapshot.files.identities)
+    return prefix + file_identities + encode_array([])
+
+
+def _list_equivalent_digests(term: LeaderTerm, retrain: RetrainInput) -> list[str]:
+    """Return `listing_digest`, and that from before the snapshot had a manifest: a first one corrects no file."""
+    spec = retrain.spec
+    snapshot = term.catalogs.get_snapshots(spec, retrain.marker).get(spec.snapshot)
+    if snapshot is None or compute_snapshots_digest([snapshot.identity]) != spec.listing_digest:
+        return [spec.listing_digest]
+    return list(dict.fromkeys([spec.listing_digest, compute_snapshots_digest([_remove_manifest(snapshot)])]))
 
 
 async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
@@ -142,17 +166,23 @@ async def _compare_legacy_record(
     spec, model = retrain.spec, entry.decode_model()
     content_digest = compute_content_digest(spec.manifest, spec.listing_digest)
     snapshots = term.catalogs.get_snapshots(spec, retrain.marker)
+    listing_digests = _list_equivalent_digests(term, retrain)
     if not all(name in snapshots and name in retrain.window_keys for name in model.older_snapshots):
-        is_possible_copy = stored is None or (stored.content_digest == content_digest and not retrain.is_scheduled)
+        content_digests = [compute_content_digest(spec.manifest, digest) for digest in listing_digests]
+        is_possible_copy = stored is None or (stored.content_digest in content_digests and not retrain.is_scheduled)
         if stored is None and retrain.modified_at > entry.committed_at:  # The name may have been reused.
             is_possible_copy = await _has_later_choice(term, entry)
         if is_possible_copy and _has_same_settings(model, retrain):
             raise build_repetition_error(entry.retrain_id, "whose window cannot be compared")
         return None
-    identities = [snapshots[name].identity for name in model.older_snapshots]
-    window_digest = compute_snapshots_digest(identities) if identities else ""
-    issued = replace(retrain, spec=replace(spec, window_digest=window_digest, snapshot_ages=()))
-    if (await adopt_issued_id(term, issued)).spec.compute_id() != entry.retrain_id:
+    older = [snapshots[name] for name in model.older_snapshots]
+    windows = [item.identity for item in older], [_remove_manifest(item) for item in older]
+    window_digests = {compute_snapshots_digest(identities) if identities else "" for identities in windows}
+    for listing_digest, window_digest in product(listing_digests, window_digests):
+        issued = replace(spec, listing_digest=listing_digest, window_digest=window_digest, snapshot_ages=())
+        if (await adopt_issued_id(term, replace(retrain, spec=issued))).spec.compute_id() == entry.retrain_id:
+            break
+    else:
         return record
     added_names = retrain.window_keys.keys() - {*model.older_snapshots, *retrain.skipped_snapshots}
     if added_names and not retrain.is_scheduled:

@@ -1,0 +1,14 @@
+# A first manifest let a repeated request undo a revert
+
+**Found by** a model that wrote none of the code, testing requests and follow-ups on real processes.
+
+**Symptom.** After a revert and an upgrade, `manifest --write` ran for each snapshot. Repeating the withdrawn hour's request then published it again.
+
+**Cause.** A stored manifest is part of a snapshot's identity, so the same files with a new manifest counted as corrected.
+
+**Fix.** The search for withdrawn retrains also matches the identity that the listed files have without a manifest. No id or stored digest changes.
+
+**Tests.** `tests/coordinator/test_added_manifests.py`.
+
+**Cost and limits.** A manifest that replaces another is still a correction, since its hashes or its `revision` may announce one. That includes
+rewriting a manifest of an older format. So is a first one if the replicas cannot list every shard.
