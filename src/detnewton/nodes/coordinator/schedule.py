@@ -172,7 +172,9 @@ class ScheduleRunner:
         known_snapshots = [self._state.last_snapshot, await self._read_published_snapshot()]
         known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
         search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
-        return await self._search_timeout.run_call(search, settings.interval_seconds)
+        snapshot = await self._search_timeout.run_call(search, settings.interval_seconds)
+        # That one has been in service, so submitting it would undo the revert or the request that replaced it.
+        return None if snapshot == self._term.queue.control.get_model(self._model_name).newest_snapshot else snapshot
 
     async def _check_ignored_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
         """Raise if the snapshots may have been renamed. It searches once for each due time that follows an idle one.

@@ -1,0 +1,34 @@
+"""A schedule without a pattern does not submit a snapshot that an operator has taken out of service."""
+
+import asyncio
+
+import pytest
+
+from detnewton.config.coordinator import ScheduleSettings
+from detnewton.nodes.coordinator import operations, schedule
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
+
+
+@pytest.mark.parametrize("is_revert", [True, False])
+async def test_schedule_skips_a_replaced_hour_that_had_other_settings(deployment, monkeypatch, is_revert):
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-1", "hour-2"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name, l2=0.1)
+            versions.append(await publish_active_retrain(term))
+        if is_revert:
+            await operations.revert_model(term, versions[0], term.queue.control.revision)
+        else:
+            await submit_snapshot(term, deployment, "hour-1", allows_older=True)
+            await publish_active_retrain(term)
+        problems = {}
+        runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
+        await runner._process_due_times(settings, 0)
+        assert (term.queue.list_unfinished(), problems) == ([], {})
+        deployment.write_snapshot("hour-3")
+        await runner._process_due_times(settings, 3)
+        assert [record.snapshot for record in term.queue.list_unfinished()] == ["hour-3"]
