@@ -1,5 +1,7 @@
 """Cancellations, reverts and rejections while another retrain of the same model is unfinished."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -154,3 +156,15 @@ def test_request_that_precedes_a_confirmed_revert_starts_no_follow_up(queue):
     assert (queue.submit(delayed, 3.0, 6, published=published), queue.list_unfinished()) == (partial_id, [])
     follow_up_id = queue.submit(replace(delayed, revision=queue.control.revision), 4.0, 6, published=published)
     assert queue.control.runnable_ids == [follow_up_id]
+
+
+@expect_known_issue("new files do not show that the request was sent after the revert")
+def test_new_files_need_no_revision_after_a_revert(queue):
+    retrain = build_input("latest")
+    *earlier, newest = (replace(retrain, spec=replace(retrain.spec, listing_digest=digest)) for digest in "abc")
+    for item in earlier:
+        queue.finish(queue.submit(item, 0.0, 0), PUBLISHED, 0.0)
+    queue.republish(source := queue.records[earlier[0].spec.compute_id()], 9, 1.0)
+    with suppress(ApiError):
+        queue.submit(newest, 2.0, 9, "", PublishedModel(retrain_id=source.id, snapshot="latest", is_republished=True))
+    check_expectation(queue.list_unfinished(), "it is refused")
