@@ -568,7 +568,7 @@ class RetrainQueue:
         if is_last and finished.publish and finished.is_finished and not (is_ignored or finished.is_withdrawn):
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
             is_failure = finished.state != RetrainState.PUBLISHED and finished.superseding_snapshot is None
-            model.last_failure = _shorten_record(finished) if is_failure else None
+            model.last_failure = shorten_record(finished) if is_failure else None
         if finished.state == RetrainState.PUBLISHED:
             model.label, model.content_digest = finished.get_label(), finished.content_digest
             model.published_retrain_id = finished.id
@@ -662,7 +662,7 @@ def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]
     return replace(record, allows_label_change=True) if is_allowed else record
 
 
-def _shorten_record(record: RetrainRecord) -> RetrainRecord:
+def shorten_record(record: RetrainRecord) -> RetrainRecord:
     """Keep what `status` shows and what identifies the request."""
     return RetrainRecord(
         id=record.id,

@@ -12,7 +12,7 @@ from detnewton.config.deployment import DeploymentConfig
 from detnewton.formats.reports import RetrainState
 from detnewton.nodes.coordinator.admission import describe_published_model
 from detnewton.nodes.coordinator.publications import Publication
-from detnewton.nodes.coordinator.queue import RetrainQueue, _shorten_record
+from detnewton.nodes.coordinator.queue import RetrainQueue, shorten_record
 from detnewton.nodes.coordinator.records import ModelRecord, RetrainRecord
 from detnewton.nodes.coordinator.schedule_codec import is_model_reconciled
 from detnewton.nodes.coordinator.snapshot_order import is_older
@@ -61,7 +61,7 @@ def _migrate_last_failure(queue: RetrainQueue, name: str) -> None:
     if model.last_failure or last is None or last.superseding_snapshot is not None:
         return
     if last.state == model.last_outcome and last.state in (RetrainState.REJECTED, RetrainState.FAILED):
-        model.last_failure = _shorten_record(last)
+        model.last_failure = shorten_record(last)
 
 
 def _is_newer_than_queue(queue: RetrainQueue, failure: RetrainRecord) -> bool:

@@ -8,7 +8,7 @@ from http import HTTPStatus
 
 from aiohttp import web
 
-COMPATIBILITY_NUMBER = 6
+COMPATIBILITY_NUMBER = 7
 """Increment this when a replica can no longer share a cluster with the previous release. Release 0.1.0 has 1."""
 
 PEER_PREFIX = f"/peer/v{COMPATIBILITY_NUMBER}"
