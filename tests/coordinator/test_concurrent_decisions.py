@@ -1,5 +1,7 @@
 """Cancellations, reverts and rejections while another retrain of the same model is unfinished."""
 
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -131,3 +133,38 @@ def test_request_for_a_corrected_window_outlasts_a_revert(queue):
     assert queue.submit(retrain, 2.0, 5, published=published) == follow_up_id
     queue.republish(queue.records[earlier.retrain_id], 6, 3.0)
     check_expectation(queue.control.runnable_ids == [follow_up_id], queue.records[follow_up_id].reason)
+
+
+@pytest.mark.parametrize("is_same_request", [False, True])
+def test_override_ends_a_repetition_of_the_replaced_retrain(queue, is_same_request):
+    published = publish_partial_model(queue, "hour-2")
+    rejected_id = queue.submit(build_input("hour-2", l2=1e-6 if is_same_request else 1.0), 2.0, 5, published=published)
+    queue.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="", shard_errors={"shard-0": "absent"}), 2.0)
+    follow_up_id = queue.submit(build_input("hour-2"), 3.0, 6, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+    queue.republish(queue.records[rejected_id], 7, 4.0)
+    assert queue.control.runnable_ids == [follow_up_id] * is_same_request
+
+
+def test_request_that_precedes_a_confirmed_revert_starts_no_follow_up(queue):
+    partial_id = publish_partial_model(queue, "hour-1").retrain_id
+    publish_partial_model(queue, "hour-2")
+    queue.republish(queue.records[partial_id], 6, 2.0)
+    delayed = replace(build_input("hour-1"), revision=queue.control.revision)
+    queue.confirm_publication(queue.records[partial_id], queue.control.revision, is_decision=True)
+    published = PublishedModel(retrain_id=partial_id, snapshot="hour-1", is_republished=True, is_partial=True)
+    assert (queue.submit(delayed, 3.0, 6, published=published), queue.list_unfinished()) == (partial_id, [])
+    follow_up_id = queue.submit(replace(delayed, revision=queue.control.revision), 4.0, 6, published=published)
+    assert queue.control.runnable_ids == [follow_up_id]
+
+
+@expect_known_issue("new files do not show that the request was sent after the revert")
+def test_new_files_need_no_revision_after_a_revert(queue):
+    retrain = build_input("latest")
+    *earlier, newest = (replace(retrain, spec=replace(retrain.spec, listing_digest=digest)) for digest in "abc")
+    for item in earlier:
+        queue.finish(queue.submit(item, 0.0, 0), PUBLISHED, 0.0)
+    queue.republish(source := queue.records[earlier[0].spec.compute_id()], 9, 1.0)
+    with suppress(ApiError):
+        queue.submit(newest, 2.0, 9, "", PublishedModel(retrain_id=source.id, snapshot="latest", is_republished=True))
+    check_expectation(queue.list_unfinished(), "it is refused")

@@ -568,7 +568,7 @@ class RetrainQueue:
         if is_last and finished.publish and finished.is_finished and not (is_ignored or finished.is_withdrawn):
             model.last_outcome, model.last_retrain_id = finished.state, finished.id
             is_failure = finished.state != RetrainState.PUBLISHED and finished.superseding_snapshot is None
-            model.last_failure = _shorten_record(finished) if is_failure else None
+            model.last_failure = shorten_record(finished) if is_failure else None
         if finished.state == RetrainState.PUBLISHED:
             model.label, model.content_digest = finished.get_label(), finished.content_digest
             model.published_retrain_id = finished.id
@@ -582,6 +582,9 @@ class RetrainQueue:
     def republish(self, source: RetrainRecord, version: int, now: float) -> None:
         """Record that an operator has published the model of the retrain `source` as `version`."""
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
+        replaced = self.records.get(self.control.get_model(source.model).published_retrain_id)
+        if replaced and (replaced.id == source.id or (is_withheld and replaced.request_id == source.request_id != "")):
+            replaced = None  # Its repetitions are those of `source`.
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
             is_last = last is None or not is_older(source.snapshot, last.snapshot)
@@ -596,7 +599,6 @@ class RetrainQueue:
             is_older(last.snapshot, source.snapshot) or (is_withheld and not is_older(source.snapshot, last.snapshot))
         ):
             model.last_outcome = RetrainState.PUBLISHED  # Repeating or overriding `last` would undo this publication.
-        replaced = self.records.get(model.published_retrain_id) if model.published_retrain_id != source.id else None
         restart_reason = f"restarted, because version {version} was published"
         for record in self.list_unfinished_publishing(source.model):
             if _has_older_snapshot(record, source):
@@ -660,7 +662,7 @@ def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]
     return replace(record, allows_label_change=True) if is_allowed else record
 
 
-def _shorten_record(record: RetrainRecord) -> RetrainRecord:
+def shorten_record(record: RetrainRecord) -> RetrainRecord:
     """Keep what `status` shows and what identifies the request."""
     return RetrainRecord(
         id=record.id,
