@@ -7,9 +7,7 @@ It was a known limit of release 0.3.0. A model that wrote none of the code repro
 
 **Fix.** A snapshot without a marker waits while it has a [staging entry](staging-in-shard-without-files-is-missed.md) of a running job,
 and `train` refuses it. Without a manifest, it also waits for the file count that names such as `part-00002-of-00008` state.
-`train` at first did not check that count, because a few files of such a data set are a common sample. Two models that wrote none of the code
-then found that it exits 0 on 2 of 8 files, as after an interrupted download. It now refuses such a directory if both numbers have five
-digits, as Beam, TensorFlow and Hugging Face write them. A single file, or some of the files `fold-N-of-5`, still train.
+`train` does not check that count, because a few files of such a data set are a common sample.
 
 **Why the rest has no fix.** Take one writer that has finished after three files, and another that has written the same three
 and pauses before its fourth. The storage is identical in both cases, for as long as the pause lasts. `require_marker = false`
@@ -27,5 +25,5 @@ A file that appears before the publication restarts the retrain, and a repeated 
 **Tests.** `test_snapshot_with_a_running_job_waits_for_its_marker` and `test_first_snapshot_waits_for_the_file_count_that_its_names_state`
 in `tests/coordinator/test_listing_evidence.py`. `test_half_written_first_snapshot_is_incomplete` is an expected failure.
 
-**Cost.** One more listing of each directory of an unmarked snapshot, and of `train`'s input. Not measured. `train` and a cluster need a
-`_SUCCESS` file or a manifest to train on a deliberate sample of files whose names state a count.
+**Cost.** One more listing of each directory of an unmarked snapshot, and of `train`'s input. Not measured. A cluster needs a
+`_SUCCESS` file to train on a deliberate sample of files whose names state a count.

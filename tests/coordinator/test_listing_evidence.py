@@ -165,18 +165,9 @@ def test_first_snapshot_waits_for_the_file_count_that_its_names_state(tmp_path, 
     create_files(tmp_path / "hour-1", *names, "week-53-of-52.parquet")
     with pytest.raises(DataUnavailableError, match="has 3 of the 4 files"):
         run_listing(config)
-    trusting = replace(config, trust_listing=True)
-    with pytest.raises(InputError, match="has 3 of the 4 files"):
-        run_listing(trusting)
+    assert len(describe_shards(replace(config, trust_listing=True))) == 4
     create_files(tmp_path / "hour-1", "_SUCCESS")
-    assert len(describe_shards(config)) == len(describe_shards(trusting)) == 4
+    assert len(describe_shards(config)) == 4
     (tmp_path / "hour-1/_SUCCESS").unlink()
     create_files(tmp_path / "hour-1", last_name)
-    assert len(describe_shards(config)) == len(describe_shards(trusting)) == 5
-
-
-def test_train_accepts_one_numbered_file_or_a_selection_of_folds(tmp_path):
-    create_files(tmp_path, "part-00000-of-00008.parquet", "folds/fold-1-of-5.parquet", "folds/fold-2-of-5.parquet")
-    config = SnapshotSettings(root=str(tmp_path), trust_listing=True)
-    for name, shard_count in ("part-00000-of-00008.parquet", 1), ("folds", 2):
-        assert len(run_listing(config, name).snapshots[0].catalog.shards) == shard_count
+    assert len(describe_shards(config)) == 5

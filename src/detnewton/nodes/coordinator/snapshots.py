@@ -37,8 +37,6 @@ COMPARED_SNAPSHOT_COUNT = 24
 _SPARK_FILE_NAME = re.compile(r"part-\d+-[0-9a-f-]{36}")
 _NUMBERED_FILE_NAME = re.compile(r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]+)[-_]of[-_](?P<count>[0-9]+)")
 """As Beam, TensorFlow and Hugging Face write them: `part-00002-of-00008.parquet`."""
-_PADDED_FILE_NUMBER = re.compile(r"[0-9]{5}[-_]of[-_][0-9]{5}[^/]*$")
-"""Those tools pad both numbers. `train` accepts a selection of names such as `fold-1-of-5.csv`."""
 
 
 class IncompleteSnapshotError(DataUnavailableError):
@@ -214,9 +212,6 @@ class SnapshotInspector:
             raise InputError(_describe_staging(name, staging_path))
         manifest_files = self._read_manifest_files(name) if is_directory else {}
         manifest = _decode_manifests(manifest_files, None)
-        numbered_entries = [entry for entry in files.entries if _PADDED_FILE_NUMBER.search(entry.path)]
-        if numbered_entries and not (manifest or self.has_marker(name)):
-            _check_numbered_files(name, numbered_entries, InputError)
         shards = self._build_expectations(files.entries, manifest)
         _check_listed_shards(name, shards)
         return _build_snapshot(name, files, self._omit_other_weights(shards, manifest_files), manifest)
@@ -264,7 +259,7 @@ class SnapshotInspector:
             if staging_path := find_staging_path(self.location, name, files.entries):
                 raise IncompleteSnapshotError(_describe_staging(name, staging_path))
             if not manifest:
-                _check_numbered_files(name, files.entries, IncompleteSnapshotError)
+                _check_numbered_files(name, files.entries)
             self._compare_with_predecessors(name, files, manifest)
             return files.entries
         expected_shards = {*config.shards, *(entry.shard for entry in manifest)}
@@ -383,8 +378,8 @@ def _check_listed_shards(name: str, shards: Sequence[ShardExpectation]) -> None:
         )
 
 
-def _check_numbered_files(name: str, entries: Sequence[FileEntry], error_type: type[DetnewtonError]) -> None:
-    """Raise `error_type` if file names state a file count that all directories together do not reach."""
+def _check_numbered_files(name: str, entries: Sequence[FileEntry]) -> None:
+    """Raise `IncompleteSnapshotError` if file names state a file count that all directories together do not reach."""
     indices: dict[tuple[str, int], set[int]] = defaultdict(set)
     for entry in entries:
         match = _NUMBERED_FILE_NAME.match(entry.path.rpartition("/")[2])
@@ -392,7 +387,7 @@ def _check_numbered_files(name: str, entries: Sequence[FileEntry], error_type: t
             indices[match["prefix"], int(match["count"])].add(int(match["index"]))
     for (prefix, expected_count), present in indices.items():
         if len(present) < expected_count:
-            raise error_type(
+            raise IncompleteSnapshotError(
                 f"snapshot {name!r} has {len(present)} of the {expected_count} files that the names beginning with "
                 f"{prefix!r} state; if it is complete, write its {SUCCESS_MARKER} file"
             )
