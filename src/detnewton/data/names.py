@@ -35,6 +35,23 @@ _AUXILIARY_FILE_NAME = re.compile(
     r"|.*\.(md|rst|html|pdf|png|jpe?g|svg|py|pyc|ipynb|r|scala|sh|sql|ya?ml|toml|crc|md5|sha\d+|onnx|skops)",
     re.IGNORECASE,
 )
+_STAGING_NAME = re.compile(
+    r"_temporary|_tmp\..+|__magic.*|\.(spark|hive)-staging.*|\.emrfs_staging.*|\.distcp\.tmp\..+|\..+\.inprogress.*"
+    r"|\.~tmp~"
+)
+"""Where Hadoop, Spark, Hive, EMRFS, DistCp, Flink and `rsync --delay-updates` keep what they have not committed yet."""
+_RSYNC_TEMPORARY_NAME = re.compile(r"\.(?P<target>.+)\.(?!backup|md5sum|sha\d{3})[A-Za-z0-9]{6}")
+"""The last six characters are random."""
+_TOOL_DIRECTORY_NAME = re.compile(
+    r"\..*|__magic.*|_dyn\d.*|_(.*[-_.])?"
+    r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
+    re.IGNORECASE,
+)
+_TIME_PARTITION_NAME = re.compile(
+    r"(\w*(year|month|week|day|(?<!candi)date|hour|minute|time)\w*"
+    r"|(\w*_)?(y+(m+d*)?|yr|m|mm|mo|mon|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
+    re.IGNORECASE,
+)
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -86,3 +103,24 @@ def is_auxiliary(name: str) -> bool:
 def is_hidden(name: str) -> bool:
     """Return whether `name` is a marker or temporary entry, such as `_SUCCESS` or `.part-0.crc`."""
     return name.startswith((".", "_"))
+
+
+def is_listed_directory(name: str) -> bool:
+    """Return whether a listing descends into the directory `name`. A partition's key may start with `_`."""
+    return not is_hidden(name) or (name.startswith("_") and "=" in name)
+
+
+def is_staging(name: str) -> bool:
+    """Return whether `name` is that of a file or a directory that exists only until its writer has committed."""
+    match = _RSYNC_TEMPORARY_NAME.fullmatch(name)
+    return bool(_STAGING_NAME.fullmatch(name) or (match and parse_file_name(match["target"])[1]))
+
+
+def is_tool_directory(name: str) -> bool:
+    """Return whether `name` starts with `.`, or with `_` and a word for temporary files or a tool's state."""
+    return bool(_TOOL_DIRECTORY_NAME.fullmatch(name))
+
+
+def is_time_partition(name: str) -> bool:
+    """Return whether `name` is `KEY=VALUE` with a unit of time in its key."""
+    return bool(_TIME_PARTITION_NAME.fullmatch(name))
