@@ -75,6 +75,11 @@ def parse_element_name(name: str) -> tuple[str, int] | None:
     return (match[1], int(match[2])) if (match := _ELEMENT_NAME.fullmatch(name)) else None
 
 
+def fold_column_name(name: str) -> str:
+    """Return `fold_name` of the stored column, which for an element `NAME[i]` is `NAME`."""
+    return fold_name(element[0] if (element := parse_element_name(name)) else name)
+
+
 def check_vector_length(name: str, length: int, vector_lengths: Mapping[str, int]) -> None:
     """Elements are matched by index, so those of a vector of another length may be other features."""
     if length != (expected := vector_lengths.get(name) or vector_lengths.get(fold_name(name), length)):

@@ -115,7 +115,7 @@ def test_model_takes_nothing_of_another_label(tmp_path, model, request_fields, e
     settings = config.get_training(model, request_fields)
     settings = reserve_columns(settings, config.list_implied_columns(model, settings.label))
     (tmp_path / "rows.csv").write_text("x,z,prior,label,converted\n1,1,0,1,0\n")
-    names, _ = read_feature_names(*find_files(str(tmp_path / "rows.csv")), settings.get_data_settings())
+    names, *_ = read_feature_names(*find_files(str(tmp_path / "rows.csv")), settings.get_data_settings())
     assert (names, settings.negative_sampling_rate, settings.offset) == expected
 
 

@@ -199,7 +199,7 @@ def test_vector_length_of_a_large_batch_is_found_without_reading_it(tmp_path, mo
     }
     path = write_batches(tmp_path / "a.arrow", columns, row_count, create_writer, "zstd")
     monkeypatch.setattr("detnewton.data.tables.validate_batch", lambda *_: pytest.fail("a batch was read"))
-    names, _ = read_feature_names(build_source(path).files[0], DataSettings(exclude=("other",)))
+    names, *_ = read_feature_names(build_source(path).files[0], DataSettings(exclude=("other",)))
     assert names == [f"v[{index}]" for index in range(length)]
 
 

@@ -231,3 +231,42 @@ def test_an_exclusion_is_rejected_until_a_retrain_has_replaced_a_lost_hessian(st
         assert "the settings omit its column" in status.reason
     assert run_retrain("hour-1").state == "published"
     assert run_retrain("hour-1", exclude=noise_names).state == "published"
+
+
+@pytest.mark.parametrize(
+    ("served_settings", "settings"),
+    [
+        (PRIOR_FEATURE, {"features": ["x0"]}),
+        (PRIOR_OFFSET, {"features": ["x0"]}),
+        ({"offset": "prior"}, {}),
+        ({"exclude": ["x1", "x2"]}, {"exclude": ["x1"]}),
+        (CATEGORY_SETTINGS, CATEGORY_SETTINGS | {"features": ["x0", "campaign"]}),
+    ],
+    ids=["feature", "offset", "offset without features", "unrelated exclusion", "encoded"],
+)
+def test_a_column_that_has_left_the_files_may_leave_the_settings(hours, served_settings, settings):
+    hours.run_retrain(40_000, {}, **served_settings)
+    status, increase = hours.run_retrain(40_000, {}, absent_column="prior", **settings)
+    assert increase > 0.05 and status.state == "published", status.reason
+
+
+@pytest.mark.parametrize("served_settings", [PRIOR_FEATURE, PRIOR_OFFSET], ids=["feature", "offset"])
+def test_a_column_that_has_left_the_files_and_the_settings_does_not_excuse_a_bad_hour(hours, served_settings):
+    hours.run_retrain(40_000, {}, **served_settings)
+    for row_count, traffic in (40_000, {"eligible_share": 0.3}), (300, {}):
+        status, _ = hours.run_retrain(row_count, traffic, absent_column="prior", features=NUMERIC_NAMES)
+        assert status.state == "rejected" and "omit its column" not in status.reason
+
+
+def test_a_column_that_the_files_have_is_charged_beside_one_that_has_left_them(hours):
+    hours.run_retrain(40_000, {}, features=["x0", "x1", "prior"])
+    status, _ = hours.run_retrain(40_000, {}, absent_column="prior", features=["x1"])
+    assert status.state == "rejected" and "the settings omit its column 'x0';" in status.reason
+
+
+@expect_known_issue("the information that the absent column took is charged to the excluded one")
+def test_a_worthless_column_may_be_excluded_as_a_valuable_one_leaves_the_files(hours):
+    hours.run_retrain(40_000, {})
+    status, _ = hours.run_retrain(40_000, {}, absent_column="prior", exclude=["x1"])
+    assert status.state == "published" or "omit its column 'x1'" in status.reason, status.reason
+    check_expectation(status.state == "published", status.reason)

@@ -39,6 +39,7 @@ from detnewton.numerics.parallel import map_in_threads
 from detnewton.numerics.split_rows import SplitRows
 from detnewton.numerics.tile_memory import TileMemory
 from detnewton.objective.encoding import Encoding, FeatureKind, group_feature_names
+from detnewton.scoring import fold_column_name
 
 PARSER_SHARE = 0.25
 """Of the memory limit, for all CSV, Arrow and remote files that are being read."""
@@ -219,15 +220,19 @@ def _measure_file_batches(file: DataFile, report_progress: Callable[[], None] = 
     return BatchSizes()
 
 
-def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool]:
-    """Return the file's features in file order, and False if it is known to have no rows."""
+def read_feature_names(file: DataFile, settings: DataSettings) -> tuple[list[str], bool, set[str]]:
+    """Return the file's features in file order, False if it is known to have no rows, and its other columns.
+
+    The other columns are named as by `fold_column_name`.
+    """
     with translate_read_errors(f"file {file.path}"):
         file = file.buffer_ends() if file.format is FileFormat.ARROW else file
         table = open_table(file, settings)
     with translate_read_errors(f"file {table.path}"):
         names = select_features(table, settings)
         is_large = file.size > _PROBED_FILE_BYTES or _measure_file_batches(file).peak_byte_count > _PARSER_BYTES
-        return names, is_large or any(table.read_spans(names[:1]))
+        unselected_names = set(map(fold_column_name, set(table.schema.names).difference(names)))
+        return names, is_large or any(table.read_spans(names[:1])), unselected_names
 
 
 class SplitReader:

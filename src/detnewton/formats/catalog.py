@@ -35,5 +35,7 @@ class Window(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     """Newest first."""
     feature_names: list[str] | None = None
     """Of the newest snapshot, in file order. None if the leader could not read them, so that the workers must."""
+    unselected_names: list[str] | None = None
+    """The newest snapshot's other columns, as `fold_column_name` names them. None if `feature_names` is."""
     row_group_byte_count: int = 0
     """Of the newest snapshot's largest splittable file, or 0 if it is unknown."""

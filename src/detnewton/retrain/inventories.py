@@ -8,6 +8,7 @@ from itertools import groupby
 import numpy as np
 
 from detnewton.errors import InputError
+from detnewton.formats.catalog import Window
 from detnewton.formats.settings import TimingSettings
 from detnewton.scheduler.split_table import SplitTable
 from detnewton.scheduler.workers import Worker
@@ -74,6 +75,14 @@ def choose_feature_names(workers: Collection[Worker], table: SplitTable) -> list
             set_byte_counts[frozenset(names)] += byte_count
     best = max(byte_counts, key=lambda names: (set_byte_counts[frozenset(names)], byte_counts[names]), default=None)
     return None if best is None else list(best)
+
+
+def find_unselected_names(window: Window, workers: Collection[Worker]) -> set[str] | None:
+    """Return the newest snapshot's columns that are no features, or None if no node has reported a schema."""
+    if window.unselected_names is not None:
+        return set(window.unselected_names)
+    inventories = [worker.inventory for worker in workers if worker.inventory and _get_verified_names(worker)]
+    return {name for inventory in inventories for name in inventory.unselected_names} if inventories else None
 
 
 def _get_verified_names(worker: Worker) -> list[str] | None:

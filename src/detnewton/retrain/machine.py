@@ -39,7 +39,7 @@ from detnewton.retrain.instructions import (
     Measure,
     Reply,
 )
-from detnewton.retrain.inventories import choose_feature_names
+from detnewton.retrain.inventories import choose_feature_names, find_unselected_names
 from detnewton.retrain.members import Members
 from detnewton.retrain.messages import Assignment
 from detnewton.retrain.profiling import LateFiles, ProfileRound
@@ -377,6 +377,7 @@ class RetrainMachine:
                 feature_names,
                 encoding,
                 category_shares or {},
+                find_unselected_names(start.window, self.members.workers.values()),
             )
         state = create_state(
             settings,

@@ -40,6 +40,8 @@ class Inventory(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, t
     """Of the splits that it has in memory, or is loading."""
     feature_names: list[str] | None = None
     """Of its files of the newest snapshot, if the assignment asks for them."""
+    unselected_names: list[str] = []
+    """The other columns of those files, as `fold_column_name` names them."""
     schema_paths: list[str] = []
     """Files that have `feature_names`. If they are copies, one of them must be verified."""
     row_group_byte_count: int = 0

@@ -1,7 +1,7 @@
 """Which inputs of the model in service a retrain lacks, what stands in for them, and what they are worth."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -11,6 +11,7 @@ from detnewton.objective.encoding import Encoding, group_feature_names
 from detnewton.optimizer.reference import Reference
 from detnewton.optimizer.request import compute_score_center
 from detnewton.optimizer.state import OptimizerState
+from detnewton.scoring import fold_column_name
 from detnewton.verdicts.baseline import ConstantOffset, Omission, ServedFit
 from detnewton.verdicts.substitute import Reduction, StoredFit
 
@@ -24,18 +25,19 @@ def build_substitute(
     feature_names: list[str],
     encoding: Encoding | None,
     category_shares: Mapping[str, Mapping[str, float]],
+    unselected_names: Collection[str] | None,
 ) -> tuple[Model, Omission | None]:
     """Return the nearest model to `model` on the retrain's features, and what it omits.
 
     `state`, `reference` and `served` are those that `model` was published with. `settings` are as requested: a column
-    that is reserved only as another model's label is no omission.
+    that is reserved only as another model's label is no omission. Nor is one that has left the files:
+    `unselected_names` are the newest snapshot's columns that are no features, or None if they are unknown.
     """
     fit = StoredFit(state, reference) if state and state.frame else None
     added_offset = None if settings.offset == model.offset_column else settings.offset
     served_settings = state.settings if state else TrainingSettings()
-    absent, omitted = _find_lost_features(
-        model, served_settings, settings, group_feature_names(feature_names, encoding)
-    )
+    input_features = group_feature_names(feature_names, encoding)
+    absent, omitted = _find_lost_features(model, served_settings, settings, input_features, unselected_names)
     substitute, reductions, is_known = model, [], True
     # The model in service cannot use a column that has left the files either, so only an omitted one is charged.
     if lost_names := {name for names in (*absent.values(), *omitted.values()) for name in names}:
@@ -51,7 +53,12 @@ def build_substitute(
     if has_offset and constant_offset:
         shift = constant_offset.value + math.log(served_settings.negative_sampling_rate)
         substitute = replace(substitute, intercept=substitute.intercept + shift)
-        reductions.append(Reduction(substitute, constant_offset.loss_increase))
+        # The mean offset predicts too few clicks, so only a fitted constant can stand in without a charge.
+        has_offset = is_offset_unmeasured or _may_have_column(
+            model.offset_column or "", input_features, unselected_names
+        )
+        if has_offset:
+            reductions.append(Reduction(substitute, constant_offset.loss_increase))
     if fit and encoding:
         reductions.append(fit.merge_categories(substitute, encoding, category_shares))
         substitute = reductions[-1].model
@@ -80,7 +87,11 @@ def build_substitute(
 
 
 def _find_lost_features(
-    model: Model, served_settings: TrainingSettings, settings: TrainingSettings, input_features: Mapping[str, list[str]]
+    model: Model,
+    served_settings: TrainingSettings,
+    settings: TrainingSettings,
+    input_features: Mapping[str, list[str]],
+    unselected_names: Collection[str] | None,
 ) -> tuple[dict[str, list[str]], dict[str, list[str]]]:
     """Return the features of `model`, by column, that the files lack, and those that `settings` omit."""
     is_selection_changed = _get_selection(settings) != _get_selection(served_settings)
@@ -93,11 +104,20 @@ def _find_lost_features(
         if column in input_features:
             if _is_categorical(column, names) != _is_categorical(column, input_features[column]):
                 omitted[column] = names
+        elif unselected_names is not None and fold_column_name(column) not in unselected_names:
+            absent[column] = names
         elif is_selection_changed or column in (settings.reserved_columns or ()):
             omitted[column] = names
         else:
             absent[column] = names
     return absent, omitted
+
+
+def _may_have_column(column: str, input_names: Collection[str], unselected_names: Collection[str] | None) -> bool:
+    return unselected_names is None or fold_column_name(column) in {
+        *unselected_names,
+        *map(fold_column_name, input_names),
+    }
 
 
 def _is_categorical(column: str, feature_names: list[str]) -> bool:

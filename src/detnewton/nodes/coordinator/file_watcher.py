@@ -228,10 +228,10 @@ class FileWatcher:
     async def _build_window(self, listing: WindowListing) -> Window:
         spec, entries = listing.spec, listing.snapshots[0].files.entries
 
-        def read_feature_names() -> list[str] | None:
+        def read_feature_names() -> tuple[list[str], list[str]]:
             selected = select_schema_files(entries, lambda entry: entry.byte_count)
             files = [data_listing.locate_file(self._location, spec.snapshot, entry) for entry in selected]
-            return find_feature_names(files, spec.settings.get_data_settings()) or None
+            return find_feature_names(files, spec.settings.get_data_settings())
 
         def measure_row_group() -> int:
             splittable = (entry for entry in entries if entry.is_splittable)
@@ -240,14 +240,19 @@ class FileWatcher:
             file = data_listing.locate_file(self._location, spec.snapshot, largest)
             return data_listing.measure_row_group(file, spec.settings)
 
-        names, byte_count = None, 0
+        names, unselected_names, byte_count = list[str](), list[str](), 0
         with suppress(Exception):  # The workers then read the files, and report the cause.
             async with asyncio.timeout(SCHEMA_TIMEOUT_SECONDS):
-                names, byte_count = await asyncio.gather(
+                (names, unselected_names), byte_count = await asyncio.gather(
                     run_in_daemon_thread(read_feature_names), run_in_daemon_thread(measure_row_group)
                 )
         catalogs = [snapshot.catalog for snapshot in listing.snapshots]
-        return Window(catalogs=catalogs, feature_names=names, row_group_byte_count=byte_count)
+        return Window(
+            catalogs=catalogs,
+            feature_names=names or None,
+            unselected_names=unselected_names if names else None,
+            row_group_byte_count=byte_count,
+        )
 
 
 def _list_change_digests(listing: WindowListing) -> list[dict[str, str]]:

@@ -45,6 +45,7 @@ class Listing:
     location: DataLocation
     snapshots: dict[str, SnapshotListing] = field(default_factory=dict)
     feature_names: list[str] | None = None
+    unselected_names: list[str] = field(default_factory=list)
     schema_paths: list[str] = field(default_factory=list)
     """As in `Inventory`."""
     row_group_byte_count: int = 0
@@ -117,11 +118,11 @@ class Storage:
         )
         newest = listing.snapshots[name := assignment.snapshots[0]]
         if previous.feature_names and previous.snapshots[name] == newest:
-            listing.schema_paths = previous.schema_paths
+            listing.schema_paths, listing.unselected_names = previous.schema_paths, previous.unselected_names
             listing.feature_names, listing.row_group_byte_count = previous.feature_names, previous.row_group_byte_count
         elif assignment.needs_feature_names and (files := list((newest.files or {}).values())):
             try:
-                names = find_feature_names(files, assignment.data_settings)
+                names, listing.unselected_names = find_feature_names(files, assignment.data_settings)
                 paths = _iterate_schema_paths(newest.files or {}, names, assignment.data_settings)
                 listing.feature_names, listing.schema_paths = names, list(islice(paths, _SCHEMA_PATH_COUNT))
             except DetnewtonError as error:

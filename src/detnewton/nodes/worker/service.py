@@ -181,6 +181,7 @@ class WorkerService:
                 listing_request=listing_request,
                 cached_keys=cached_keys,
                 feature_names=listing.feature_names,
+                unselected_names=listing.unselected_names,
                 schema_paths=listing.schema_paths,
                 row_group_byte_count=listing.row_group_byte_count,
                 thread_count=self._pipeline.thread_count,
