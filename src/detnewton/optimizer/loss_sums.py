@@ -17,6 +17,8 @@ MAX_ROW_LOSS = 20.0
 """No row counts for more, so that one extreme cell cannot decide the comparison of two models."""
 _MIN_EXTRAPOLATION_SHIFT = 10.0
 """Of a row's margin. With the default `l2`, the margins of a segment whose clicks have stopped move by less."""
+_MAX_COINCIDENCE_PROBABILITY = 1e-3
+"""Rows with equal margins count as copies if independent rows would all be clicks with a lower probability."""
 
 
 class LossField(enum.IntEnum):
@@ -44,6 +46,8 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
     """`histograms` of the margins less their offsets, unless all offsets are 0."""
     current_moments: tuple[float, float] = (0.0, 0.0)
     """The weighted sums of the probabilities p that the model in service predicts and of p * (1 - p), or zeros."""
+    duplicate_click_weight: float = 0.0
+    """The training weight of the clicks that are copies of another row of their block."""
 
     def get_offset_free_histograms(self) -> np.ndarray:
         return self.histograms if self.offset_free_histograms is None else self.offset_free_histograms
@@ -62,7 +66,7 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
             and len(self.divergences) == 2 * candidate_count
             and all(len(values) == LossField.LOSS + model_count for values in fields)
             and all(np.isfinite(values).all() and values.min() >= 0 for values in self.list_arrays())
-            and all(0 <= value < math.inf for value in self.current_moments)
+            and all(0 <= value < math.inf for value in (*self.current_moments, self.duplicate_click_weight))
         )
 
     def select_candidate(self, index: int) -> "LossSums":
@@ -74,7 +78,8 @@ class LossSums(msgspec.Struct, frozen=True, eq=False, array_like=True):
         offset_free = self.offset_free_histograms
         offset_free = None if offset_free is None else offset_free.reshape(histograms.shape)[index]
         held_out = np.delete(self.held_out, others)
-        return LossSums(snapshots, held_out, histograms[index], divergences, offset_free, self.current_moments)
+        shared = self.current_moments, self.duplicate_click_weight
+        return LossSums(snapshots, held_out, histograms[index], divergences, offset_free, *shared)
 
 
 def combine_losses(parts: list[LossSums]) -> LossSums:
@@ -90,6 +95,7 @@ def combine_losses(parts: list[LossSums]) -> LossSums:
         np.sum([part.divergences for part in parts], axis=0),
         np.sum([part.get_offset_free_histograms() for part in parts], axis=0) if has_offsets else None,
         tuple(np.sum([part.current_moments for part in parts], axis=0).tolist()),
+        math.fsum(part.duplicate_click_weight for part in parts),
     )
 
 
@@ -108,7 +114,22 @@ def sum_losses(
         _sum_divergences(training_margins, totals, candidate_count),
         _sum_histograms(distances - offsets, labels, totals) if offsets.any() else None,
         _sum_predictions(training_margins[-1], totals) if len(margins) > candidate_count else (0.0, 0.0),
+        _sum_duplicate_clicks(training_margins, labels > 0, totals),
     )
+
+
+def _sum_duplicate_clicks(margins: np.ndarray, is_click: np.ndarray, weights: np.ndarray) -> float:
+    """Equal rows have equal margins. Unlike independent rows of one category, copies also have equal labels.
+
+    The probability of that is the last model's: a candidate may have memorized the copies, unlike the one in service.
+    """
+    values, indices, counts = np.unique(margins[0, is_click], return_inverse=True, return_counts=True)
+    group_losses = np.bincount(indices, np.logaddexp(0, -margins[-1, is_click]))
+    is_copied = (counts > 1) & (group_losses > -math.log(_MAX_COINCIDENCE_PROBABILITY))
+    if not is_copied.any():
+        return 0.0
+    is_copied &= ~np.isin(values, margins[0, ~is_click])
+    return float(weights[is_click] @ (is_copied * (1 - 1 / counts))[indices])
 
 
 def _sum_predictions(margins: np.ndarray, weights: np.ndarray) -> tuple[float, float]:

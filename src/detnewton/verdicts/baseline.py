@@ -56,6 +56,8 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     optimism: float | None = None
     """Of its log-loss, over the variance of its labels. None if it was not scored."""
+    copy_factor: float | None = None
+    """Its clicks over its distinct clicks. None if that was not measured."""
     keys: list[str] = []
     """Of the snapshots of its window."""
     omission: Omission | None = None

@@ -31,6 +31,7 @@ def check_loss(comparison: LossComparison | None, max_increase: float) -> Failed
             "nothing shows that the model is as good as the one in service"
         )
     message += f", which had {1 / volume_ratio:.3g} times the clicks" * (0 < volume_ratio < 0.5)
+    message += "; most of its clicks are duplicate rows" * comparison.has_duplicates
     if omission and omission.columns:
         column, *others = omission.columns
         message += f"; the settings omit its column {column!r}" + f" and {len(others)} more" * bool(others)

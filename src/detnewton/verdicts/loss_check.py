@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from detnewton.numerics.metrics import compute_entropy
-from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossSums
+from detnewton.optimizer.loss_sums import SNAPSHOT_BINS, LossField, LossSums
 from detnewton.verdicts.baseline import ConstantOffset, ServedFit
 from detnewton.verdicts.information import Information
 from detnewton.verdicts.overfitting import Losses, compute_losses, estimate_optimism
@@ -27,6 +27,7 @@ _MIN_SIGNAL_RATIO = 0.5
 _NEGLIGIBLE_INFORMATION = 0.005
 _MAX_CLIPPED_SHARE = 0.01
 """Of the clicks in the outermost bins of a histogram, whose margins are unknown."""
+_MIN_COPY_RATIO = 2.0
 
 
 class LossChange(NamedTuple):
@@ -75,8 +76,30 @@ class LossComparison:
         return compute_entropy(self.window.click_rate)
 
     @cached_property
-    def optimism(self) -> float:
+    def _copy_factor(self) -> float:
+        click_weight = sum(float(values[LossField.CLICK_WEIGHT]) for values in self.sums.snapshots.values())
+        return click_weight / (click_weight - self.sums.duplicate_click_weight)
+
+    @property
+    def has_duplicates(self) -> bool:
+        """Whether copied rows have raised `optimism`."""
+        return self.optimism > self._independent_optimism
+
+    @cached_property
+    def _independent_optimism(self) -> float:
         return estimate_optimism(self.window, self.sums.histograms, self.score_center, self.parameter_count)
+
+    @cached_property
+    def optimism(self) -> float:
+        """Copies of a row add no information, so they multiply the optimism.
+
+        Only an increase of the copies counts, because the model in service is valued as if its rows were independent.
+        A model's gain on its own rows is half of its optimism, so the measured gain limits the estimate.
+        """
+        optimism, copy_ratio = self._independent_optimism, self._copy_factor / (self.served.copy_factor or math.inf)
+        if copy_ratio < _MIN_COPY_RATIO or self.window.current is None:
+            return optimism
+        return max(optimism, min(copy_ratio * optimism, 2 * (self.window.current - self.window.candidate)))
 
     @cached_property
     def served_optimism(self) -> float:
@@ -122,7 +145,8 @@ class LossComparison:
     def summarize_fit(self, has_offset: bool) -> ServedFit:
         """Return what later retrains need to know of the candidate once it is in service."""
         constant_offset = self._fit_constant_offset() if has_offset else None
-        return ServedFit(optimism=self.optimism / self.window.label_variance, constant_offset=constant_offset)
+        optimism = self._independent_optimism / self.window.label_variance
+        return ServedFit(optimism=optimism, constant_offset=constant_offset, copy_factor=self._copy_factor)
 
     def _fit_constant_offset(self) -> ConstantOffset | None:
         """Return what stands in for the candidate's offsets if a later retrain drops them."""
