@@ -22,6 +22,8 @@ figure of the gate is unchanged.
 | Only categorical columns, with interactions or deterministic labels | 147 | 0 | 0 | 0 |
 | Categorical labels that become deterministic | 21 | 0 | 6 | 6 |
 
+None of 138 hours of `ordinary_traffic.py` was rejected, and the tester's 68 fault scenarios on a cluster had the same outcomes as before.
+
 **Failed attempts.**
 
 - A limit on the gain. The bad hours gained 8 to 39 times their optimism, drifting ones 8 to 34 times, and `ordinary_traffic.py` far more.
@@ -36,6 +38,7 @@ click rate of 4%, and 8 ms at 50%.
 
 **Still open.** The first two have expected failures.
 
-- Copies in different blocks are missed, as are rows that differ in a feature, and many copies in data with few distinct rows.
+- Copies in different blocks are missed: 2,000 rows that were appended 50 times and cut into 4 files are still published, 32% worse.
+  So are rows that differ in a feature, and many copies in data with few distinct rows.
 - An hour in which categories begin to determine the label looks like one with copies, and needs one override.
 - A model of an earlier release has no stored factor, so the first retrain after an upgrade is not checked.
