@@ -65,6 +65,63 @@ def test_a_small_change_of_units_needs_one_override():
         trainer.publish_result(result)
 
 
+MEAN_SHIFTS = pytest.mark.parametrize(
+    "transform",
+    [lambda values: np.full_like(values, -9.0), lambda values: values + 273.15, lambda values: values - 4],
+    ids=["default value", "kelvins", "4 deviations"],
+)
+
+
+@MEAN_SHIFTS
+@pytest.mark.parametrize("window", [2, 4])
+@pytest.mark.parametrize("is_retrained", [False, True])
+def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform, window, is_retrained):
+    trainer, hours = start_trainer(window=window)
+    hours.append(change_column(build_hour(6), "relevance", transform))
+    if is_retrained:
+        assert "column 'relevance' has other units" in "; ".join(trainer.run_retrain(hours).violations)
+    result = trainer.run_retrain([*hours, build_hour(7)])
+    assert (result.violations, list(result.skipped)) == ([], ["hour-6"])
+    assert "column 'relevance' has other units" in result.skipped["hour-6"]
+
+
+@MEAN_SHIFTS
+def test_a_lasting_shift_of_a_column_needs_one_override(transform):
+    trainer, hours = start_trainer(window=4)
+    for number in range(6, 12):
+        hours.append(change_column(build_hour(number), "relevance", transform))
+        result = trainer.run_retrain(hours)
+        assert not any("its mean is" in item for item in result.violations) or number == 6
+        assert result.violations or number > 6
+        trainer.publish_result(result)
+
+
+def test_a_shift_is_found_after_a_column_is_added():
+    trainer, hours = start_trainer(window=2)
+    hours = [build_hour(6), change_column(build_hour(7), "relevance", lambda values: values + 20)]
+    for hour in hours:
+        change_column(hour, "age", lambda _: np.random.default_rng(0).normal(40, 5, 3000))
+    assert "column 'relevance' has other units or a default value" in "; ".join(trainer.run_retrain(hours).violations)
+
+
+@pytest.mark.parametrize("window", [2, 4])
+def test_columns_may_shift_with_the_time_and_with_a_sale(window):
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=window), []
+    for number in (19, 20, 21, 22, 23, 24, 25, 40, 41, 42):
+        is_sale, times = number in (22, 23, 25, 41), number + generator.random(20_000)
+        columns = {
+            "relevance": generator.normal(size=20_000),
+            "timestamp": 1.8e9 + 3600 * times,
+            "hour_of_day": np.full(20_000, number % 24.0),
+            "price": generator.normal(12 if is_sale else 20, 2, 20_000),
+            "has_banner": (generator.random(20_000) < 0.9) * float(not is_sale),
+        }
+        margins = columns["relevance"] - 0.1 * columns["price"] + columns["has_banner"] + 0.75 * is_sale - 1
+        hours.append(Hour(number, {"site": columns | {"label": generator.random(20_000) < expit(margins)}}))
+        result = trainer.run_retrain(hours)
+        assert (result.violations, result.skipped) == ([], {}), f"hour {number}"
+
+
 @pytest.mark.parametrize("kind", ["two values", "signs", "sparse"])
 @pytest.mark.parametrize("factor", [1, 100, 1e6])
 def test_two_valued_and_sparse_columns_have_units(kind, factor):

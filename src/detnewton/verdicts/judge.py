@@ -21,7 +21,12 @@ from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
-from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
+from detnewton.verdicts.culprits import (
+    are_labels_opposite,
+    find_dominant_snapshots,
+    find_harmful_changes,
+    is_shift_contradicted,
+)
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
@@ -38,7 +43,14 @@ from detnewton.verdicts.traffic import (
     find_replication,
     predict_rates_from_offsets,
 )
-from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_history, find_medoid, measure_scales
+from detnewton.verdicts.units import (
+    ColumnScales,
+    DeviationChange,
+    MeanShift,
+    build_scale_history,
+    find_medoid,
+    measure_scales,
+)
 
 _MEDIAN_CLICK_RATIO = 0.7
 """Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
@@ -133,6 +145,9 @@ class _Judge:
             widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
+        served = comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit()
+        if settings.window > 1 and (moments := self._update.state.moments):
+            served = replace(served, column_means=moments.means.tolist())
         baseline = replace(
             baseline,
             traffic=append_traffic(traffic, newest, has_passed=not checks),
@@ -144,7 +159,7 @@ class _Judge:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
-            served=comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(),
+            served=served,
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
@@ -152,11 +167,17 @@ class _Judge:
 
     def _judge_deviation_changes(self) -> list[FailedCheck]:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""
-        if not (self._comparison and self._columns.deviation_changes):
+        changes: dict[int, list[DeviationChange | MeanShift]] = {
+            age: [*items] for age, items in self._columns.deviation_changes.items()
+        }
+        for age, shifts in self._columns.mean_shifts.items():
+            listed_columns = {item.column for item in changes.get(age, ())}
+            for shift in shifts:
+                if shift.column not in listed_columns and is_shift_contradicted(shift, self._update):
+                    changes.setdefault(age, []).append(shift)
+        if not (self._comparison and changes):
             return []
-        harmful = find_harmful_changes(
-            self._columns.deviation_changes, self._comparison, self._update, self._settings.gate_max_loss_increase
-        )
+        harmful = find_harmful_changes(changes, self._comparison, self._update, self._settings.gate_max_loss_increase)
         checks = {age: change.build_check(self._update.state.feature_names) for age, change in harmful.items()}
         if 0 in checks:  # If the older ones share its change, the model that an override publishes needs them.
             return [checks[0]]
@@ -267,8 +288,17 @@ class _Judge:
             self._break_label_tie(list(snapshots))
         provisional_columns = self._list_provisional_columns(current, self._baseline.scales[:1], accepted)
         return ColumnDecision(
-            scales=[current, *replaced], provisional_columns=provisional_columns, deviation_changes=deviation_changes
+            scales=[current, *replaced],
+            provisional_columns=provisional_columns,
+            deviation_changes=deviation_changes,
+            mean_shifts=self._list_mean_shifts(usual, list(accepted)),
         )
+
+    def _list_mean_shifts(self, usual: ColumnScales, ages: list[int]) -> dict[int, list[MeanShift]]:
+        if not (usual_means := self._baseline.served.column_means):
+            return {}
+        shifts = {age: usual.list_mean_shifts(self._review.columns[age], usual_means, len(ages)) for age in ages}
+        return {age: items for age, items in shifts.items() if items}
 
     def _revise_provisional_units(self, current: ColumnScales, snapshots: dict[int, ColumnScales]) -> ColumnScales:
         """Measure again, with the rows that have returned, the units that were learned from a part of the rows."""

@@ -6,6 +6,7 @@ a change of sparsity moves the deviation, and a counter that is reset moves the 
 
 import math
 from collections.abc import Iterator, Sequence
+from typing import ClassVar
 
 import msgspec
 import numpy as np
@@ -31,6 +32,10 @@ _LOG_RESCALING_LIMIT = np.log(2.0)
 _MAX_DEVIATION_CHANGE_COUNT = 2**16
 """Of all snapshots together, since each checkpoint stores them."""
 _OUTLIER_DEVIATION_RATIO = 1e4
+_MIN_MEAN_SHIFT = 2.0
+"""In units of the column's highest accepted standard deviation."""
+_MEAN_PRECISION = 1e-6
+"""`ColumnSums` are in float32."""
 
 
 class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
@@ -55,6 +60,24 @@ class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
         )
         measure = GateMeasure.COLUMN_SCALE
         return FailedCheck(measure=measure, value=self.deviation, baseline=self.usual_deviation, message=message)
+
+
+class MeanShift(msgspec.Struct, frozen=True, array_like=True):
+    """A column's mean far from its mean in the training rows of the model in service. Timestamps have these too."""
+
+    column: int
+    mean: float
+    usual_mean: float
+    usual_deviation: float
+    is_rescaled: ClassVar[bool] = True
+    """The shifts of one snapshot count together, as its rescaled columns do."""
+
+    def build_check(self, feature_names: list[str]) -> FailedCheck:
+        message = (
+            f"column {feature_names[self.column]!r} has other units or a default value: its mean is "
+            f"{self.mean:.6g}, against {self.usual_mean:.6g} in the other snapshots"
+        )
+        return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=self.mean, baseline=self.usual_mean, message=message)
 
 
 class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -156,6 +179,16 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             )
             for column in np.argsort(-gaps, kind="stable")[: _MAX_DEVIATION_CHANGE_COUNT // snapshot_count]
             if gaps[column] > _LOG_DEVIATION_LIMIT
+        ]
+
+    def list_mean_shifts(self, sums: ColumnSums, usual_means: list[float], snapshot_count: int) -> list[MeanShift]:
+        """Return them as `list_deviation_changes` does. A column that was constant in each snapshot has none."""
+        means, deviations = sums.decode_values()[0].means, np.exp(self.get_bounds()[1, _DEVIATION], dtype=float)
+        gaps = np.nan_to_num((np.abs(means - usual_means) - _MEAN_PRECISION * np.abs(means)) / deviations)
+        return [
+            MeanShift(int(column), float(means[column]), usual_means[column], float(deviations[column]))
+            for column in np.argsort(-gaps, kind="stable")[: _MAX_DEVIATION_CHANGE_COUNT // snapshot_count]
+            if gaps[column] > _MIN_MEAN_SHIFT
         ]
 
 
