@@ -122,6 +122,19 @@ def test_columns_may_shift_with_the_time_and_with_a_sale(window):
         assert (result.violations, result.skipped) == ([], {}), f"hour {number}"
 
 
+@pytest.mark.parametrize("window", [2, 4])
+@pytest.mark.parametrize("first_row_count", [500, 20_000])
+def test_a_timestamp_whose_age_predicts_clicks_may_advance(window, first_row_count):
+    generator, trainer, hours = np.random.default_rng(0), Trainer(window=window), []
+    for number, row_count in enumerate([first_row_count, 20_000, 20_000, 20_000, 20_000]):
+        relevance, ages = generator.normal(size=row_count), generator.uniform(0, 900, row_count)
+        labels = generator.random(row_count) < expit(relevance - ages / 500 - 1)
+        columns = {"relevance": relevance, "session_start": 3600 * number - ages, "label": labels}
+        hours.append(Hour(number, {"site": columns}))
+        result = trainer.run_retrain(hours)
+        assert (result.violations, result.skipped) == ([], {}), f"hour {number}"
+
+
 @pytest.mark.parametrize("kind", ["two values", "signs", "sparse"])
 @pytest.mark.parametrize("factor", [1, 100, 1e6])
 def test_two_valued_and_sparse_columns_have_units(kind, factor):

@@ -146,8 +146,6 @@ class _Judge:
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
         served = comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit()
-        if settings.window > 1 and (moments := self._update.state.moments):
-            served = replace(served, column_means=moments.means.tolist())
         baseline = replace(
             baseline,
             traffic=append_traffic(traffic, newest, has_passed=not checks),
