@@ -123,13 +123,16 @@ def test_columns_may_shift_with_the_time_and_with_a_sale(window):
 
 
 @pytest.mark.parametrize("window", [2, 4])
-@pytest.mark.parametrize("first_row_count", [500, 20_000])
-def test_a_timestamp_whose_age_predicts_clicks_may_advance(window, first_row_count):
+@pytest.mark.parametrize(("first_row_count", "first_number"), [(500, 0), (20_000, 0), (20_000, 2)])
+def test_a_timestamp_whose_age_predicts_clicks_may_advance(window, first_row_count, first_number):
+    """Before the hour `first_number`, it is missing."""
     generator, trainer, hours = np.random.default_rng(0), Trainer(window=window), []
     for number, row_count in enumerate([first_row_count, 20_000, 20_000, 20_000, 20_000]):
         relevance, ages = generator.normal(size=row_count), generator.uniform(0, 900, row_count)
         labels = generator.random(row_count) < expit(relevance - ages / 500 - 1)
-        columns = {"relevance": relevance, "session_start": 3600 * number - ages, "label": labels}
+        is_missing = np.full(row_count, number < first_number)
+        starts = np.where(is_missing, 0.0, 3600 * number - ages)
+        columns = {"relevance": relevance, "session_start": starts, "is_missing": is_missing, "label": labels}
         hours.append(Hour(number, {"site": columns}))
         result = trainer.run_retrain(hours)
         assert (result.violations, result.skipped) == ([], {}), f"hour {number}"

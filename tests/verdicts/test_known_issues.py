@@ -6,6 +6,8 @@ from msgspec.structs import replace
 from scipy.special import expit
 
 from tests.support.known_issues import check_expectation, expect_known_issue
+from tests.verdicts import test_judge
+from tests.verdicts.test_culprits import change_column
 from tests.verdicts.test_offsets import build_hour, start_trainer
 from tests.verdicts.test_substitute import PRIOR_FEATURE, PRIOR_OFFSET, Hours, hours  # noqa: F401
 from tests.verdicts.trainer import Hour, Trainer
@@ -119,3 +121,13 @@ def test_a_rescaled_offset_that_the_features_explain_entirely_is_rejected():
     increase = compute_log_loss(result.model, next_hour) / compute_log_loss(served, next_hour) - 1
     assert increase > 0.05
     check_expectation(result.violations, f"published with a log-loss that is {increase:.1%} higher")
+
+
+@expect_known_issue("without a model in service, nothing measures the harm to the other snapshots")
+@pytest.mark.parametrize(("factor", "shift"), [(10, 0), (1, 20)])
+def test_a_first_window_skips_an_older_hour_with_a_small_change_of_units(factor, shift):
+    window = [test_judge.build_hour(number) for number in range(4)]
+    change_column(window[1], "relevance", lambda values: factor * values + shift)
+    result = Trainer(window=4).run_retrain(window)
+    coefficient = result.model.coefficients[result.model.feature_names.index("relevance")]
+    check_expectation(list(result.skipped) == ["hour-1"], f"a coefficient of {coefficient:.3f}, against a true 1")

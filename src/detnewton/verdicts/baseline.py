@@ -63,7 +63,7 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """`Model.row_count`, which stands in for its volume after its checkpoint has expired."""
     constant_offset: ConstantOffset | None = None
     column_means: list[float] = []
-    """Of its training rows, for each of `Baseline.feature_names`. NaN if unknown, and empty if one snapshot dominated."""
+    """Of its training rows, for each of `Baseline.feature_names`. Empty or NaN where they are unknown."""
 
 
 class Widening(msgspec.Struct, frozen=True, eq=False, array_like=True):

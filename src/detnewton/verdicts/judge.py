@@ -54,6 +54,8 @@ from detnewton.verdicts.units import (
 
 _MEDIAN_CLICK_RATIO = 0.7
 """Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
+_MAX_SNAPSHOT_SHARE = 0.8
+"""Of a window's weight. Beyond it, the window counts as one snapshot."""
 _LOST_BASELINE = (
     "the accepted snapshots of the model in service cannot be read, so the snapshot cannot be judged; "
     "check the model and run `detnewton model override`"
@@ -157,11 +159,25 @@ class _Judge:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
-            served=served,
+            served=replace(served, column_means=self._list_column_means()),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
         return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
+
+    def _list_column_means(self) -> list[float]:
+        """Return `ServedFit.column_means`.
+
+        A coefficient that was learned from one snapshot may shrink in the next, as that of a timestamp does.
+        """
+        moments, scales = self._update.state.moments, self._baseline.scales
+        if self._comparison is None or moments is None:
+            return []
+        weights = [float(values[:2].sum()) for values in self._comparison.sums.snapshots.values()]
+        if max(weights) > _MAX_SNAPSHOT_SHARE * sum(weights):
+            return []
+        means = np.where(scales[0].find_varying_columns(), moments.means, np.nan) if scales else moments.means
+        return [float(mean) for mean in means]
 
     def _judge_deviation_changes(self) -> list[FailedCheck]:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""
