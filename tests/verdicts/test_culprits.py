@@ -86,10 +86,10 @@ def test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit(transform, 
 
 
 @MEAN_SHIFTS
-def test_a_lasting_shift_of_a_column_needs_one_override(transform):
+def test_a_lasting_shift_of_a_column_needs_one_override_and_its_end_none(transform):
     trainer, hours = start_trainer(window=4)
-    for number in range(6, 12):
-        hours.append(change_column(build_hour(number), "relevance", transform))
+    for number in range(6, 36):
+        hours.append(change_column(build_hour(number), "relevance", transform) if number < 30 else build_hour(number))
         result = trainer.run_retrain(hours)
         assert not any("its mean is" in item for item in result.violations) or number == 6
         assert result.violations or number > 6

@@ -48,6 +48,7 @@ from detnewton.verdicts.units import (
     DeviationChange,
     MeanShift,
     build_scale_history,
+    extend_mean_ranges,
     find_medoid,
     measure_scales,
 )
@@ -159,14 +160,14 @@ class _Judge:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
-            served=replace(served, column_means=self._list_column_means()),
+            served=replace(served, mean_ranges=self._list_mean_ranges()),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
         return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
 
-    def _list_column_means(self) -> list[float]:
-        """Return `ServedFit.column_means`.
+    def _list_mean_ranges(self) -> list[tuple[float, float]]:
+        """Return the candidate's `ServedFit.mean_ranges`.
 
         A coefficient that was learned from one snapshot may shrink in the next, as that of a timestamp does.
         """
@@ -177,7 +178,7 @@ class _Judge:
         if max(weights) > _MAX_SNAPSHOT_SHARE * sum(weights):
             return []
         means = np.where(scales[0].find_varying_columns(), moments.means, np.nan) if scales else moments.means
-        return [float(mean) for mean in means]
+        return extend_mean_ranges(self._baseline.served.mean_ranges, means)
 
     def _judge_deviation_changes(self) -> list[FailedCheck]:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""
@@ -309,9 +310,9 @@ class _Judge:
         )
 
     def _list_mean_shifts(self, usual: ColumnScales, ages: list[int]) -> dict[int, list[MeanShift]]:
-        if not (usual_means := self._baseline.served.column_means):
+        if not (ranges := self._baseline.served.mean_ranges):
             return {}
-        shifts = {age: usual.list_mean_shifts(self._review.columns[age], usual_means, len(ages)) for age in ages}
+        shifts = {age: usual.list_mean_shifts(self._review.columns[age], ranges, len(ages)) for age in ages}
         return {age: items for age, items in shifts.items() if items}
 
     def _revise_provisional_units(self, current: ColumnScales, snapshots: dict[int, ColumnScales]) -> ColumnScales:

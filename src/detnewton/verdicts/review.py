@@ -165,8 +165,8 @@ def start_review(
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
 
-    widening, means = baseline.widening, dict(zip(baseline.feature_names, baseline.served.column_means, strict=False))
-    column_means = [means.get(name, math.nan) for name in feature_names] if means else []
+    widening, ranges = baseline.widening, dict(zip(baseline.feature_names, baseline.served.mean_ranges, strict=False))
+    mean_ranges = [ranges.get(name, (math.nan, math.nan)) for name in feature_names] if ranges else []
     return Review(
         baseline=replace(
             baseline,
@@ -178,7 +178,7 @@ def start_review(
             widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
             served=replace(
-                baseline.served, omission=omission, row_count=context.served_row_count, column_means=column_means
+                baseline.served, omission=omission, row_count=context.served_row_count, mean_ranges=mean_ranges
             ),
             sampling_rates=context.sampling_rates,
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],

@@ -63,11 +63,12 @@ class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
 
 
 class MeanShift(msgspec.Struct, frozen=True, array_like=True):
-    """A column's mean far from its mean in the training rows of the model in service. Timestamps have these too."""
+    """A column's mean far outside its range in the windows of the published models. Timestamps have these too."""
 
     column: int
     mean: float
     usual_mean: float
+    """The nearer end of that range."""
     usual_deviation: float
     is_rescaled: ClassVar[bool] = True
     """The shifts of one snapshot count together, as its rescaled columns do."""
@@ -181,12 +182,18 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             if gaps[column] > _LOG_DEVIATION_LIMIT
         ]
 
-    def list_mean_shifts(self, sums: ColumnSums, usual_means: list[float], snapshot_count: int) -> list[MeanShift]:
+    def list_mean_shifts(
+        self, sums: ColumnSums, ranges: list[tuple[float, float]], snapshot_count: int
+    ) -> list[MeanShift]:
         """Return them as `list_deviation_changes` does. A column that was constant in each snapshot has none."""
         means, deviations = sums.decode_values()[0].means, np.exp(self.get_bounds()[1, _DEVIATION], dtype=float)
-        gaps = np.nan_to_num((np.abs(means - usual_means) - _MEAN_PRECISION * np.abs(means)) / deviations)
+        lows, highs = np.transpose(ranges)
+        usual = np.clip(means, lows, highs)
+        # A column that has moved before may move as far again, or return after its range has contracted.
+        tolerances = highs - lows + _MEAN_PRECISION * np.abs(means)
+        gaps = np.nan_to_num((np.abs(means - usual) - tolerances) / deviations)
         return [
-            MeanShift(int(column), float(means[column]), usual_means[column], float(deviations[column]))
+            MeanShift(int(column), float(means[column]), float(usual[column]), float(deviations[column]))
             for column in np.argsort(-gaps, kind="stable")[: _MAX_DEVIATION_CHANGE_COUNT // snapshot_count]
             if gaps[column] > _MIN_MEAN_SHIFT
         ]
@@ -208,6 +215,13 @@ def measure_scales(sums: ColumnSums, effective_size: float) -> ColumnScales:
     widths[_TYPICAL] = margins
     # A constant may take any value in the next snapshot, so it is compared only with a column that varies.
     return ColumnScales.from_bounds(measures - widths, np.where(is_constant, np.nan, measures + widths))
+
+
+def extend_mean_ranges(ranges: list[tuple[float, float]], means: np.ndarray) -> list[tuple[float, float]]:
+    """Return `ranges`, which may be empty, contracted toward `means` and extended to them. NaN in `means` remains."""
+    bounds = np.transpose(ranges) if ranges else np.array([means, means])
+    lows, highs = bounds + _CONTRACTION * (means - bounds)
+    return list(zip(np.fmin(lows, means).tolist(), np.fmax(highs, means).tolist(), strict=True))
 
 
 def build_scale_history(
