@@ -139,12 +139,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
+- [A forced recovery published a cancelled retrain](forced-recovery-publishes-cancelled-retrain.md)
 - [A single replica with a full disk was ready until a write failed](full-disk-is-ready-until-write-fails.md)
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
 - [A leader that was cut off from a site kept its lease if the sites' shards had the same names](handover-ignores-site-with-same-shard-names.md)
 - [Two near replicas resigned to each other, and no retrain finished](handover-loop-stops-publication.md)
 - [A handover can go to a replica with more workers but fewer rows (open)](handover-prefers-workers-to-rows.md)
 - [A lagging replica copied a corrupt database, and the two outvoted the intact one (partly open)](lagging-replica-copies-corrupt-database-and-outvotes.md)
+- [One moved replica kept the other two unready](moved-replica-keeps-majority-unready.md)
 - [Replicas that move while all are stopped never form a quorum (open)](moved-replicas-never-form-quorum.md)
 - [Nearly full disks failed a retrain of the usual size (partly open)](nearly-full-disks-fail-ordinary-retrain.md)
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
@@ -164,6 +166,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 - [The audit rejected lasso records of release 0.2.0](audit-rejects-lasso-of-previous-release.md)
 - [The audit ignored the index of republished versions](audit-skips-republication-index.md)
+- [The backup after an upgrade lacked the last rejection](backup-after-upgrade-lacks-rejection.md)
 - [A backup inside the state directory hid the replicas](backup-copies-earlier-backup.md)
 - [A backup that overlapped an expiry could not be restored](backup-during-expiry-cannot-be-restored.md)
 - [A backup held a finished due time without its publication](backup-has-firing-without-its-publication.md)
@@ -194,6 +197,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [A restored override was shown as a revert](restored-override-is-shown-as-revert.md)
 - [A restored replica briefly answered the configured schedule instead of the pause](restored-replica-answers-configured-schedule.md)
 - [A preempted retrain ended every leader's term](resumed-retrain-depends-on-expired-blob.md)
+- [After a restore, a revert deleted a stated sampling rate](revert-after-restore-forgets-sampling-rate.md)
+- [A second restore lowered the published version](second-restore-lowers-published-version.md)
 - [After a restore with `--skip-damaged`, every later backup and audit failed](skipped-checkpoint-fails-every-later-backup.md)
 - [Steps replayed only with the leader's BLAS](wide-lasso-step-fails-replay.md)
 
@@ -215,6 +220,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Of two copies with different sizes, the larger was trained on](larger-stale-copy-is-trained-on.md)
 - [Late files beside a shard's fingerprint were dropped silently](late-files-beside-shard-fingerprint-are-dropped.md)
 - [A local site root disabled the ETags of another site](local-site-root-disables-etag-identity.md)
+- [`manifest` lists a schedule's marker as a shard (open)](manifest-lists-marker-as-shard.md)
 - [A file that moved between two listings counted twice, or not at all (partly open)](moved-file-counts-twice-before-next-listing.md)
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
@@ -224,6 +230,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)
 - [One slow disk with 1% of the rows blocked every round](slow-disk-blocks-every-round.md)
 - [A shard worker's sole stale copy was trained on](sole-stale-copy-of-shard-worker.md)
+- [A staging entry in a shard without files was missed](staging-in-shard-without-files-is-missed.md)
 - [A rejected copy decided the categories](stale-copy-decides-encoding.md)
 - [A stale copy whose files had other names passed the manifest](stale-copy-with-other-names-passes-manifest.md)
 - [A truncated file in the root overrode the manifest](stale-root-file-overrides-manifest.md)
@@ -252,10 +259,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [The shard `base_20270101` was taken for Hive's](dated-base-directory-is-refused-as-hive.md)
 - [The shard `delta_2027_01` was taken for Hive's](dated-delta-directory-is-refused-as-hive.md)
 - [One column was read with two decimal separators](decimal-separator-differs-within-column.md)
+- [A partition directory with a leading underscore was skipped](directory-with-leading-underscore-is-skipped.md)
+- [One row with an empty region failed its snapshot](empty-region-fails-snapshot.md)
+- [A shard without rows was refused for its columns](empty-shard-is-refused.md)
 - [An empty CSV partition on S3 was refused](empty-spark-partition-on-s3-is-refused.md)
 - [An escaped line break in the last column was refused](escaped-line-break-in-last-column-is-refused.md)
 - [Escapes outside quotes stayed in categories](escaped-unquoted-category-keeps-backslashes.md)
 - [An ambiguous cell in an excluded column got a CSV file refused](excluded-column-gets-csv-refused.md)
+- [A default Feather file within the documented limit was refused](feather-within-documented-limit-is-refused.md)
 - [Hive's replaced `base_N` directories were trained on](hive-acid-directories-double-rows.md)
 - [Large integers were judged by another column's range](integer-check-uses-another-columns-range.md)
 - [Integers beyond 2^53 were refused on a worker that had only a few of them](integer-range-depends-on-workers.md)
@@ -276,6 +287,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
+- [`45.300` was read as a fraction beside a column of decimal commas](thousands-points-beside-decimal-commas.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
@@ -309,12 +321,14 @@ The [manual](../README.md#documentation) describes the present product.
 - [`predict --keep` altered the cells of a later file](predict-alters-kept-column-of-later-file.md)
 - [`predict` dropped a CSV file's last rows if all their cells were missing](predict-drops-last-rows-with-missing-cells.md)
 - [`predict` mixed two versions of a replaced file](predict-mixes-versions-of-replaced-file.md)
+- [The manual did not define the order of a directory's scores](predict-orders-part-10-before-part-2.md)
 - [`predict` printed part of its output before it failed](predict-prints-partial-output-after-invalid-row.md)
 - [`predict` refused a spreadsheet's trailing empty rows](predict-refuses-trailing-empty-rows.md)
 - [A no-break space in a numeric category ended the skops export (partly open)](skops-export-crashes-on-no-break-space.md)
 - [No skops export could be made for the categories `1.1` and `1.10`](skops-export-fails-for-version-number-categories.md)
 - [The skops export refused a frame whose numeric columns were all boolean](skops-export-refuses-boolean-columns.md)
 - [The skops export scored `None` as 0](skops-export-scores-null-numeric-cell-as-zero.md)
+- [A model of 0.3.0 scores a category with a CSV escape as unseen](stored-model-scores-escaped-csv-differently.md)
 - [`sweep` compared candidates of different files](sweep-compares-candidates-on-different-rows.md)
 
 ### Requests, the queue and the schedule
@@ -323,6 +337,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published (open)](ahead-hour-is-replaced.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
+- [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
 - [After an upgrade and a revert, a retrain with other features returned the old retrain](changed-features-ignored-after-upgrade.md)
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
@@ -337,14 +352,17 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
 - [A revert without a revision replaced a newer model](delayed-plain-revert-replaces-newer-model.md)
 - [A delayed request for hour-23 replaces a later request's hour-00 (open)](delayed-request-replaces-wrapped-hour.md)
+- [A delayed request replaced a partial model after a second revert to it](delayed-request-undoes-confirmed-revert.md)
 - [A delayed write undid what a repeated write had confirmed](delayed-revert-undoes-confirmed-revert.md)
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
+- [A deleted schedule's cycle refuses a counter that skips half of it (open)](deleted-schedule-refuses-skipping-counter.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
 - [A healthy schedule reports another model's series as ignored (partly open)](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
+- [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour (partly open)](next-due-time-replaces-promotion.md)
@@ -353,31 +371,41 @@ The [manual](../README.md#documentation) describes the present product.
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
 - [An outage of the data root repeats a cancelled retrain of a constant name](outage-repeats-cancelled-constant-name.md)
 - [An overridden partial model gets no follow-up after a rejected repetition](overridden-partial-model-gets-no-follow-up.md)
+- [An override failed a delayed candidate](override-fails-delayed-candidate.md)
 - [`status` advised an override of an older hour](override-replaces-newer-promoted-model.md)
 - [A label or a marker of 1 MB ended the leader's term](oversized-request-ends-term.md)
 - [A paused schedule replaced a revert](paused-schedule-submits-retrain.md)
 - [A full queue failed accepted retrains](pending-retrain-fails-when-queue-is-full.md)
+- [After a revert, a request without `revision` is refused although its files are new (open)](plain-http-new-files-refused-after-revert.md)
 - [A promotion left an older retrain pending](promotion-leaves-pending-retrain.md)
+- [A repeated request lowered the coverage in service](repeated-request-lowers-coverage.md)
+- [A running repetition undid an override](repeated-request-undoes-override.md)
 - [A repetition undid a revert once another retrain had followed it](repeated-request-undoes-revert-after-expiry.md)
-- [A repeated request undid a revert after a lost entry (partly open)](repeated-request-undoes-revert-after-lost-entry.md)
+- [A repeated request undid a revert after a lost entry](repeated-request-undoes-revert-after-lost-entry.md)
 - [Another model's label changed a retrain's id](repeated-request-undoes-revert-after-new-model.md)
 - [A repetition under another id undid a revert once its record was gone](repeated-request-undoes-revert-after-restore.md)
 - [After the upgrade, a repeated request undid a revert](repeated-request-undoes-revert-after-upgrade.md)
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
+- [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
-- [A follow-up that gets a new id and loses coverage is not repeated (open)](replaced-follow-up-ends-chain.md)
+- [A follow-up that gets a new id and loses coverage is not repeated (partly open)](replaced-follow-up-ends-chain.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
 - [After a revert, a retrain was ignored although older hours had been backfilled](request-ignored-after-backfill.md)
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
+- [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
+- [A revert silently ended a request for corrected files (partly open)](revert-ends-corrected-request.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
+- [A schedule ignored nested date directories silently](schedule-ignores-date-directories-silently.md)
 - [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
 - [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
+- [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
 - [A schedule moved to another model's series](schedule-switches-to-older-series.md)
+- [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
@@ -385,7 +413,7 @@ The [manual](../README.md#documentation) describes the present product.
 ### The release gate and windows
 
 - [An unchecked offset became the only accepted range](bad-offset-after-upgrade-blocks-healthy-hours.md)
-- [Closing a site delayed every window (partly open)](closed-site-delays-windows.md)
+- [Closing a site delayed every window](closed-site-delays-windows.md)
 - [A column times 10 passed the gate](column-times-ten-passes-gate.md)
 - [A single CSV file held out other rows with several workers](csv-holdout-depends-on-worker-count.md)
 - [After a revert, one damaged old entry blocked every new hour](damaged-old-entry-blocks-retrains-after-revert.md)
@@ -399,6 +427,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Windows skipped a snapshot after the cause of its failure had been repaired](failed-retrain-excludes-repaired-snapshot.md)
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
+- [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
@@ -420,6 +449,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A rescaled offset was published if the features explained most of it (partly open)](gate-publishes-rescaled-offset-of-upstream-model.md)
 - [The gate published a small hour after a revert to an expired version](gate-publishes-small-hour-after-revert-to-expired-version.md)
 - [The gate published a small hour whose categories had become rare](gate-publishes-small-hour-with-categories.md)
+- [A small hour with repeated rows passed the gate (partly open)](gate-publishes-small-hour-with-repeated-rows.md)
 - [The gate published a small hour with sparse, heavy-tailed columns](gate-publishes-small-hour-with-sparse-columns.md)
 - [An absent column's mean hid an overfitted hour](gate-publishes-small-hour-without-column.md)
 - [The gate rejected a better model with new categories](gate-rejects-better-model-with-new-categories.md)
@@ -465,6 +495,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a partial first hour, wrong units were published and adopted (partly open)](provisional-units-accept-bad-hour.md)
 - [A model ignored the sampling rates between two of its own snapshots](rate-between-own-snapshots-is-ignored.md)
 - [A rejected hour set the offset's range](rejected-hour-sets-offset-range.md)
+- [A column that left the files got every later hour rejected if `features` had named it (partly open)](removed-column-rejects-every-hour.md)
 - [Replaced units accepted any change of a newer column](replaced-units-accept-change-of-new-column.md)
 - [Retention let a repetition undo a revert if it kept an unfit hour](retention-lets-repetition-undo-revert.md)
 - [A revert deleted the verdict on rewritten files](revert-deletes-verdict.md)
@@ -481,6 +512,9 @@ The [manual](../README.md#documentation) describes the present product.
 - [One small unread file excused the loss of a whole site](small-unread-file-excuses-lost-site.md)
 - [One site's outage after another's got complete hours rejected](successive-site-outages-reject-replicated-hour.md)
 - [The sampling rate of a superseded retrain was forgotten](superseded-retrain-loses-sampling-rate.md)
+- [`train --window` hung on an absent shard of an older snapshot](train-window-hangs-on-absent-older-shard.md)
+- [The window of `train` read another advertiser's rows](train-window-reads-another-advertiser.md)
+- [`train --window` skipped marked snapshots whose manifests had another weight](train-window-skips-snapshots-with-manifests.md)
 - [A faulty hour under `gate = false` let the same fault pass the enabled gate](ungated-hour-disables-later-checks.md)
 - [A change of units passed on two-valued and sparse columns](units-check-misses-two-valued-and-sparse-columns.md)
 - [After an upgrade, a window dropped accepted hours](upgrade-drops-accepted-hours-from-window.md)
@@ -489,8 +523,11 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade, a change of the label was rejected](upgrade-rejects-label-change.md)
 - [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [A window applied a new sampling rate to its older hours](window-applies-new-sampling-rate-to-old-hours.md)
+- [An hour with a default value in one column stayed in its windows](window-keeps-hour-with-default-value.md)
+- [The window of a day-first pattern took other months (partly open)](window-of-day-first-pattern-takes-other-months.md)
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
+- [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
 
@@ -502,6 +539,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The manual did not say what standard errors mean with `l1`](lasso-standard-errors.md)
 - [A lasso on a price in micros never converged](lasso-with-large-column-never-converges.md)
 - [Nearly duplicate indicators had standard errors 1,000 times too small](near-duplicate-indicators-understate-standard-errors.md)
+- [A few nulls in a timestamp column remove its slope (open)](null-in-timestamp-column-stops-publication.md)
 - [The scoring round that measures pairs of columns took most of a wide retrain](pair-round-dominates-wide-retrain.md)
 - [Scoring retries returned to one point until `max_rounds`](quantized-retries-repeat-one-point.md)
 - [A category with a click rate below 1e-6 had no standard error](rare-clicks-give-null-standard-error.md)
@@ -514,8 +552,10 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Waits, listings and workers
 
+- [A large worker in a crash loop kept a retrain waiting without end](crash-loop-extends-wait-for-large-worker.md)
 - [Two delayed retrains reset each other's timeouts](delayed-retrains-alternate-without-timeout.md)
 - [An encoded window waited for a snapshot on no worker](encoded-window-waits-for-snapshot-on-no-worker.md)
+- [A retrain waits 20 to 25 s if every relay of a site has stalled connections to the leader](every-relay-has-fault.md)
 - [Hung CSV files kept their workers from loading any other file](hung-csv-files-block-healthy-files.md)
 - [One hung file kept its worker from profiling any other](hung-file-blocks-profile-round.md)
 - [A hung file kept a round open past every timeout](hung-file-keeps-round-open-past-deadline.md)
@@ -528,6 +568,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Slow steps on contended cores](leader-blas-threads.md)
 - [A leader omitted a worker that only its peers reached](leader-omits-worker-that-peers-reach.md)
 - [32 hung files cost all of a worker's copies (partly open)](many-hung-files-disable-healthy-copies.md)
+- [A healthy snapshot failed as having no clicks while the only shard with clicks was down](only-click-shard-down.md)
 - [Profiles above the message limit were resent without end](oversized-profile-part-is-resent-without-end.md)
 - [A lost data root was reported as a missing marker](publication-waits-for-listing-past-deadline.md)
 - [A relay that was cut from the leader prevented the handover](relay-cut-from-leader-prevents-handover.md)
@@ -553,6 +594,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [`train` reported S3 throttling as bad input](train-reports-s3-throttling-as-bad-input.md)
 - [`train` never ended after its files were compacted](train-waits-forever-after-compaction.md)
 - [Unreadable small files blocked their packed splits](unreadable-small-files-block-their-packs.md)
+- [A worker that was restarted with another site or shard was never used](worker-changes-site.md)
 
 ### Security and clients
 
@@ -569,9 +611,12 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Status, metrics and alerts
 
+- [The delay alert missed a full disk](delayed-alert-misses-full-disk.md)
 - [`status` showed no problem while a replica's certificate had expired](expired-certificate-shows-no-problem.md)
 - [A file name forged a suggested command in `status`](file-name-forges-suggested-command-in-status.md)
+- [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
 - [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
+- [A later request hid a late retrain](later-request-hides-late-retrain.md)
 - [A revert reset the client's model age](model-age-is-reset-by-revert.md)
 - [The model in service linked to a retrain that "published no model"](model-links-to-failed-attempt.md)
 - [A lost quorum raised the alert that advises a restore](no-model-alert-fires-without-quorum.md)
@@ -585,6 +630,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The list of retrains omitted an unfinished one](retrain-list-omits-unfinished-retrain.md)
 - [A revert cleared the stale-model alert](revert-clears-stale-alert.md)
 - [A revert to a promoted candidate was labelled a promotion](revert-is-labelled-promotion.md)
+- [After a short retrain, `status` listed no failed worker](short-retrain-hides-failed-worker.md)
 - [A stale named model showed under "No problems"](stale-named-model-is-no-problem.md)
 - [An unready replica exported stale gauges](unconfirmed-gauges-are-exported.md)
 - [A worker's state lagged by 25 s in both directions](worker-state-ignores-heartbeats.md)

@@ -25,3 +25,4 @@ One column still never changes the value of another: [that was a bug](csv-dialec
 
 No additional read. A file that really mixes both marks must be rewritten if every fraction of one column looks like `1.520`.
 Without a decimal comma in a numeric column that is read, the point is still assumed.
+`test_point_is_not_assumed_beside_an_excluded_column_with_decimal_commas` is the expected failure.

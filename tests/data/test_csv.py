@@ -382,6 +382,13 @@ def test_point_is_not_assumed_beside_a_column_with_decimal_commas(tmp_path, name
     assert read_rows(file, ["income"], decimal=",")[-1] == (int(last_row.split()[0].replace(".", "")),)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only columns in use contradict an assumed point")
+def test_point_is_not_assumed_beside_an_excluded_column_with_decimal_commas(tmp_path):
+    file = write_file(tmp_path, "income\tprice\n45.300\t12,53\n61.250\t7,5\n")
+    with pytest.raises(InputError, match="--decimal"):
+        read_rows(file, ["income"])
+
+
 @pytest.mark.parametrize(
     ("rows", "expected"),
     [
