@@ -36,8 +36,13 @@ None of 138 hours of `ordinary_traffic.py` was rejected, and the tester's 68 fau
 **Cost.** `LossSums` and `ServedFit` gain a field with a default. Finding the copies in a full sample of 131,072 rows took 0.4 ms at a
 click rate of 4%, and 8 ms at 50%.
 
-**Still open.** The first two have expected failures.
+**Retest.** Another model that wrote none of the code found that `holdout_fraction = 0.1` disabled the check: the held-out rows were copies of
+training rows, and their loss limited the estimate. They no longer lower it once copies have raised the optimism.
 
+**Still open.** All but the last have expected failures.
+
+- 200 copies of 0.5% of the rows are published, 4.5% to 7.9% worse. The copy factor is their mean number, 2, but the variance grows 100-fold.
+- After a complete hour with 8 copies of each row, a small one with 12 is published, 7% to 8% worse, because the factor has not doubled.
 - Copies in different blocks are missed: 2,000 rows that were appended 50 times and cut into 4 files are still published, 32% worse.
   So are rows that differ in a feature, and many copies in data with few distinct rows.
 - An hour in which categories begin to determine the label looks like one with copies, and needs one override.

@@ -1,5 +1,7 @@
 """Copies of a row are no evidence, whereas independent rows with equal features are."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -87,6 +89,35 @@ def test_drifting_categorical_traffic_is_published(deviation):
     for hour, row_count in enumerate([40_000, 20_000, 60_000, 30_000]):
         click_rates = expit(np.roll(margins, hour // 2 * 3, axis=1))
         assert run_retrain(trainer, generate_categories(generator, row_count, click_rates)).violations == []
+
+
+def test_held_out_copies_of_training_rows_are_no_evidence():
+    generate_rows = partial(generate_columns, np.random.default_rng(0), coefficients=4 * COEFFICIENTS[:30])
+    trainer = Trainer(holdout_fraction=0.1)
+    served = run_retrain(trainer, generate_rows(ROW_COUNT)).model
+    result = run_retrain(trainer, repeat_rows(generate_rows(1500), 100))
+    assert measure_increase(result.model, served, generate_rows(ROW_COUNT)) > 0.04
+    assert "most of its clicks are duplicate rows" in "; ".join(result.violations)
+    assert run_retrain(trainer, repeat_rows(generate_rows(ROW_COUNT), 4)).violations == []
+
+
+@expect_known_issue("only an increase of the mean number of copies counts")
+def test_a_small_hour_is_rejected_after_a_complete_one_with_duplicates():
+    generator, trainer = np.random.default_rng(0), Trainer()
+    served = run_retrain(trainer, repeat_rows(generate_columns(generator, 20_000), 8)).model
+    result = run_retrain(trainer, repeat_rows(generate_columns(generator, 1500), 12))
+    assert measure_increase(result.model, served, generate_columns(generator, ROW_COUNT)) > 0.04
+    check_expectation(result.violations, "published")
+
+
+@expect_known_issue("the mean number of copies understates the variance of uneven ones")
+def test_an_hour_with_many_copies_of_a_few_rows_is_rejected():
+    generator, trainer = np.random.default_rng(0), Trainer()
+    served = run_retrain(trainer, generate_columns(generator, ROW_COUNT)).model
+    copy_counts = np.where(generator.random(ROW_COUNT) < 0.005, 200, 1)
+    result = run_retrain(trainer, repeat_rows(generate_columns(generator, ROW_COUNT), copy_counts))
+    assert measure_increase(result.model, served, generate_columns(generator, ROW_COUNT)) > 0.04
+    check_expectation(result.violations, "published")
 
 
 @expect_known_issue("workers compare only the rows of one block")

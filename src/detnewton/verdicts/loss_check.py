@@ -260,7 +260,9 @@ class LossComparison:
         margin = max(ratio, 1.0) / math.sqrt(held_out.effective_click_count)
         lower_bound, upper_bound = _restore_bounds(ratio - 1 - margin, ratio - 1 + margin, worth)
         expected = change.expected
-        if held_out.effective_click_count >= _MIN_HELD_OUT_CLICK_COUNT and upper_bound < math.inf:
+        # With duplicate rows, the candidate was trained on copies of the held-out ones.
+        is_evidence = held_out.effective_click_count >= _MIN_HELD_OUT_CLICK_COUNT and not self.has_duplicates
+        if is_evidence and upper_bound < math.inf:
             expected = min(expected, upper_bound) if change.is_verified else upper_bound
             change = change._replace(is_verified=True)
         return LossChange(max(expected, lower_bound), max(change.lower_bound, lower_bound), change.is_verified)
