@@ -1,36 +1,37 @@
-# An hour with a default value in one column stayed in its windows
+# An hour with a default value in one column stays in its windows (open)
 
 A model that wrote none of the code found it, testing the release gate. With `window = 4`, a counter was -99 in every row of one hour.
 Its coefficient fell from 0.45 to 0.0003, and the next three healthy hours published models that were 6.3% worse. A temperature in
 kelvins cost 5.0%.
 
-**Cause.** Only a changed standard deviation led to [the comparison on the window's other snapshots](column-times-ten-passes-gate.md).
+**Cause.** Only a changed standard deviation leads to [the comparison on the window's other snapshots](column-times-ten-passes-gate.md).
 A shift leaves the deviation unchanged, and a constant has none.
 
-**Fix.** The baseline stores the range of each column's mean in the published models' windows, in which old extremes expire. A column also enters that comparison if
-both of these hold:
+**Attempt, undone.** Commit `8505da4` has it. The baseline stored the range of each column's mean in the published models' windows. A snapshot was
+unfit if all of these held:
 
-- Its mean in the snapshot is outside that range by over 2 accepted deviations plus the range's width. A column that is constant in every snapshot, such as
-  the hour of the day, has no accepted deviation.
-- Its coefficient has shrunk so far that the shift moves the log-odds by over ln 4 less than the model in service predicts. A sale
-  that a column is confounded with shrinks it by less, since the gate accepts at most 4 times the click rate.
+- A column's mean was outside that range by over 2 accepted deviations plus the range's width.
+- Its coefficient had shrunk so far that the shift moved the log-odds by over ln 4 less than the model in service predicted.
+- The model was over 1% worse on the other snapshots, beyond sampling noise.
 
-The snapshot is then unfit only if the model is over 1% worse on the other snapshots, beyond sampling noise.
+Two earlier versions had failed already. Storing every model's means rejected a healthy second hour if a timestamp's age predicts clicks. Storing only
+the last mean rejected the return to the earlier units.
 
-**Failed attempts.** The first version stored every model's means. It rejected a model's healthy second hour if a timestamp's age predicts
-clicks: the timestamp has a real slope in one hour, and loses it in two. No means are now stored if one snapshot has over 80% of
-the window's weight, or for a column that has just begun to vary. The second version stored only the last mean, so the return to the earlier
-units would have needed an override too.
+**Measured.** It skipped the hours above, and changed no verdict in 6,144 healthy retrains with windows of 2 to 8. Those had timestamps, gaps of up to 60
+hours, counters that are reset, and sales.
 
-**Tests.** In `tests/verdicts/test_culprits.py`, `test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit` and the two tests after it
-fail without the fix. The next two have healthy shifts.
+**Why it was undone.** Another model that wrote none of the code found two worse bugs in it, on a cluster.
 
-**Measured.** Verdicts were the same before and after in 6,144 healthy retrains, with windows of 2, 3, 4 and 8. Half were of
-`tests/verdicts/ordinary_traffic.py`. The others had timestamps, gaps of up to 60 hours, counters that are reset, and prices and flags that move with sales.
+- If an item's age predicts clicks, its creation time meets all three conditions after a night or a weekend without snapshots. Twice `window` healthy hours
+  were rejected, while the model in service had a log-loss of 0.46 to 2.38 instead of 0.25.
+- A lasting shift was finally published from a window of one snapshot, which erased the ranges. After the repair, 6 healthy hours were rejected, while the
+  model in service had about 8 times their log-loss.
 
-**Cost.** A real and lasting shift that harms the other snapshots needs one override, or is rejected until they have left the window. A checkpoint
-has 19 more bytes for each feature, and about 30 for each shifted column of a judged snapshot. The time was not measured.
+The mistake was to measure harm only on the older snapshots. If the shift lasts, the model in service is the one that it harms most, and
+the newest snapshot does not show whether it will last.
 
-**Not fixed.** A shift that moves the log-odds by less than ln 4 passes, such as a default of -1 in that counter (2.1% worse). So does any shift in
-a [first window](first-window-keeps-column-times-ten.md), after a model of one snapshot, and in the first retrain after an upgrade. A fault that was
-overridden passes again for some days.
+**Not tried.** Judge a shift only in an older snapshot, once a newer one has returned to the earlier mean. The model in service has then already learned
+the fault, so this needs an earlier model to compare with.
+
+**Tests.** In `tests/verdicts/test_culprits.py`, `test_an_hour_whose_shifted_column_harms_the_other_hours_is_unfit` is an expected failure. The next two
+have healthy shifts.

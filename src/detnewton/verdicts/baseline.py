@@ -64,8 +64,6 @@ class ServedFit(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     row_count: int | None = None
     """`Model.row_count`, which stands in for its volume after its checkpoint has expired."""
     constant_offset: ConstantOffset | None = None
-    mean_ranges: list[tuple[float, float]] = []
-    """Of each of `Baseline.feature_names`, in its window and those of earlier models. Empty or NaN if unknown."""
 
 
 class Widening(msgspec.Struct, frozen=True, eq=False, array_like=True):

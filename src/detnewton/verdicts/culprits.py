@@ -1,6 +1,5 @@
 """Finds the snapshots that harm their window's model although they pass every check by themselves."""
 
-import math
 from collections.abc import Collection, Mapping
 from functools import cache
 
@@ -11,32 +10,19 @@ from detnewton.optimizer.snapshot_sums import ColumnSums
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.loss_check import LossComparison
 from detnewton.verdicts.overfitting import compute_losses
-from detnewton.verdicts.units import DeviationChange, MeanShift
+from detnewton.verdicts.units import DeviationChange
 
 _MIN_SIZE_RATIO = 1.5
 _MAX_OPPOSITE_COSINE = -0.5
 _MIN_OPPOSITE_STATISTIC = 25.0
-_MAX_CLICK_LOGIT_CHANGE = math.log(4.0)
-"""The gate accepts a click rate up to 4 times the highest accepted one."""
-
-
-def is_shift_contradicted(shift: MeanShift, update: Update) -> bool:
-    """Return whether the column's coefficient has shrunk by more than a real change of the click rate explains.
-
-    The model in service predicts that `shift` moves the log-odds. If no clicks follow, the candidate cancels that.
-    """
-    assert update.state.current_point is not None
-    current = float(update.state.current_point[shift.column])
-    retained = float(np.clip(update.coefficients[shift.column], min(current, 0.0), max(current, 0.0)))
-    return abs((current - retained) * (shift.mean - shift.usual_mean)) > _MAX_CLICK_LOGIT_CHANGE
 
 
 def find_harmful_changes(
-    changes: Mapping[int, list[DeviationChange | MeanShift]],
+    changes: Mapping[int, list[DeviationChange]],
     comparison: LossComparison,
     update: Update,
     max_increase: float,
-) -> dict[int, DeviationChange | MeanShift]:
+) -> dict[int, DeviationChange]:
     """Return the costliest change of each age whose changes have moved coefficients so that the others fit worse.
 
     A change counts by itself, and together with all rescaled columns. `max_increase` is a share of the log-loss.

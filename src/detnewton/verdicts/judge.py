@@ -21,12 +21,7 @@ from detnewton.optimizer.snapshot_sums import ScoreSums, combine_scores
 from detnewton.optimizer.state import OptimizerState
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import ServedFit, Widening, append_traffic
-from detnewton.verdicts.culprits import (
-    are_labels_opposite,
-    find_dominant_snapshots,
-    find_harmful_changes,
-    is_shift_contradicted,
-)
+from detnewton.verdicts.culprits import are_labels_opposite, find_dominant_snapshots, find_harmful_changes
 from detnewton.verdicts.gate import build_report, check_loss
 from detnewton.verdicts.information import estimate_information
 from detnewton.verdicts.ledger import UnfitSnapshotsError, Verdict, compute_settings_digest
@@ -43,20 +38,10 @@ from detnewton.verdicts.traffic import (
     find_replication,
     predict_rates_from_offsets,
 )
-from detnewton.verdicts.units import (
-    ColumnScales,
-    DeviationChange,
-    MeanShift,
-    build_scale_history,
-    extend_mean_ranges,
-    find_medoid,
-    measure_scales,
-)
+from detnewton.verdicts.units import ColumnScales, DeviationChange, build_scale_history, find_medoid, measure_scales
 
 _MEDIAN_CLICK_RATIO = 0.7
 """Stands in for the lowest accepted click rate in a model's first window, as a share of the median."""
-_MAX_SNAPSHOT_SHARE = 0.8
-"""Of a window's weight. Beyond it, the window counts as one snapshot."""
 _LOST_BASELINE = (
     "the accepted snapshots of the model in service cannot be read, so the snapshot cannot be judged; "
     "check the model and run `detnewton model override`"
@@ -148,7 +133,6 @@ class _Judge:
             widening = Widening(review.first_version, baseline.scales[:1], widening.version if widening else 0)
         click_count = self._window.effective_click_count
         compatible_keys = [] if self._columns.changes_units else baseline.compatible_keys
-        served = comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit()
         baseline = replace(
             baseline,
             traffic=append_traffic(traffic, newest, has_passed=not checks),
@@ -160,39 +144,19 @@ class _Judge:
             are_scales_stale=settings.window == 1 and bool(baseline.scales),
             legacy_sizes={},
             is_lost=False,
-            served=replace(served, mean_ranges=self._list_mean_ranges()),
+            served=comparison.summarize_fit(settings.offset is not None) if comparison else ServedFit(),
             compatible_keys=self._add_keys(compatible_keys, review.build_query(settings).column_ages),
         )
         violations = [check.message for check in checks]
         return Judgement(replace(review.discard_sums(), baseline=baseline), violations if settings.gate else [], report)
 
-    def _list_mean_ranges(self) -> list[tuple[float, float]]:
-        """Return the candidate's `ServedFit.mean_ranges`.
-
-        A coefficient that was learned from one snapshot may shrink in the next, as that of a timestamp does.
-        """
-        moments, scales = self._update.state.moments, self._baseline.scales
-        if self._comparison is None or moments is None:
-            return []
-        weights = [float(values[:2].sum()) for values in self._comparison.sums.snapshots.values()]
-        if max(weights) > _MAX_SNAPSHOT_SHARE * sum(weights):
-            return []
-        means = np.where(scales[0].find_varying_columns(), moments.means, np.nan) if scales else moments.means
-        return extend_mean_ranges(self._baseline.served.mean_ranges, means)
-
     def _judge_deviation_changes(self) -> list[FailedCheck]:
         """Return the newest snapshot's check if its change is harmful, or raise for those of older snapshots."""
-        changes: dict[int, list[DeviationChange | MeanShift]] = {
-            age: [*items] for age, items in self._columns.deviation_changes.items()
-        }
-        for age, shifts in self._columns.mean_shifts.items():
-            listed_columns = {item.column for item in changes.get(age, ())}
-            for shift in shifts:
-                if shift.column not in listed_columns and is_shift_contradicted(shift, self._update):
-                    changes.setdefault(age, []).append(shift)
-        if not (self._comparison and changes):
+        if not (self._comparison and self._columns.deviation_changes):
             return []
-        harmful = find_harmful_changes(changes, self._comparison, self._update, self._settings.gate_max_loss_increase)
+        harmful = find_harmful_changes(
+            self._columns.deviation_changes, self._comparison, self._update, self._settings.gate_max_loss_increase
+        )
         checks = {age: change.build_check(self._update.state.feature_names) for age, change in harmful.items()}
         if 0 in checks:  # If the older ones share its change, the model that an override publishes needs them.
             return [checks[0]]
@@ -303,17 +267,8 @@ class _Judge:
             self._break_label_tie(list(snapshots))
         provisional_columns = self._list_provisional_columns(current, self._baseline.scales[:1], accepted)
         return ColumnDecision(
-            scales=[current, *replaced],
-            provisional_columns=provisional_columns,
-            deviation_changes=deviation_changes,
-            mean_shifts=self._list_mean_shifts(usual, list(accepted)),
+            scales=[current, *replaced], provisional_columns=provisional_columns, deviation_changes=deviation_changes
         )
-
-    def _list_mean_shifts(self, usual: ColumnScales, ages: list[int]) -> dict[int, list[MeanShift]]:
-        if not (ranges := self._baseline.served.mean_ranges):
-            return {}
-        shifts = {age: usual.list_mean_shifts(self._review.columns[age], ranges, len(ages)) for age in ages}
-        return {age: items for age, items in shifts.items() if items}
 
     def _revise_provisional_units(self, current: ColumnScales, snapshots: dict[int, ColumnScales]) -> ColumnScales:
         """Measure again, with the rows that have returned, the units that were learned from a part of the rows."""

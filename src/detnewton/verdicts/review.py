@@ -24,7 +24,7 @@ from detnewton.optimizer.snapshot_sums import (
 from detnewton.optimizer.update import Update
 from detnewton.verdicts.baseline import Baseline, Omission, WithdrawnSnapshots, decode_baseline
 from detnewton.verdicts.ledger import compute_snapshot_key
-from detnewton.verdicts.units import ColumnScales, DeviationChange, MeanShift
+from detnewton.verdicts.units import ColumnScales, DeviationChange
 
 
 class ReviewContext(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,8 +62,6 @@ class ColumnDecision(msgspec.Struct, frozen=True, kw_only=True, eq=False):
     failed_check: FailedCheck | None = None
     deviation_changes: dict[int, list[DeviationChange]] = {}
     """By age, for the snapshots that have any."""
-    mean_shifts: dict[int, list[MeanShift]] = {}
-    """Likewise."""
 
 
 class Review(msgspec.Struct, frozen=True, kw_only=True, eq=False, omit_defaults=True):
@@ -165,8 +163,7 @@ def start_review(
     def select_columns(scales: list[ColumnScales]) -> list[ColumnScales]:
         return [item.select_columns(baseline.feature_names, feature_names) for item in scales]
 
-    widening, ranges = baseline.widening, dict(zip(baseline.feature_names, baseline.served.mean_ranges, strict=False))
-    mean_ranges = [ranges.get(name, (math.nan, math.nan)) for name in feature_names] if ranges else []
+    widening = baseline.widening
     return Review(
         baseline=replace(
             baseline,
@@ -177,9 +174,7 @@ def start_review(
             scales=select_columns(baseline.scales),
             widening=widening and replace(widening, scales=widening.scales and select_columns(widening.scales)),
             column_digest=column_digest,
-            served=replace(
-                baseline.served, omission=omission, row_count=context.served_row_count, mean_ranges=mean_ranges
-            ),
+            served=replace(baseline.served, omission=omission, row_count=context.served_row_count),
             sampling_rates=context.sampling_rates,
             compatible_keys=baseline.compatible_keys if column_digest == baseline.column_digest else [],
         ),

@@ -6,7 +6,6 @@ a change of sparsity moves the deviation, and a counter that is reset moves the 
 
 import math
 from collections.abc import Iterator, Sequence
-from typing import ClassVar
 
 import msgspec
 import numpy as np
@@ -32,10 +31,6 @@ _LOG_RESCALING_LIMIT = np.log(2.0)
 _MAX_DEVIATION_CHANGE_COUNT = 2**16
 """Of all snapshots together, since each checkpoint stores them."""
 _OUTLIER_DEVIATION_RATIO = 1e4
-_MIN_MEAN_SHIFT = 2.0
-"""In units of the column's highest accepted standard deviation."""
-_MEAN_PRECISION = 1e-6
-"""`ColumnSums` are in float32."""
 
 
 class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
@@ -60,25 +55,6 @@ class DeviationChange(msgspec.Struct, frozen=True, array_like=True):
         )
         measure = GateMeasure.COLUMN_SCALE
         return FailedCheck(measure=measure, value=self.deviation, baseline=self.usual_deviation, message=message)
-
-
-class MeanShift(msgspec.Struct, frozen=True, array_like=True):
-    """A column's mean far outside its range in the windows of the published models. Timestamps have these too."""
-
-    column: int
-    mean: float
-    usual_mean: float
-    """The nearer end of that range."""
-    usual_deviation: float
-    is_rescaled: ClassVar[bool] = True
-    """The shifts of one snapshot count together, as its rescaled columns do."""
-
-    def build_check(self, feature_names: list[str]) -> FailedCheck:
-        message = (
-            f"column {feature_names[self.column]!r} has other units or a default value: its mean is "
-            f"{self.mean:.6g}, against {self.usual_mean:.6g} in the other snapshots"
-        )
-        return FailedCheck(measure=GateMeasure.COLUMN_SCALE, value=self.mean, baseline=self.usual_mean, message=message)
 
 
 class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
@@ -182,22 +158,6 @@ class ColumnScales(msgspec.Struct, frozen=True, eq=False, array_like=True):
             if gaps[column] > _LOG_DEVIATION_LIMIT
         ]
 
-    def list_mean_shifts(
-        self, sums: ColumnSums, ranges: list[tuple[float, float]], snapshot_count: int
-    ) -> list[MeanShift]:
-        """Return them as `list_deviation_changes` does. A column that was constant in each snapshot has none."""
-        means, deviations = sums.decode_values()[0].means, np.exp(self.get_bounds()[1, _DEVIATION], dtype=float)
-        lows, highs = np.transpose(ranges)
-        usual = np.clip(means, lows, highs)
-        # A column that has moved before may move as far again, or return after its range has contracted.
-        tolerances = highs - lows + _MEAN_PRECISION * np.abs(means)
-        gaps = np.nan_to_num((np.abs(means - usual) - tolerances) / deviations)
-        return [
-            MeanShift(int(column), float(means[column]), float(usual[column]), float(deviations[column]))
-            for column in np.argsort(-gaps, kind="stable")[: _MAX_DEVIATION_CHANGE_COUNT // snapshot_count]
-            if gaps[column] > _MIN_MEAN_SHIFT
-        ]
-
 
 def measure_scales(sums: ColumnSums, effective_size: float) -> ColumnScales:
     moments, (counts, logarithm_sums, squared_sums) = sums.decode_values()
@@ -215,13 +175,6 @@ def measure_scales(sums: ColumnSums, effective_size: float) -> ColumnScales:
     widths[_TYPICAL] = margins
     # A constant may take any value in the next snapshot, so it is compared only with a column that varies.
     return ColumnScales.from_bounds(measures - widths, np.where(is_constant, np.nan, measures + widths))
-
-
-def extend_mean_ranges(ranges: list[tuple[float, float]], means: np.ndarray) -> list[tuple[float, float]]:
-    """Return `ranges`, which may be empty, contracted toward `means` and extended to them. NaN in `means` remains."""
-    bounds = np.transpose(ranges) if ranges else np.array([means, means])
-    lows, highs = bounds + _CONTRACTION * (means - bounds)
-    return list(zip(np.fmin(lows, means).tolist(), np.fmax(highs, means).tolist(), strict=True))
 
 
 def build_scale_history(
