@@ -10,6 +10,9 @@ from msgspec.structs import replace
 
 from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator import queue as limits
+from detnewton.nodes.coordinator.errors import ApiError
+from detnewton.nodes.coordinator.file_watcher import list_retrain_files
+from detnewton.nodes.coordinator.follow_up import submit_follow_up
 from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.support.commands import run_command
 
@@ -69,3 +72,34 @@ async def test_changed_revision_or_file_is_a_correction(deployment, tmp_path, ch
             next(directory.rglob("*.parquet")).touch()
             write_manifest(directory)
         assert [await submit_snapshot(term, deployment, "hour-2", window=2)] == term.queue.control.runnable_ids
+
+
+@pytest.mark.parametrize("has_follow_up", [False, True])
+async def test_revert_ends_a_repetition_with_a_first_manifest(deployment, tmp_path, has_follow_up):
+    for name in ("hour-1", "hour-2"):
+        deployment.write_snapshot(name)
+    async with run_idle_leader(deployment.config) as term:
+        await submit_snapshot(term, deployment, "hour-1")
+        first_version = await publish_active_retrain(term)
+        partial_id = await submit_snapshot(term, deployment, "hour-2")
+        await publish_active_retrain(term, coverage=0.99)
+        write_manifest(tmp_path / "data/hour-2")
+        if has_follow_up:
+            retrain = term.queue.submitted_inputs[await submit_follow_up(term, partial_id)]
+            listed, _ = await list_retrain_files(term, deployment.config.snapshots, retrain, trusts_cache=False)
+            await operations.replace_retrain(term, term.queue.get_active(), listed)
+        assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids
+        assert term.queue.get_active().is_automatic_follow_up == has_follow_up
+        await operations.revert_model(term, first_version, term.queue.control.revision)
+        assert term.queue.list_unfinished() == []
+
+
+async def test_cancelled_request_needs_a_revision_after_a_first_manifest(deployment, tmp_path):
+    deployment.write_snapshot("hour-1")
+    async with run_idle_leader(deployment.config) as term:
+        retrain_id = await submit_snapshot(term, deployment, "hour-1")
+        retrain = replace(term.queue.submitted_inputs[retrain_id], revision=None)
+        await operations.cancel_retrain(term, retrain_id, None)
+        write_manifest(tmp_path / "data/hour-1")
+        with pytest.raises(ApiError, match="was cancelled"):
+            await operations.submit_retrain(term, deployment.config.snapshots, retrain)

@@ -163,9 +163,14 @@ def _is_repetition(record: RetrainRecord, earlier: RetrainRecord) -> bool:
         is_same_request = earlier.settings_digest == record.settings_digest
     else:
         is_same_request = earlier.settings == record.settings
+    return is_same_request and has_same_files(record, earlier)
+
+
+def has_same_files(record: RetrainRecord, earlier: RetrainRecord) -> bool:
+    """Return whether both have the same newest snapshot, and the same files in each snapshot that both have listed."""
     return (
-        is_same_request
-        and (record.snapshot, record.content_digest) == (earlier.snapshot, earlier.content_digest)
+        record.snapshot == earlier.snapshot
+        and record.has_content(earlier.content_digest)
         and all(earlier.window_keys.get(name, key) == key for name, key in record.window_keys.items())
     )
 

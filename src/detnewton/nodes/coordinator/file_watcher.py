@@ -22,7 +22,12 @@ from detnewton.formats.catalog import Window
 from detnewton.formats.reports import SNAPSHOT_WAIT_PREFIX
 from detnewton.formats.splits import FileEntry, Split, SplitSize
 from detnewton.nodes.coordinator.records import RetrainInput
-from detnewton.nodes.coordinator.snapshots import IncompleteSnapshotError, create_location
+from detnewton.nodes.coordinator.snapshots import (
+    IncompleteSnapshotError,
+    compute_snapshots_digest,
+    create_location,
+    remove_manifest,
+)
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.verdicts import create_verdict_finder
 from detnewton.nodes.coordinator.window import WindowListing, compute_window_change_digest, list_window
@@ -71,6 +76,7 @@ async def list_retrain_files(
         retrain,
         spec=listing.legacy_spec if listing.legacy_spec.compute_id() in term.queue.records else listing.spec,
         snapshot_key=snapshot_key,
+        listing_digest_without_manifest=compute_snapshots_digest([remove_manifest(listing.snapshots[0])]),
         window_keys={
             name: compute_snapshot_key(snapshot.catalog, spec.settings)
             for name, snapshot in listing.reusable_snapshots.items()

@@ -218,7 +218,7 @@ class RetrainQueue:
             merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
-        if admission.is_operator_request() and record.content_digest != admission.model.content_digest:
+        if admission.is_operator_request() and not record.has_content(admission.model.content_digest):
             merged = replace(merged, is_automatic_follow_up=False)  # It now stands for a requested correction.
         if merged != unfinished:
             self._put_record(merged)
@@ -281,6 +281,9 @@ class RetrainQueue:
             settings=spec.settings if len(encode_value(spec.settings)) <= MAX_RECORDED_SETTINGS_BYTES else None,
             submitted_at=now,
             content_digest=compute_content_digest(spec.manifest, spec.listing_digest),
+            content_digest_without_manifest=compute_content_digest(
+                spec.manifest, retrain.listing_digest_without_manifest or spec.listing_digest
+            ),
             attempt=previous.attempt + 1 if previous else 1,
             after_version=head_version,
             reason=reason[:MAX_REASON_LENGTH],

@@ -70,6 +70,8 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     """It repeats the model in service, perhaps with another `change_digest`, so it must not publish less coverage."""
     modified_at: float = 0.0
     """The latest Unix modification time of the newest snapshot's files, once it is listed."""
+    listing_digest_without_manifest: str = ""
+    """The `spec.listing_digest` that the same files have without a stored manifest, once they are listed."""
 
 
 class Sampling(msgspec.Struct, frozen=True):
@@ -144,6 +146,12 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     """At which an operator last repeated its request while it was unfinished."""
     late_cancellation_revision: int = 0
     """At which an operator last cancelled it after it had failed."""
+    content_digest_without_manifest: str | None = None
+    """The `content_digest` that the same files have without a stored manifest."""
+
+    def has_content(self, earlier_digest: str) -> bool:
+        """Return whether it has the files of an earlier `content_digest`. A first manifest corrects no file."""
+        return earlier_digest in (self.content_digest, self.content_digest_without_manifest)
 
     @property
     def last_cancellation_revision(self) -> int:

@@ -73,6 +73,14 @@ class Snapshot:
     """Of the sent manifest, or of the content of the stored ones."""
 
 
+def remove_manifest(snapshot: Snapshot) -> bytes:
+    """Return `snapshot.identity` as it is without a stored manifest, unless only that describes some shard."""
+    if not (snapshot.files.entries and all(shard.files for shard in snapshot.catalog.shards)):
+        return snapshot.identity
+    prefix, file_identities, _ = snapshot.identity.partition(snapshot.files.identities)
+    return prefix + file_identities + encode_array([])
+
+
 def compute_snapshots_digest(identities: Sequence[bytes]) -> str:
     """Return the digest of the MessagePack array of `identities`, without copying them."""
     digest = hashlib.sha256(encode_array_header(len(identities)))

@@ -6,7 +6,6 @@ from itertools import product
 from msgspec.structs import replace
 
 from detnewton.api import ErrorCode
-from detnewton.formats.codec import encode_array
 from detnewton.formats.reports import RetrainState
 from detnewton.formats.settings import RetrainSpec
 from detnewton.model import Model
@@ -16,7 +15,7 @@ from detnewton.nodes.coordinator.identity import adopt_issued_id
 from detnewton.nodes.coordinator.publications import Publication
 from detnewton.nodes.coordinator.records import RetrainInput, RetrainRecord, compute_content_digest
 from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
-from detnewton.nodes.coordinator.snapshots import Snapshot, compute_snapshots_digest
+from detnewton.nodes.coordinator.snapshots import compute_snapshots_digest, remove_manifest
 from detnewton.nodes.coordinator.stored_state import rebuild_record
 from detnewton.nodes.coordinator.term import LeaderTerm
 from detnewton.nodes.coordinator.versions import read_trained_entry
@@ -98,21 +97,13 @@ async def read_withdrawn_retrains(term: LeaderTerm, retrain: RetrainInput) -> li
     return records
 
 
-def _remove_manifest(snapshot: Snapshot) -> bytes:
-    """Return `snapshot.identity` as it is without a stored manifest, unless only that describes some shard."""
-    if not (snapshot.files.entries and all(shard.files for shard in snapshot.catalog.shards)):
-        return snapshot.identity
-    prefix, file_identities, _ = snapshot.identity.partition(snapshot.files.identities)
-    return prefix + file_identities + encode_array([])
-
-
 def _list_equivalent_digests(term: LeaderTerm, retrain: RetrainInput) -> list[str]:
     """Return `listing_digest`, and that from before the snapshot had a manifest: a first one corrects no file."""
     spec = retrain.spec
     snapshot = term.catalogs.get_snapshots(spec, retrain.marker).get(spec.snapshot)
     if snapshot is None or compute_snapshots_digest([snapshot.identity]) != spec.listing_digest:
         return [spec.listing_digest]
-    return list(dict.fromkeys([spec.listing_digest, compute_snapshots_digest([_remove_manifest(snapshot)])]))
+    return list(dict.fromkeys([spec.listing_digest, compute_snapshots_digest([remove_manifest(snapshot)])]))
 
 
 async def _check_lost_entries(term: LeaderTerm, retrain: RetrainInput) -> None:
@@ -176,7 +167,7 @@ async def _compare_legacy_record(
             raise build_repetition_error(entry.retrain_id, "whose window cannot be compared")
         return None
     older = [snapshots[name] for name in model.older_snapshots]
-    windows = [item.identity for item in older], [_remove_manifest(item) for item in older]
+    windows = [item.identity for item in older], [remove_manifest(item) for item in older]
     window_digests = {compute_snapshots_digest(identities) if identities else "" for identities in windows}
     for listing_digest, window_digest in product(listing_digests, window_digests):
         issued = replace(spec, listing_digest=listing_digest, window_digest=window_digest, snapshot_ages=())
