@@ -168,3 +168,14 @@ def test_new_files_need_no_revision_after_a_revert(queue):
     with suppress(ApiError):
         queue.submit(newest, 2.0, 9, "", PublishedModel(retrain_id=source.id, snapshot="latest", is_republished=True))
     check_expectation(queue.list_unfinished(), "it is refused")
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_requested_follow_up_of_a_corrected_window_may_have_less_coverage(queue, is_automatic):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=is_automatic, keeps_coverage=True)
+    origin = queue.records[queue.submit_follow_up(partial, retrain, 2.0, 5)]
+    retrain = queue.submitted_inputs[origin.id]
+    corrected = replace(retrain, spec=replace(retrain.spec, window_digest="corrected"))
+    queue.resolve(origin.id, corrected.spec.compute_id(), {})
+    assert queue.submitted_inputs[queue.submit(corrected, 3.0, 5, origin=origin)].keeps_coverage == is_automatic

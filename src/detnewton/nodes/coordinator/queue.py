@@ -143,6 +143,8 @@ class RetrainQueue:
                 is_scheduled=origin.is_scheduled,
                 is_automatic_follow_up=origin.is_automatic_follow_up,
                 revision=origin.request_revision,
+                # Under another id, a requested follow-up is equivalent to a new request for its current files.
+                keeps_coverage=retrain.keeps_coverage and (origin.is_automatic_follow_up or retrain.is_reread),
             )
         records = {item.id: item for item in (expired, *follow_ups) if item} | self.records
         predecessor_ids = []
