@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _may_repeat
+from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _find_request_time, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
 from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
@@ -179,3 +179,14 @@ def test_requested_follow_up_of_a_corrected_window_may_have_less_coverage(queue,
     corrected = replace(retrain, spec=replace(retrain.spec, window_digest="corrected"))
     queue.resolve(origin.id, corrected.spec.compute_id(), {})
     assert queue.submitted_inputs[queue.submit(corrected, 3.0, 5, origin=origin)].keeps_coverage == is_automatic
+
+
+def test_follow_ups_have_the_deadline_of_the_last_repetition(queue):
+    published = publish_partial_model(queue, "hour-2")
+    follow_up_id = queue.submit(build_input("hour-2"), 5000.0, 5, published=published)
+    queue.fail(follow_up_id, f"its coverage is lower; {COVERAGE_ADVICE}", 5001.0)
+    partial = queue.records[published.retrain_id]
+    assert _find_request_time(queue.records, partial) == 5000
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    queue.finish(queue.submit_follow_up(partial, retrain, 5002.0, 5), PUBLISHED, 5003.0)
+    assert _find_request_time(queue.records, queue.records[follow_up_id]) == 5000

@@ -79,13 +79,13 @@ async def submit_follow_up(term: LeaderTerm, retrain_id: str) -> str | None:
 
 
 def _find_request_time(records: Mapping[str, RetrainRecord], record: RetrainRecord) -> float:
-    """Automatic follow-ups share the deadline of the retrain that was requested, which ends their chain."""
+    """Automatic follow-ups share the deadline of the last request, which ends their chain."""
     predecessors = {item.resolved_id or item.follow_up_id: item for item in records.values()}
-    while record.is_automatic_follow_up:
+    while record.is_automatic_follow_up and record.repeated_at is None:
         if record.id not in predecessors:
             return -math.inf
         record = predecessors.pop(record.id)
-    return record.submitted_at
+    return record.repeated_at or record.submitted_at
 
 
 def find_follow_up(records: Mapping[str, RetrainRecord], partial: RetrainRecord) -> RetrainRecord | None:

@@ -264,7 +264,8 @@ class RetrainQueue:
         record = self._create_record(retrain, now, head_version, reason, failed, origin)
         self._enqueue(record, retrain, now, is_runnable=True)
         if partial.id in self.records:
-            self._put_record(replace(partial, follow_up_id=record.id))
+            repeated_at = partial.repeated_at if retrain.is_automatic_follow_up else now
+            self._put_record(replace(partial, follow_up_id=record.id, repeated_at=repeated_at))
         return record.id
 
     def _create_record(

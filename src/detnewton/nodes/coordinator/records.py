@@ -146,6 +146,8 @@ class RetrainRecord(msgspec.Struct, frozen=True, kw_only=True):
     """At which an operator last repeated its request while it was unfinished."""
     late_cancellation_revision: int = 0
     """At which an operator last cancelled it after it had failed."""
+    repeated_at: float | None = None
+    """The Unix time at which a request last started its follow-up."""
     content_digest_without_manifest: str | None = None
     """The `content_digest` that the same files have without a stored manifest."""
 

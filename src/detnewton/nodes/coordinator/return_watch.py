@@ -52,7 +52,7 @@ async def wait_for_return(
         spec=retrain.spec,
         window=window,
         epoch=term.epoch,
-        age_seconds=time.time() - partial.record.submitted_at,
+        age_seconds=time.time() - (partial.record.repeated_at or partial.record.submitted_at),
         attempt=0,
         published_model=published.decode_model(),
     )
