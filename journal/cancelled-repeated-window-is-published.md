@@ -8,6 +8,7 @@ Its cancellation succeeded, and the hour was published all the same. So it was i
 **Cause.** The repetition overwrote the alias with a second retrain, and a cancellation ended only one record.
 
 **Fix.** A cancellation ends every unfinished retrain of the same request, and its `revision` must cover the last of those requests.
+A [later request for other files](cancellation-ends-later-correction.md) is exempt.
 
 **Rejected.** Merging the repetition into the alias's target would not try the skipped snapshot again, and would miss duplicates that have no alias.
 

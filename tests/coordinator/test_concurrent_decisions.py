@@ -190,3 +190,16 @@ def test_follow_ups_have_the_deadline_of_the_last_repetition(queue):
     retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
     queue.finish(queue.submit_follow_up(partial, retrain, 5002.0, 5), PUBLISHED, 5003.0)
     assert _find_request_time(queue.records, queue.records[follow_up_id]) == 5000
+
+
+@pytest.mark.parametrize("listing_digest", ["faulty", "corrected"])
+def test_later_waiting_request_outlasts_a_cancellation_only_with_other_files(queue, listing_digest):
+    unlisted = build_input("hour-2")
+    faulty_id = queue.submit(replace(unlisted, spec=replace(unlisted.spec, listing_digest="faulty")), 0.0, 0)
+    waiting_id = queue.submit(unlisted, 1.0, 0, "no marker")
+    queue.cancel(faulty_id, queue.control.revision, 2.0)
+    assert queue.control.waiting_ids == [waiting_id]
+    listed = replace(unlisted, spec=replace(unlisted.spec, listing_digest=listing_digest))
+    with suppress(ApiError):
+        queue.submit(listed, 3.0, 0, origin=queue.records[waiting_id])
+    assert len(queue.control.runnable_ids) == (listing_digest == "corrected")

@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.admission import (
     SupersededError,
     check_order,
     check_publication,
+    has_same_files,
     is_new_write,
     is_uncorrected_repetition,
     require_revision,
@@ -402,9 +403,15 @@ class RetrainQueue:
             )
 
     def cancel(self, retrain_id: str, revision: int | None, now: float) -> None:
-        """The request's other unfinished retrains end too, since each would continue with the same current files."""
+        """The request's other unfinished retrains end too, since each would continue with the same current files.
+
+        A later request for other files continues. If it still waits for them, `Admission.check_revision` compares them.
+        """
         record = self.records[retrain_id]
         copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
+        copies = [
+            r for r in copies if r.last_request_revision <= record.last_request_revision or has_same_files(r, record)
+        ]
         request_revision = max(item.last_request_revision for item in (*copies, record))
         if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
