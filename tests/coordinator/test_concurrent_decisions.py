@@ -203,3 +203,21 @@ def test_later_waiting_request_outlasts_a_cancellation_only_with_other_files(que
     with suppress(ApiError):
         queue.submit(listed, 3.0, 0, origin=queue.records[waiting_id])
     assert len(queue.control.runnable_ids) == (listing_digest == "corrected")
+
+
+def test_rejected_follow_up_replaces_the_outcome_of_a_cancelled_request(queue):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    queue.cancel(submit_retrain(queue, "hour-9"), None, 2.0)
+    follow_up_id = queue.submit_follow_up(partial, replace(build_input("hour-2"), is_automatic_follow_up=True), 3.0, 5)
+    queue.finish(follow_up_id, Outcome(state=RetrainState.REJECTED, reason=""), 4.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.REJECTED
+
+
+@pytest.mark.parametrize(("listing_digest", "expected_outcome"), [("", "rejected"), ("corrected", "published")])
+def test_follow_up_of_corrected_files_replaces_the_rejection_of_the_old_ones(queue, listing_digest, expected_outcome):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    queue.finish(submit_retrain(queue, "hour-2", l2=10.0), Outcome(state=RetrainState.REJECTED, reason=""), 2.0)
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    retrain = replace(retrain, spec=replace(retrain.spec, listing_digest=listing_digest))
+    queue.finish(queue.submit_follow_up(partial, retrain, 3.0, 5), PUBLISHED, 4.0)
+    assert queue.control.get_model("default").last_outcome == expected_outcome

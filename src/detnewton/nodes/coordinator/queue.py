@@ -534,8 +534,7 @@ class RetrainQueue:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
         last = self.records.get(self.control.get_model(record.model).last_retrain_id, record)
-        has_later_request = last.request_revision > record.request_revision and last.request_id != record.request_id
-        self._store_outcome(record, is_last=not (record.is_automatic_follow_up and has_later_request))
+        self._store_outcome(record, is_last=_replaces_outcome(record, last))
         store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
@@ -660,6 +659,16 @@ class RetrainQueue:
 def _get_target(record: RetrainRecord) -> tuple[str, bool]:
     """A model's publishing retrains are one target, and its candidates are another."""
     return record.model, record.publish
+
+
+def _replaces_outcome(finished: RetrainRecord, last: RetrainRecord) -> bool:
+    """An automatic follow-up must not hide the outcome of a later request, `last`, that still needs an operator."""
+    has_later_request = last.request_revision > finished.request_revision and last.request_id != finished.request_id
+    if not (finished.is_automatic_follow_up and has_later_request):
+        return True
+    if finished.state == RetrainState.REJECTED and (last.cancelled_revision or last.superseding_snapshot):
+        return True
+    return finished.snapshot == last.snapshot and not has_same_files(finished, last)
 
 
 def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
