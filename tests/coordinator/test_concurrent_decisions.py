@@ -6,11 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
 from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _find_request_time, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
 from tests.support.known_issues import check_expectation, expect_known_issue
 
@@ -221,3 +223,16 @@ def test_follow_up_of_corrected_files_replaces_the_rejection_of_the_old_ones(que
     retrain = replace(retrain, spec=replace(retrain.spec, listing_digest=listing_digest))
     queue.finish(queue.submit_follow_up(partial, retrain, 3.0, 5), PUBLISHED, 4.0)
     assert queue.control.get_model("default").last_outcome == expected_outcome
+
+
+async def test_second_revert_ends_the_follow_up_of_the_model_in_service(deployment):
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-1", "hour-2", "hour-3"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name)
+            versions.append(await publish_active_retrain(term, coverage=0.99))
+        await operations.revert_model(term, versions[1], term.queue.control.revision)
+        assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+        assert term.queue.list_unfinished() == []

@@ -591,12 +591,18 @@ class RetrainQueue:
     def fail(self, retrain_id: str, reason: str, now: float) -> None:
         self.finish(retrain_id, Outcome(state=RetrainState.FAILED, reason=reason), now)
 
-    def republish(self, source: RetrainRecord, version: int, now: float) -> None:
-        """Record that an operator has published the model of the retrain `source` as `version`."""
+    def republish(self, source: RetrainRecord, version: int, now: float, replaced_id: str = "") -> None:
+        """Record that an operator has published the model of the retrain `source` as `version`.
+
+        `replaced_id` is the retrain that was in service. After a revert, that is not `published_retrain_id`.
+        """
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
-        replaced = self.records.get(self.control.get_model(source.model).published_retrain_id)
-        if replaced and (replaced.id == source.id or (is_withheld and replaced.request_id == source.request_id != "")):
-            replaced = None  # Its repetitions are those of `source`.
+        replaced_records = [  # Without those whose repetitions are those of `source`.
+            other
+            for retrain_id in (replaced_id, self.control.get_model(source.model).published_retrain_id)
+            if (other := self.records.get(retrain_id)) and other.id != source.id
+            if not (is_withheld and other.request_id == source.request_id != "")
+        ]
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
             is_last = last is None or not is_older(source.snapshot, last.snapshot)
@@ -616,7 +622,7 @@ class RetrainQueue:
             if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
-            elif replaced is not None and is_uncorrected_repetition(record, replaced):
+            elif replaced := next((r for r in replaced_records if is_uncorrected_repetition(record, r)), None):
                 self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.

@@ -167,9 +167,10 @@ class LeaderTerm:
 
     async def save_republication(self, source_version: int, source: RetrainRecord) -> Entry:
         """Publish the model of `source_version` as the next version; `source` is its retrain."""
+        replaced = describe_published_model(self.log, source.model)
 
         def get_writes(version: int) -> dict[str, bytes | None]:
-            self.queue.republish(source, version, time.time())
+            self.queue.republish(source, version, time.time(), replaced.retrain_id if replaced else "")
             return self.queue.take_writes()
 
         async with self._guard_write():
