@@ -236,3 +236,10 @@ async def test_second_revert_ends_the_follow_up_of_the_model_in_service(deployme
         assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids
         await operations.revert_model(term, versions[0], term.queue.control.revision)
         assert term.queue.list_unfinished() == []
+
+
+def test_cancellation_of_a_waiting_retrain_ends_its_listed_repetition(queue):
+    waiting_id = queue.submit(unlisted := build_input("hour-2"), 0.0, 0, "no marker")
+    queue.submit(replace(unlisted, spec=replace(unlisted.spec, listing_digest="files")), 1.0, 0)
+    queue.cancel(waiting_id, queue.control.revision, 2.0)
+    assert queue.list_unfinished() == []

@@ -409,9 +409,9 @@ class RetrainQueue:
         """
         record = self.records[retrain_id]
         copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
-        copies = [
-            r for r in copies if r.last_request_revision <= record.last_request_revision or has_same_files(r, record)
-        ]
+        if retrain_id not in self.control.waiting_ids:  # A waiting retrain stands for any files.
+            last_revision = record.last_request_revision
+            copies = [r for r in copies if r.last_request_revision <= last_revision or has_same_files(r, record)]
         request_revision = max(item.last_request_revision for item in (*copies, record))
         if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
