@@ -6,11 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from detnewton.formats.reports import Outcome, RetrainState
+from detnewton.nodes.coordinator import operations
 from detnewton.nodes.coordinator.admission import PublishedModel
 from detnewton.nodes.coordinator.errors import ApiError
-from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _may_repeat
+from detnewton.nodes.coordinator.follow_up import COVERAGE_ADVICE, _find_request_time, _may_repeat
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.records import ControlState
+from tests.coordinator.idle_leader import publish_active_retrain, run_idle_leader, submit_snapshot
 from tests.coordinator.test_queue import PUBLISHED, build_input, publish_partial_model, submit_retrain
 from tests.support.known_issues import check_expectation, expect_known_issue
 
@@ -168,3 +170,76 @@ def test_new_files_need_no_revision_after_a_revert(queue):
     with suppress(ApiError):
         queue.submit(newest, 2.0, 9, "", PublishedModel(retrain_id=source.id, snapshot="latest", is_republished=True))
     check_expectation(queue.list_unfinished(), "it is refused")
+
+
+@pytest.mark.parametrize("is_automatic", [False, True])
+def test_requested_follow_up_of_a_corrected_window_may_have_less_coverage(queue, is_automatic):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=is_automatic, keeps_coverage=True)
+    origin = queue.records[queue.submit_follow_up(partial, retrain, 2.0, 5)]
+    retrain = queue.submitted_inputs[origin.id]
+    corrected = replace(retrain, spec=replace(retrain.spec, window_digest="corrected"))
+    queue.resolve(origin.id, corrected.spec.compute_id(), {})
+    assert queue.submitted_inputs[queue.submit(corrected, 3.0, 5, origin=origin)].keeps_coverage == is_automatic
+
+
+def test_follow_ups_have_the_deadline_of_the_last_repetition(queue):
+    published = publish_partial_model(queue, "hour-2")
+    follow_up_id = queue.submit(build_input("hour-2"), 5000.0, 5, published=published)
+    queue.fail(follow_up_id, f"its coverage is lower; {COVERAGE_ADVICE}", 5001.0)
+    partial = queue.records[published.retrain_id]
+    assert _find_request_time(queue.records, partial) == 5000
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    queue.finish(queue.submit_follow_up(partial, retrain, 5002.0, 5), PUBLISHED, 5003.0)
+    assert _find_request_time(queue.records, queue.records[follow_up_id]) == 5000
+
+
+@pytest.mark.parametrize("listing_digest", ["faulty", "corrected"])
+def test_later_waiting_request_outlasts_a_cancellation_only_with_other_files(queue, listing_digest):
+    unlisted = build_input("hour-2")
+    faulty_id = queue.submit(replace(unlisted, spec=replace(unlisted.spec, listing_digest="faulty")), 0.0, 0)
+    waiting_id = queue.submit(unlisted, 1.0, 0, "no marker")
+    queue.cancel(faulty_id, queue.control.revision, 2.0)
+    assert queue.control.waiting_ids == [waiting_id]
+    listed = replace(unlisted, spec=replace(unlisted.spec, listing_digest=listing_digest))
+    with suppress(ApiError):
+        queue.submit(listed, 3.0, 0, origin=queue.records[waiting_id])
+    assert len(queue.control.runnable_ids) == (listing_digest == "corrected")
+
+
+def test_rejected_follow_up_replaces_the_outcome_of_a_cancelled_request(queue):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    queue.cancel(submit_retrain(queue, "hour-9"), None, 2.0)
+    follow_up_id = queue.submit_follow_up(partial, replace(build_input("hour-2"), is_automatic_follow_up=True), 3.0, 5)
+    queue.finish(follow_up_id, Outcome(state=RetrainState.REJECTED, reason=""), 4.0)
+    assert queue.control.get_model("default").last_outcome == RetrainState.REJECTED
+
+
+@pytest.mark.parametrize(("listing_digest", "expected_outcome"), [("", "rejected"), ("corrected", "published")])
+def test_follow_up_of_corrected_files_replaces_the_rejection_of_the_old_ones(queue, listing_digest, expected_outcome):
+    partial = queue.records[publish_partial_model(queue, "hour-2").retrain_id]
+    queue.finish(submit_retrain(queue, "hour-2", l2=10.0), Outcome(state=RetrainState.REJECTED, reason=""), 2.0)
+    retrain = replace(build_input("hour-2"), is_automatic_follow_up=True)
+    retrain = replace(retrain, spec=replace(retrain.spec, listing_digest=listing_digest))
+    queue.finish(queue.submit_follow_up(partial, retrain, 3.0, 5), PUBLISHED, 4.0)
+    assert queue.control.get_model("default").last_outcome == expected_outcome
+
+
+async def test_second_revert_ends_the_follow_up_of_the_model_in_service(deployment):
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-1", "hour-2", "hour-3"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name)
+            versions.append(await publish_active_retrain(term, coverage=0.99))
+        await operations.revert_model(term, versions[1], term.queue.control.revision)
+        assert [await submit_snapshot(term, deployment, "hour-2")] == term.queue.control.runnable_ids
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+        assert term.queue.list_unfinished() == []
+
+
+def test_cancellation_of_a_waiting_retrain_ends_its_listed_repetition(queue):
+    waiting_id = queue.submit(unlisted := build_input("hour-2"), 0.0, 0, "no marker")
+    queue.submit(replace(unlisted, spec=replace(unlisted.spec, listing_digest="files")), 1.0, 0)
+    queue.cancel(waiting_id, queue.control.revision, 2.0)
+    assert queue.list_unfinished() == []

@@ -15,6 +15,7 @@ from detnewton.nodes.coordinator.admission import (
     SupersededError,
     check_order,
     check_publication,
+    has_same_files,
     is_new_write,
     is_uncorrected_repetition,
     require_revision,
@@ -143,6 +144,8 @@ class RetrainQueue:
                 is_scheduled=origin.is_scheduled,
                 is_automatic_follow_up=origin.is_automatic_follow_up,
                 revision=origin.request_revision,
+                # Under another id, a requested follow-up is equivalent to a new request for its current files.
+                keeps_coverage=retrain.keeps_coverage and (origin.is_automatic_follow_up or retrain.is_reread),
             )
         records = {item.id: item for item in (expired, *follow_ups) if item} | self.records
         predecessor_ids = []
@@ -218,7 +221,7 @@ class RetrainQueue:
             merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
-        if admission.is_operator_request() and record.content_digest != admission.model.content_digest:
+        if admission.is_operator_request() and not record.has_content(admission.model.content_digest):
             merged = replace(merged, is_automatic_follow_up=False)  # It now stands for a requested correction.
         if merged != unfinished:
             self._put_record(merged)
@@ -262,7 +265,8 @@ class RetrainQueue:
         record = self._create_record(retrain, now, head_version, reason, failed, origin)
         self._enqueue(record, retrain, now, is_runnable=True)
         if partial.id in self.records:
-            self._put_record(replace(partial, follow_up_id=record.id))
+            repeated_at = partial.repeated_at if retrain.is_automatic_follow_up else now
+            self._put_record(replace(partial, follow_up_id=record.id, repeated_at=repeated_at))
         return record.id
 
     def _create_record(
@@ -281,6 +285,9 @@ class RetrainQueue:
             settings=spec.settings if len(encode_value(spec.settings)) <= MAX_RECORDED_SETTINGS_BYTES else None,
             submitted_at=now,
             content_digest=compute_content_digest(spec.manifest, spec.listing_digest),
+            content_digest_without_manifest=compute_content_digest(
+                spec.manifest, retrain.listing_digest_without_manifest or spec.listing_digest
+            ),
             attempt=previous.attempt + 1 if previous else 1,
             after_version=head_version,
             reason=reason[:MAX_REASON_LENGTH],
@@ -396,9 +403,15 @@ class RetrainQueue:
             )
 
     def cancel(self, retrain_id: str, revision: int | None, now: float) -> None:
-        """The request's other unfinished retrains end too, since each would continue with the same current files."""
+        """The request's other unfinished retrains end too, since each would continue with the same current files.
+
+        A later request for other files continues. If it still waits for them, `Admission.check_revision` compares them.
+        """
         record = self.records[retrain_id]
         copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
+        if retrain_id not in self.control.waiting_ids:  # A waiting retrain stands for any files.
+            last_revision = record.last_request_revision
+            copies = [r for r in copies if r.last_request_revision <= last_revision or has_same_files(r, record)]
         request_revision = max(item.last_request_revision for item in (*copies, record))
         if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
@@ -521,8 +534,7 @@ class RetrainQueue:
         record = replace(apply_outcome(self.records[retrain_id], outcome, now), resolved_id=None)
         self._newly_finished.append(record)
         last = self.records.get(self.control.get_model(record.model).last_retrain_id, record)
-        has_later_request = last.request_revision > record.request_revision and last.request_id != record.request_id
-        self._store_outcome(record, is_last=not (record.is_automatic_follow_up and has_later_request))
+        self._store_outcome(record, is_last=_replaces_outcome(record, last))
         store_finished_rate(self.control, record)
         if record.state != RetrainState.PUBLISHED:
             return
@@ -579,12 +591,18 @@ class RetrainQueue:
     def fail(self, retrain_id: str, reason: str, now: float) -> None:
         self.finish(retrain_id, Outcome(state=RetrainState.FAILED, reason=reason), now)
 
-    def republish(self, source: RetrainRecord, version: int, now: float) -> None:
-        """Record that an operator has published the model of the retrain `source` as `version`."""
+    def republish(self, source: RetrainRecord, version: int, now: float, replaced_id: str = "") -> None:
+        """Record that an operator has published the model of the retrain `source` as `version`.
+
+        `replaced_id` is the retrain that was in service. After a revert, that is not `published_retrain_id`.
+        """
         is_withheld = source.state in (RetrainState.REJECTED, RetrainState.CANDIDATE)
-        replaced = self.records.get(self.control.get_model(source.model).published_retrain_id)
-        if replaced and (replaced.id == source.id or (is_withheld and replaced.request_id == source.request_id != "")):
-            replaced = None  # Its repetitions are those of `source`.
+        replaced_records = [  # Without those whose repetitions are those of `source`.
+            other
+            for retrain_id in (replaced_id, self.control.get_model(source.model).published_retrain_id)
+            if (other := self.records.get(retrain_id)) and other.id != source.id
+            if not (is_withheld and other.request_id == source.request_id != "")
+        ]
         if is_withheld and self.records.get(source.id, source) == source:  # Otherwise a later attempt has the id.
             last = self.records.get(self.control.get_model(source.model).last_retrain_id)
             is_last = last is None or not is_older(source.snapshot, last.snapshot)
@@ -604,7 +622,7 @@ class RetrainQueue:
             if _has_older_snapshot(record, source):
                 reason = f"superseded by version {version} of snapshot {source.snapshot!r}"
                 self.withdraw(record.id, reason, now, source.snapshot)
-            elif replaced is not None and is_uncorrected_repetition(record, replaced):
+            elif replaced := next((r for r in replaced_records if is_uncorrected_repetition(record, r)), None):
                 self.withdraw(record.id, f"it repeats retrain {replaced.id}, which version {version} has replaced", now)
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
@@ -647,6 +665,16 @@ class RetrainQueue:
 def _get_target(record: RetrainRecord) -> tuple[str, bool]:
     """A model's publishing retrains are one target, and its candidates are another."""
     return record.model, record.publish
+
+
+def _replaces_outcome(finished: RetrainRecord, last: RetrainRecord) -> bool:
+    """An automatic follow-up must not hide the outcome of a later request, `last`, that still needs an operator."""
+    has_later_request = last.request_revision > finished.request_revision and last.request_id != finished.request_id
+    if not (finished.is_automatic_follow_up and has_later_request):
+        return True
+    if finished.state == RetrainState.REJECTED and (last.cancelled_revision or last.superseding_snapshot):
+        return True
+    return finished.snapshot == last.snapshot and not has_same_files(finished, last)
 
 
 def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> bool:
