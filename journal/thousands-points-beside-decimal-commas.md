@@ -10,19 +10,21 @@ By two models that wrote none of the code, testing the readers. In a tab-delimit
 
 A point was assumed for a column in which every point is ambiguous, whatever the file's other columns showed.
 
-## Fix
+## Failed attempt
 
-`FileContext` refuses a file in which it has assumed a point in one column and read a decimal comma in another. Only columns that are
-converted to numbers count, so a category or an excluded list such as `1,2` does not. Neither do a model's `decimal_comma_columns`.
-One column still never changes the value of another: [that was a bug](csv-dialects.md).
+The bug is open. `--decimal ,` reads such a file correctly.
+
+Commit 3a33a316 refused a file in which a point was assumed in one column and a decimal comma was read in another. It was reverted.
+A model that wrote none of the code, testing that commit, trained on rows like `45.629<TAB>11,87`, where other rows prove the point.
+The model could not score its first 3 training rows, and a part file of those rows failed `train`. Of the two options that the error
+advised, `--decimal .` failed, and `--decimal ,` scored 1, 1, 1 instead of 0.495, 0.684, 0.455. The check also missed decimal commas
+that were only in another file of the snapshot.
+
+One file cannot decide this. A fix needs the split summaries and the model to record the columns whose point is proven, which changes
+both formats. That was not attempted.
 
 ## Test
 
-`test_point_is_not_assumed_beside_a_column_with_decimal_commas` and the next test in `tests/data/test_csv.py`, and
-`test_only_the_scored_file_contradicts_an_assumed_point_in_another_column` in `tests/export/test_predictions.py`.
-
-## Cost
-
-No additional read. A file that really mixes both marks must be rewritten if every fraction of one column looks like `1.520`.
-Without a decimal comma in a numeric column that is read, the point is still assumed.
-`test_point_is_not_assumed_beside_an_excluded_column_with_decimal_commas` is the expected failure.
+Expected failures: `test_point_is_not_assumed_beside_a_column_with_decimal_commas` in `tests/data/test_csv.py`, and the two tests
+`test_*_contradicts_an_assumed_point_in_another_column` in `tests/export/test_predictions.py`.
+The test `test_*_with_both_decimal_marks_*` in each of those files fails with the reverted commit.

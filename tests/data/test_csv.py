@@ -372,6 +372,7 @@ def test_standard_file_keeps_its_backslashes(
         ("45.300\t1", "45.300\t1.234.567"),
     ],
 )
+@pytest.mark.xfail(strict=True, reason="journal/thousands-points-beside-decimal-commas.md")
 def test_point_is_not_assumed_beside_a_column_with_decimal_commas(tmp_path, names, part_count, first_row, last_row):
     file = write_file(tmp_path, "income\tprice\n" + f"{first_row}\n" * 12_000 + f"{last_row}\n")
     if part_count:
@@ -402,3 +403,8 @@ def test_only_two_numeric_columns_contradict_an_assumed_point(tmp_path, rows, ex
     table = open_table(write_file(tmp_path, "x,y,category\n" + rows), DETECTED_DIALECT)
     (span,) = table.read_spans(["x", "y", "category"])
     assert list(zip(*cells.read_values(span, ["x", "y"]), strict=True)) == expected
+
+
+def test_small_part_file_with_both_decimal_marks_is_read(tmp_path):
+    file = write_file(tmp_path, "income\tprice\n45.629\t11,87\n48.202\t12,10\n")
+    assert read_rows(file, ["income", "price"]) == [(45.629, 11.87), (48.202, 12.1)]

@@ -7,7 +7,6 @@ import msgspec
 import pyarrow as pa
 
 from detnewton.cell_text import EVIDENCE_PATTERNS, choose_decimal, fold_name, list_decimals
-from detnewton.errors import InputError
 from detnewton.formats.conventions import Convention, ConventionKind
 
 TEXT_TYPES = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
@@ -100,17 +99,7 @@ class FileContext:
             decimal = choose_decimal(evidence, delimiter)
         if decimal == "," or (decimal and "ambiguous." in evidence and not list_decimals(evidence)):
             self.add_convention(ConventionKind.DECIMAL, name, decimal)
-            self._check_assumed_point()
         return decimal
-
-    def _check_assumed_point(self) -> None:
-        """Raise `InputError` if a point was assumed in one column, and another one was read with a decimal comma."""
-        names = {item.value: item.column for item in self.conventions.copy() if item.kind is ConventionKind.DECIMAL}
-        if len(names) > 1:
-            raise InputError(
-                f"column {names[',']!r} has a decimal comma, and column {names['.']!r} has only points that may be "
-                "decimal or thousands separators; state --decimal . or --decimal ,"
-            )
 
     def _scan_evidence(self) -> dict[str, Evidence]:
         with self._lock:
