@@ -75,10 +75,22 @@ def write_rows(directory, *names):
 
 
 @pytest.mark.parametrize(
-    "name", ["_unknown/a.csv", "_unknown/k=1/a.parquet", "__NULL__/_other/000000_0", "us/_other/a.csv"]
+    ("visible_name", "name"),
+    [
+        ("eu/a.csv", "_unknown/a.csv"),
+        ("eu/a.csv", "_unknown/k=1/a.parquet"),
+        ("eu/a.csv", "__NULL__/_other/000000_0"),
+        ("eu/web/a.csv", "us/_other/a.csv"),
+        ("region=eu/web/a.csv", "region=us/_other/a.csv"),
+        pytest.param(
+            "eu/a.csv",
+            "us/_other/a.csv",
+            marks=pytest.mark.xfail(strict=True, reason="has the layout of a partition with only _quarantine"),
+        ),
+    ],
 )
-def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_error(tmp_path, name):
-    write_rows(tmp_path, "eu/a.csv", "README.txt", name)
+def test_directory_that_may_be_named_by_a_value_with_a_leading_underscore_is_an_error(tmp_path, visible_name, name):
+    write_rows(tmp_path, visible_name, "README.txt", name)
     for list_path in list_shards, find_files:
         with pytest.raises(InputError, match="may hold rows, but a leading '_'"):
             list_path(str(tmp_path))
@@ -111,6 +123,16 @@ def test_directory_of_a_tool_or_without_data_is_skipped(tmp_path, name):
 def test_directory_with_a_leading_underscore_is_skipped_beside_files_or_keyed_partitions(tmp_path, name):
     write_rows(tmp_path, name, "_quarantine/a.csv")
     assert [file.path for file in find_files(str(tmp_path))] == [f"{tmp_path}/{name}"]
+
+
+@pytest.mark.parametrize(
+    ("name", "partition"),
+    [("region=eu/a.csv", "region=us"), ("region=eu/hour=1/a.csv", "region=us"), ("eu/a.csv", "us")],
+)
+def test_partition_with_only_a_directory_with_a_leading_underscore_is_skipped(tmp_path, name, partition):
+    write_rows(tmp_path, name, f"{partition}/_quarantine/a.csv")
+    assert [file.path for file in find_files(str(tmp_path))] == [f"{tmp_path}/{name}"]
+    assert list_shards(str(tmp_path / partition)) == []
 
 
 @pytest.mark.parametrize("orient", ["columns", "index", "split", "table", "records"])

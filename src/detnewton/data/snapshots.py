@@ -155,6 +155,12 @@ def _list_tree(store: FileStore, path: str, list_directory: Callable[[str], Dire
         thread_count = 1 if store.is_local else min(len(paths), _REMOTE_THREAD_COUNT)
         directories = map_in_threads(partial(_list_data_entries, list_directory), paths, thread_count)
         tree.update(zip(paths, directories, strict=True))
+        if any(_has_only_keyless_partitions(tree[parent]) for parent in paths):
+            # A directory without data entries is assumed to have the layout of the others at its depth.
+            for empty_path in (parent for parent in paths if not tree[parent]):
+                with _translate_listing_errors(empty_path):
+                    directory = list_directory(empty_path)
+                _check_hidden_directories(list_directory, empty_path, directory, {})
         paths = [f"{parent}/{name}" for parent in paths for name, file in tree[parent].items() if file is None]
     return tree
 
@@ -183,12 +189,23 @@ def _list_data_entries(list_directory: Callable[[str], Directory], path: str, sh
                 entries[name] = file
         elif name[0] == "_" and (not file or file.size) and parse_file_name(name)[1] and not is_auxiliary(name[1:]):
             raise _describe_hidden_data(f"{path}/{name}")
-    if shard is None and not any(file or "=" in name for name, file in entries.items()):
-        # Beside `eu` and `us`, `_unknown` may be a value. Beside files or `KEY=VALUE`, a `_` marks other output.
-        for name, file in directory.items():
-            if file is None and name not in entries and _has_data_file(list_directory, f"{path}/{name}"):
-                raise _describe_hidden_data(f"{path}/{name}")
+    if shard is None and _has_only_keyless_partitions(entries):
+        _check_hidden_directories(list_directory, path, directory, entries)
     return entries
+
+
+def _has_only_keyless_partitions(entries: Directory) -> bool:
+    """Beside `eu` and `us`, `_unknown` may be a value. Beside files or `KEY=VALUE`, a `_` marks other output."""
+    return bool(entries) and not any(file or "=" in name for name, file in entries.items())
+
+
+def _check_hidden_directories(
+    list_directory: Callable[[str], Directory], path: str, directory: Directory, entries: Directory
+) -> None:
+    """Raise `InputError` if a subdirectory of `path` that is in `directory` but not in `entries` has a data file."""
+    for name, file in directory.items():
+        if file is None and name not in entries and _has_data_file(list_directory, f"{path}/{name}"):
+            raise _describe_hidden_data(f"{path}/{name}")
 
 
 def _has_data_file(list_directory: Callable[[str], Directory], path: str) -> bool:
