@@ -79,6 +79,8 @@ def test_etag_identifies_a_remote_file_although_the_first_sites_root_is_local(tm
         ".b.feather.a1B2c3",
         ".b.csv.zst.a1B2c3",
         ".000000_0.a1B2c3",
+        ".part-00001.gz.a1B2c3",
+        ".000000_0.bz2.a1B2c3",
     ],
 )
 def test_snapshot_with_a_running_job_waits_for_its_marker(tmp_path, name):
@@ -102,6 +104,12 @@ def test_remains_of_finished_jobs_are_no_staging_entries(tmp_path):
     for trust_listing in False, True:
         config = SnapshotSettings(root=str(tmp_path), require_marker=False, trust_listing=trust_listing)
         assert list(describe_shards(config)) == ["a"]
+
+
+@pytest.mark.parametrize("suffix", ["crc32c", "blake2", "blake3", "xxh128", "xxhash", "SHA256", "digest"])
+def test_checksum_file_is_no_staging_entry(tmp_path, suffix):
+    create_files(tmp_path / "hour-1", "a.feather", f".a.feather.{suffix}")
+    assert list(describe_shards(SnapshotSettings(root=str(tmp_path), require_marker=False))) == ["a"]
 
 
 def test_staging_entry_is_found_in_a_site_root_without_files(tmp_path):

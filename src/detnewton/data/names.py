@@ -40,8 +40,10 @@ _STAGING_NAME = re.compile(
     r"|\.~tmp~"
 )
 """Where Hadoop, Spark, Hive, EMRFS, DistCp, Flink and `rsync --delay-updates` keep what they have not committed yet."""
-_RSYNC_TEMPORARY_NAME = re.compile(r"\.(?P<target>.+)\.(?!backup|md5sum|sha\d{3})[A-Za-z0-9]{6}")
-"""The last six characters are random."""
+_RSYNC_TEMPORARY_NAME = re.compile(
+    r"\.(?P<target>.+)\.(?!(?i:backup|digest|md5sum|sha\d{3}|crc32c|blake[23]|xxh128|xxhash))[A-Za-z0-9]{6}"
+)
+"""The last six characters are random. Suffixes of backups and checksums with that length are excluded."""
 _TOOL_DIRECTORY_NAME = re.compile(
     r"\..*|__magic.*|_dyn\d.*|_(.*[-_.])?"
     r"(temporary|temp|tmp|staging|scratch|started|committed|checkpoints?|logs?|metadata|schemas?|trash)([-_.\d].*)?",
@@ -113,7 +115,8 @@ def is_listed_directory(name: str) -> bool:
 def is_staging(name: str) -> bool:
     """Return whether `name` is that of a file or a directory that exists only until its writer has committed."""
     match = _RSYNC_TEMPORARY_NAME.fullmatch(name)
-    return bool(_STAGING_NAME.fullmatch(name) or (match and parse_file_name(match["target"])[1]))
+    has_data_target = match and (parse_file_name(match["target"])[1] or get_codec(match["target"]))
+    return bool(_STAGING_NAME.fullmatch(name) or has_data_target)
 
 
 def is_tool_directory(name: str) -> bool:
