@@ -98,6 +98,20 @@ def test_weight_column_is_required_in_every_file_if_one_has_it(tmp_path, unweigh
     assert f"{unweighted_name}: column 'importance' is missing" in result.stderr
 
 
+@pytest.mark.parametrize(
+    "empty_name",
+    [pytest.param("a.csv", marks=pytest.mark.xfail(strict=True, reason="is_empty_file is false for CSV")), "c.parquet"],
+)
+def test_weight_column_of_an_empty_file_is_ignored(tmp_path, empty_name):
+    (directory := tmp_path / "data").mkdir()
+    FRAME.drop(columns="importance").to_csv(directory / "b.csv", index=False)
+    expected = evaluate_model(tmp_path, directory, weight_column="importance").stdout
+    write_empty_file = FRAME[:0].to_csv if empty_name.endswith(".csv") else FRAME[:0].to_parquet
+    write_empty_file(directory / empty_name, index=False)
+    result = evaluate_model(tmp_path, directory, weight_column="importance")
+    assert (result.returncode, result.stdout) == (0, expected), result.stderr
+
+
 def test_files_with_different_negative_labels_are_refused(tmp_path):
     write_columns(tmp_path / "data" / "a.parquet", {"x0": [1.0, 2.0], "click": [0, 1]})
     write_columns(tmp_path / "data" / "b.parquet", {"x0": [1.0, 2.0], "click": [-1, -1]})

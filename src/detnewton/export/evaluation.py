@@ -27,12 +27,12 @@ from detnewton.numerics.metrics import compute_class_weights, compute_sums
 
 
 def has_column(input_path: str, dialect: CsvDialect, name: str) -> bool:
-    """Return whether any file of `input_path` has the column."""
+    """Return whether any file of `input_path` has both rows and the column `name`."""
     for file in find_input_files(input_path):
         with translate_read_errors(f"file {file.path}"):
             table = open_table(file, dialect, input_names=[name])
-        if fold_name(name) in map(fold_name, table.schema.names):
-            return True
+            if fold_name(name) in map(fold_name, table.schema.names) and not is_empty_file(file):
+                return True
     return False
 
 
