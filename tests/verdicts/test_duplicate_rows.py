@@ -1,7 +1,5 @@
 """Copies of a row are no evidence, whereas independent rows with equal features are."""
 
-from functools import partial
-
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -92,13 +90,17 @@ def test_drifting_categorical_traffic_is_published(deviation):
 
 
 def test_held_out_copies_of_training_rows_are_no_evidence():
-    generate_rows = partial(generate_columns, np.random.default_rng(0), coefficients=4 * COEFFICIENTS[:30])
-    trainer = Trainer(holdout_fraction=0.1)
-    served = run_retrain(trainer, generate_rows(ROW_COUNT)).model
-    result = run_retrain(trainer, repeat_rows(generate_rows(1500), 100))
-    assert measure_increase(result.model, served, generate_rows(ROW_COUNT)) > 0.04
+    generator, trainer = np.random.default_rng(0), Trainer(holdout_fraction=0.1)
+
+    def run_hour(row_count, copy_count):
+        columns = repeat_rows(generate_columns(generator, row_count), copy_count)
+        return run_retrain(trainer, columns | {"is_held_out": generator.random(row_count * copy_count) < 0.1})
+
+    served = run_hour(ROW_COUNT, 1).model
+    result = run_hour(1500, 40)
+    assert measure_increase(result.model, served, generate_columns(generator, ROW_COUNT)) > 0.04
     assert "most of its clicks are duplicate rows" in "; ".join(result.violations)
-    assert run_retrain(trainer, repeat_rows(generate_rows(ROW_COUNT), 4)).violations == []
+    assert run_hour(ROW_COUNT, 4).violations == []
 
 
 @expect_known_issue("only an increase of the mean number of copies counts")
