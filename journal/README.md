@@ -225,6 +225,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A repaired copy kept its shard invalid](repaired-standby-copy-keeps-shard-invalid.md)
 - [With a manifest, a worker's restart stalled the round](restart-with-manifest-stalls-round.md)
 - [With a manifest of row counts only, a stale copy with other file names failed the retrain](row-count-manifest-joins-two-listings.md)
+- [A checksum file counted as rsync's, and rsync's `.gz` file did not](rsync-names-are-misclassified.md)
 - [A change between a fingerprint's samples passed](sampled-fingerprint-misses-change.md)
 - [A shard's worker trained on a file that a job had removed](shard-worker-trains-on-removed-file.md)
 - [A site's manifest was ignored unless every site had one](site-manifest-is-ignored.md)
@@ -279,6 +280,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [Labels 0 and -1 passed in different splits](mixed-negative-labels-pass-across-row-groups.md)
 - [An excluded list column of nulls made every file read every other](null-list-column-reads-every-sibling-file.md)
 - [Many small, wide Parquet files exceeded the memory limit (partly open)](packed-parquet-files-exceed-memory-limit.md)
+- [A partition with only `_quarantine` was refused](partition-with-only-quarantine-is-refused.md)
 - [`train` refused a rare identifier as the float32 form of a frequent one (partly open)](rare-float64-id-is-refused-as-float32.md)
 - [Integers that float64 rounds passed unless their column was a plain int64](rounded-integers-pass-in-other-types.md)
 - [A well-compressed Parquet file that was concatenated with itself lost half of its rows](self-concatenated-parquet-loses-rows.md)
@@ -301,6 +303,7 @@ The [manual](../README.md#documentation) describes the present product.
 ### Scoring and exports
 
 - [A decimal vector's categorical element got a wrong value (open)](decimal-vector-element-gets-wrong-category.md)
+- [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
@@ -336,6 +339,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [An abandoned submission replaced a later hour](abandoned-submission-replaces-later-model.md)
 - [A submission was judged against the model before a revert](admission-reads-stale-head.md)
 - [A due hour replaces the later hour that a request has published (open)](ahead-hour-is-replaced.md)
+- [Cancelling the retrain of faulty files also cancelled their correction](cancellation-ends-later-correction.md)
 - [One cancellation stopped a schedule with a constant pattern](cancellation-stops-schedule-with-constant-name.md)
 - [A retrain was published after its cancellation was confirmed](cancelled-repeated-window-is-published.md)
 - [Cancelling a failed retrain refused a concurrent request for a newer hour](cancelling-failed-retrain-refuses-newer-hour.md)
@@ -343,6 +347,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade and a revert, a retrain with a rewritten older hour was ignored](corrected-hour-ignored-after-upgrade.md)
 - [A corrected lag makes the schedule skip fresh hours](corrected-lag-stalls-schedule.md)
 - [A corrected old hour replaced the newest one](corrected-older-hour-replaces-newer.md)
+- [A repetition failed for its coverage although its window was corrected](corrected-repetition-fails-for-coverage.md)
 - [A correction during a follow-up failed as if only its change times were new](correction-during-follow-up-keeps-coverage.md)
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
@@ -357,15 +362,20 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed submission replaced a later revert](delayed-submission-replaces-later-model.md)
 - [A deleted schedule's cycle refuses a counter that skips half of it (open)](deleted-schedule-refuses-skipping-counter.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
+- [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
+- [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
+- [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
 - [A healthy schedule reports another model's series as ignored (partly open)](healthy-schedule-reports-ignored-series.md)
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
+- [The long fault run reported a reference that differs from its recomputation (open)](long-run-reports-reference-error.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour (partly open)](next-due-time-replaces-promotion.md)
+- [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
 - [A request for yesterday's snapshot makes the schedule skip fresh hours](older-request-stalls-schedule.md)
 - [A request for an older hour failed the scheduled hour that waited](older-request-supersedes-scheduled-hour.md)
 - [A healthy hour that was rejected during a worker's outage could not be trained again](outage-rejects-healthy-hour-for-good.md)
