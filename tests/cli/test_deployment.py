@@ -1,6 +1,9 @@
 """A deployment made by `init`, whose nodes are started by their own commands."""
 
 import contextlib
+import tomllib
+
+import tomli_w
 
 from detnewton import Model
 from detnewton.cluster.ports import HOST, PortReservations
@@ -65,3 +68,15 @@ def test_init_warns_unless_a_late_weighted_shard_can_be_counted(tmp_path):
     result = run_command("init", tmp_path / "second", *options, "--max-shard-weight", 250)
     assert "warning" not in result.stderr
     assert load_config(tmp_path / "second/deployment.toml").snapshots.max_shard_weight == 250
+
+
+def test_replica_replace_keeps_the_api_url_scheme(tmp_path):
+    run_command("init", tmp_path, "--replica", "a.invalid", "--replica", "b.invalid", "--replica", "c.invalid")
+    path = tmp_path / "deployment.toml"
+    document = tomllib.loads(path.read_text().replace('\nurl = "https://', '\nurl = "http://'))
+    document.setdefault("security", {})["tls"] = False
+    path.write_text(tomli_w.dumps(document))
+    result = run_command("replica", "replace", "--config", path, "--name", "replica-1", "--address", "d.invalid")
+    assert result.returncode == 0, result.stderr
+    replica = load_config(path).get_coordinator("replica-1")
+    assert (replica.url, replica.etcd_peer_url) == ("http://d.invalid:7400", "https://d.invalid:7401")

@@ -4,6 +4,7 @@ import argparse
 import re
 import stat
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import tomli_w
 
@@ -51,7 +52,8 @@ def replace_replica(arguments: argparse.Namespace) -> None:
 
 def _replace_urls(text: str, coordinator: CoordinatorConfig, address: Address) -> str:
     """Edit the TOML text in place, which keeps the operator's comments."""
-    replacements = {coordinator.url: address.get_api_url()}
+    api_url = urlsplit(address.get_api_url())._replace(scheme=urlsplit(coordinator.url).scheme)
+    replacements = {coordinator.url: api_url.geturl()}
     if coordinator.etcd_peer_url:
         replacements[coordinator.etcd_peer_url] = address.get_etcd_url()
     pattern = f"(?<=[\"'])({'|'.join(map(re.escape, replacements))})(?=[\"'])"
