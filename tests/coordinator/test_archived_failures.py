@@ -5,7 +5,7 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from detnewton.formats.reports import RetrainState
+from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.reconciliation import reconcile_queue
 from detnewton.nodes.coordinator.records import ControlState, decode_stored, encode_stored
@@ -103,3 +103,31 @@ async def test_every_cancellation_is_recovered(deployment, publish):
     for retrain_id in retrain_ids:
         archived.cancel(retrain_id, None, 2.0)
     assert (await recover_queue(deployment, stored, archived)).list_unfinished() == []
+
+
+UNKNOWN_ID_XFAIL = pytest.mark.xfail(strict=True, reason="the control state does not map a listed id to its request")
+
+
+@pytest.mark.parametrize("listing_digest", ["", pytest.param("files", marks=UNKNOWN_ID_XFAIL)])
+async def test_resubmission_after_a_cancellation_stays_queued(deployment, listing_digest):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
+    archived = copy_queue(stored)
+    archived.cancel(retrain_id, None, 2.0)
+    spec = replace(retrain.spec, listing_digest=listing_digest or retrain.spec.listing_digest)
+    archived.submit(replace(retrain, spec=spec, revision=archived.control.revision), 3.0, 0)
+    queue = await recover_queue(deployment, stored, archived)
+    assert [record.id for record in queue.list_unfinished()] == [retrain_id]
+
+
+async def test_unlisted_id_resolves_to_the_archived_rejection(deployment):
+    stored = RetrainQueue(ControlState(), {})
+    retrain_id = stored.submit(retrain := build_input("hour-1"), 1.0, 0, "no marker")
+    archived = copy_queue(stored)
+    listed = replace(retrain, spec=replace(retrain.spec, listing_digest="files"))
+    rejected_id = archived.submit(listed, 2.0, 0, origin=archived.records[retrain_id])
+    archived.resolve(retrain_id, rejected_id, {})
+    archived.finish(rejected_id, Outcome(state=RetrainState.REJECTED, reason="worse loss"), 3.0)
+    queue = await recover_queue(deployment, stored, archived)
+    assert queue.records[retrain_id].resolved_id == rejected_id
+    assert queue.records[rejected_id].reason == "worse loss" and not queue.list_unfinished()

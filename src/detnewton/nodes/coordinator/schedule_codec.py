@@ -30,6 +30,7 @@ class ControlScheduleCodec:
             name: model.last_failure
             for name, model in control.models.items()
             if model.last_failure and model.last_outcome in (RetrainState.REJECTED, RetrainState.FAILED)
+            if not _is_cancellation_revoked(control, model.last_failure)
         }
         return ScheduleCopy(
             revision=max(state.override_revision for state in states.values()),
@@ -88,6 +89,12 @@ class ControlScheduleCodec:
 
 def is_model_reconciled(control: ControlState, model_name: str) -> bool:
     return model_name in control.models and control.models[model_name].published_version != RESTORED_VERSION
+
+
+def _is_cancellation_revoked(control: ControlState, failure: RetrainRecord) -> bool:
+    """Return whether `failure` is a cancellation whose request is queued again, which a recovery must not apply."""
+    queued_ids = control.runnable_ids + control.waiting_ids
+    return bool(failure.cancelled_revision) and (failure.id in queued_ids or failure.request_id in queued_ids)
 
 
 def _extract_firing(control: ControlState, model_name: str) -> Firing | None:

@@ -1,0 +1,10 @@
+# After a forced recovery, a rejected retrain's first id answered `failed`
+
+Found by a model that wrote none of the code, testing [an earlier fix](forced-recovery-publishes-cancelled-retrain.md).
+`model override` refused the id that was issued before the files were listed.
+
+**Cause.** `_adopt_archived_model` withdrew the recovered record of that id.
+
+**Fix.** It makes the id an alias of the rejected retrain, at the cost of one more read of the store during a recovery.
+
+**Test.** `test_unlisted_id_resolves_to_the_archived_rejection` in `tests/coordinator/test_archived_failures.py`.
