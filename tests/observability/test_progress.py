@@ -3,7 +3,10 @@
 import pytest
 
 from detnewton.formats.reports import MoveCause, WorkerState
-from detnewton.scheduler.messages import SplitFailure
+from detnewton.formats.settings import TimingSettings
+from detnewton.retrain.progress import ProgressReporter
+from detnewton.scheduler.messages import Holding, Inventory, SplitFailure
+from detnewton.scheduler.workers import Worker
 from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
 from tests.retrain.simulated_worker import FULL_SHARE_BYTES
 from tests.retrain.test_pool import NAMES, PATHS, VICTIM, assert_complete, run_undisturbed, run_warm
@@ -47,3 +50,23 @@ def test_worker_whose_splits_are_excluded_is_still_failed_when_the_last_round_ha
     assert result.model.coverage < 1 and result.progress.reason == "committing"
     failed_workers = [item for item in result.progress.workers if item.state is WorkerState.FAILED]
     assert [(item.worker, item.error) for item in failed_workers] == [(VICTIM, "I/O error")]
+
+
+@pytest.mark.parametrize(
+    ("files", "is_input_error", "is_failed"), [(None, True, False), (None, False, True), ([], True, True)]
+)
+def test_input_error_in_listed_files_is_no_worker_failure(files, is_input_error, is_failed):
+    worker = Worker("worker-0", "default", None)
+    worker.is_connected, worker.holdings = True, [Holding(files)]
+    worker.inventory = Inventory(
+        retrain_id="id",
+        assignment_number=1,
+        worker=worker.name,
+        holdings=["digest"],
+        error="cause",
+        is_input_error=is_input_error,
+    )
+    (activity,) = (
+        ProgressReporter({worker.name: worker}, TimingSettings(), 0, 0).build_progress(None, None, [], 0).workers
+    )
+    assert (activity.state is WorkerState.FAILED, activity.error) == (is_failed, "cause")

@@ -183,10 +183,11 @@ def _explain_delay(supervisor: Supervisor, statuses: np.ndarray) -> list[str]:
 def _describe_worker(worker: Worker, read_error: str) -> WorkerActivity:
     own_error = worker.error or ("" if worker.read_byte_count else worker.read_error)
     error = own_error or (worker.inventory.error if worker.inventory else "") or read_error
+    has_storage_error = bool(read_error) or _has_listing_failed(worker)
     return WorkerActivity(
         worker=worker.name,
         site=worker.site,
-        state=_classify_worker(worker, has_failed=bool(own_error or (error and not worker.has_read))),
+        state=_classify_worker(worker, has_failed=bool(own_error or (has_storage_error and not worker.has_read))),
         split_count=len(worker.primaries),
         byte_count=round(worker.load),
         completed_share=1 - worker.outstanding_byte_count / worker.load if worker.primaries else 0.0,
@@ -194,6 +195,13 @@ def _describe_worker(worker: Worker, read_error: str) -> WorkerActivity:
         read_byte_count=worker.read_byte_count,
         error=error,
     )
+
+
+def _has_listing_failed(worker: Worker) -> bool:
+    """An input error in files that `worker` has listed, such as a missing column, is a failure of the request."""
+    if (inventory := worker.inventory) is None or not inventory.error:
+        return False
+    return not inventory.is_input_error or all(holding.files == [] for holding in worker.holdings)
 
 
 def _classify_worker(worker: Worker, has_failed: bool) -> WorkerState:
