@@ -1,8 +1,10 @@
 import pytest
 
 from detnewton.data.listing import DataLocation
+from detnewton.data.names import is_time_partition
 from detnewton.errors import DetnewtonError
 from detnewton.nodes.coordinator.discovery import find_nested_marker, find_newest_snapshot
+from tests.support.known_issues import check_expectation, expect_known_issue
 
 
 @pytest.mark.parametrize(
@@ -27,6 +29,10 @@ from detnewton.nodes.coordinator.discovery import find_nested_marker, find_newes
         ("dt=1/hour=23 dt=2/hour=0/dc=1", "", "", "dt=1/hour=23"),
         ("dt=1 dt=1/hour=23 dt=2/hour=0", "", "", "dt=2/hour=0"),
         ("y=2027/m=1/d=8/HH=3 y=2027/m=1/d=7", "", "", "y=2027/m=1/d=8/HH=3"),
+        ("hour=1 hour=2/timezone=utc-8", "", "", "hour=1"),
+        ("batch=1 batch=2/shard=0", "", "", "batch=1"),
+        ("version=2/hour=1 version=2/hour=2", "", "", "version=2/hour=2"),
+        ("pt=20270228/hour=23 pt=20270301/hour=0", "", "", "pt=20270301/hour=0"),
         ("dt=1/event_hour=5", "", "", "dt=1/event_hour=5"),
         ("dt=1/batch=5 dt=1/batch=6", "", "dt=1/batch=5", "dt=1/batch=6"),
         ("2027/12/31 2028/01/01", "2028/01/02", "2027/12/31", "2028/01/01"),
@@ -81,3 +87,34 @@ def test_nested_marker_is_found_unless_it_may_be_a_shard_of_a_first_snapshot(tmp
     for name in complete.split():
         (tmp_path / name / "_SUCCESS").touch()
     assert find_nested_marker(DataLocation(str(tmp_path)), "_SUCCESS") == expected
+
+
+@pytest.mark.parametrize("inner_name", ["hour=2", "hour=3/dc=1"])
+def test_outer_partition_that_may_be_a_shard_is_reported(tmp_path, inner_name):
+    for name in ("shard=0/hour=1", "shard=1/hour=1", f"shard=1/{inner_name}"):
+        (tmp_path / name).mkdir(parents=True)
+        (tmp_path / name / "_SUCCESS").touch()
+    with pytest.raises(DetnewtonError, match="the key 'shard' is no unit of time"):
+        find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", [])
+
+
+@pytest.mark.parametrize(
+    "key",
+    ["eventdate", "event_date", "eventDate", "logtime", "timestamp", "dateKey", "dayofmonth", "hourLocal", "yyyyMMdd"],
+)
+def test_key_with_a_unit_of_time_is_a_time_partition(key):
+    assert is_time_partition(f"{key}=1")
+
+
+@pytest.mark.parametrize("key", ["timezone", "time_zone", "timeZone", "mandate_id", "runtime_id", "sentiment"])
+def test_substring_of_another_word_is_no_unit_of_time(key):
+    assert not is_time_partition(f"{key}=1")
+
+
+@expect_known_issue("the search for nested markers examines only the last two directories of each level")
+def test_nested_marker_is_found_before_empty_directories_of_future_hours(tmp_path):
+    for hour in (21, 22, 23):
+        (tmp_path / f"2027/03/01/{hour}").mkdir(parents=True)
+    (tmp_path / "2027/03/01/21/_SUCCESS").touch()
+    name = find_nested_marker(DataLocation(str(tmp_path)), "_SUCCESS")
+    check_expectation(name == "2027/03/01/21", name)

@@ -48,10 +48,13 @@ _TOOL_DIRECTORY_NAME = re.compile(
     re.IGNORECASE,
 )
 _TIME_PARTITION_NAME = re.compile(
-    r"(\w*(year|month|week|day|(?<!candi)date|hour|minute|time)\w*"
-    r"|(\w*_)?(y+(m+d*)?|yr|m|mm|mo|mon|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
+    r"(?!\w*zone)(\w*(year|quarter|month|week|hour|minute|period"
+    r"|(?<!holi)day|(?<!candi)(?<!vali)(?<!man)(?<!\bup)date|(?<!run)(?<!life)time)"
+    r"(s|ly|stamp|key|id|str|int|no|num|number|utc|part|partition|slot|bucket)?([_\d]\w*)?"
+    r"|(\w*_)?(y+(_?m+_?d*)?|yr|qtr|m|mm|mo|mon|mth|wk|ww|d|dd|dt|ds|h|hh|hr|min|ts))=.*",
     re.IGNORECASE,
 )
+_CAMEL_CASE_BOUNDARY = re.compile(r"(?<=[a-z])(?=[A-Z])")
 _VISIBLE_COMPONENT = re.compile(r"(?![._])[^/\\\x00-\x1f\ud800-\udfff]+")
 _SORT_RUN_LENGTH = 2**15
 _MAX_NAME_BYTES = 240
@@ -122,5 +125,5 @@ def is_tool_directory(name: str) -> bool:
 
 
 def is_time_partition(name: str) -> bool:
-    """Return whether `name` is `KEY=VALUE` with a unit of time in its key."""
-    return bool(_TIME_PARTITION_NAME.fullmatch(name))
+    """Return whether `name` is `KEY=VALUE` and a word of its key ends with a unit of time, unlike `timezone`."""
+    return bool(_TIME_PARTITION_NAME.fullmatch(_CAMEL_CASE_BOUNDARY.sub("_", name)))

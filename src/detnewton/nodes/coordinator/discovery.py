@@ -18,6 +18,7 @@ from detnewton.nodes.coordinator.snapshots import iterate_older_snapshots, list_
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
 _DATE_DIRECTORY_NAME = re.compile(r"[0-9]{2}[-0-9T_:.Z]*")
+_DATE_PARTITION_NAME = re.compile(r"\w+=(19|20)\d\d([-_.]W?\d|0[1-9]|1[0-2]).*")
 _EXAMINED_NAME_COUNT = 48
 """`find_ignored_snapshot` reads the markers of at most this many names at each end of a form's series."""
 
@@ -47,6 +48,8 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
     """
     components = name.split("/")
     depth = next((i for i, part in enumerate(components) if i and not is_time_partition(part)), None)
+    if len(components) > 1 and depth != 1:
+        _check_outer_partition(location, name)
     if depth is None:
         return name
     parent = "/".join(components[:depth])
@@ -57,6 +60,20 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
         f"the schedule cannot tell whether {name!r} is a snapshot or a shard of {parent!r}, which has no {marker} "
         "file; write that file, set snapshot_pattern, or publish one retrain by hand"
     )
+
+
+def _check_outer_partition(location: DataLocation, name: str) -> None:
+    """Raise if the first component of the nested `name` is no time, and its key has other values in the root."""
+    top_name = name.split("/")[0]
+    if is_time_partition(top_name) or _DATE_PARTITION_NAME.fullmatch(top_name):
+        return
+    key = top_name.partition("=")[0]
+    if sum(other.startswith(f"{key}=") for other in list_child_names(location, "")) > 1:
+        raise DetnewtonError(
+            f"the schedule cannot tell whether {name!r} is a snapshot or a shard, because the key {key!r} is no unit "
+            "of time and has several values; if it is a snapshot, set snapshot_pattern or publish one retrain by "
+            f"hand, otherwise move the {key!r} partitions inside each snapshot's directory"
+        )
 
 
 def find_nested_marker(location: DataLocation, marker: str) -> str | None:
