@@ -27,6 +27,13 @@ _DATE_DIRECTORIES = re.compile(
 """The end of a path such as `dt=2027-03-01` or `2027/03/01`. The siblings of `customer=7` are not older snapshots."""
 _CALENDAR_DATE = re.compile(r"\d{4}(?P<separator>[-_]?)(0[1-9]|1[0-2])(?P<day>[-_]?(0[1-9]|[12]\d|3[01]))?")
 
+_CALENDAR_WEEK = re.compile(r"20[23]\d[0-3]\d")
+"""The range of years is narrow, because ids have this form too."""
+_POSITIONAL_KEY = re.compile(r"^(partition_?|dir)\d+=", re.IGNORECASE)
+"""A catalog generates these for directories without a key."""
+_RUN_KEY = re.compile(r"(run|batch|job|load|export|snapshot|partition|pt)(_?id)?", re.IGNORECASE)
+"""Its value identifies a run of a pipeline, not an owner of rows."""
+
 
 class Source(NamedTuple):
     root: str
@@ -84,11 +91,13 @@ def _find_date_directories(path: str) -> str:
 
 def _is_date_component(name: str) -> bool:
     """Unless the key is a unit of time, the value must show that it is a date and not an id."""
-    key, _, value = name.rpartition("=")
+    key, _, value = _POSITIONAL_KEY.sub("", name).rpartition("=")
     if is_time_partition(name) or (not key and (len(value) <= len("2027") or not value.isdigit())):
         return True
     date = _CALENDAR_DATE.fullmatch(value)
-    return bool(date and (not key or date["separator"] or (date["day"] and not key.lower().endswith("id"))))
+    if not key or _RUN_KEY.fullmatch(key):
+        return bool(date or _CALENDAR_WEEK.fullmatch(value))
+    return bool(date and (date["separator"] or (date["day"] and not key.lower().endswith("id"))))
 
 
 def _is_valid_name(name: str) -> bool:
