@@ -48,3 +48,23 @@ def test_requested_window_of_day_first_names_takes_the_previous_day(tmp_path):
         create_files(tmp_path / name, "a.parquet", "_SUCCESS")
     names = get_names(run_listing(SnapshotSettings(root=str(tmp_path)), "08-01-2027", window=2))
     check_expectation(names == ["08-01-2027", "07-01-2027"], names)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"), [("%d-%b-%Y", False), ("%B-%d-%Y", False), ("%d%b%y/%H", False), ("%H-%d-%b-%Y", True)]
+)
+def test_only_fields_within_a_named_month_must_be_ordered(pattern, expected):
+    assert schedule.has_misordered_fields(pattern) == expected
+
+
+@expect_known_issue("these patterns sort by time only while the root has less than a month or a year of snapshots")
+@pytest.mark.parametrize(
+    ("pattern", "snapshots"),
+    [("%d-%m", "09-01 08-01 07-01 08-12"), ("%d-%b-%Y", "09-Jan-2027 08-Jan-2027 07-Jan-2027 08-Jan-2026")],
+)
+def test_accepted_pattern_has_a_window_of_consecutive_days(tmp_path, pattern, snapshots):
+    for name in snapshots.split():
+        create_files(tmp_path / name, "a.parquet", "_SUCCESS")
+    expected = snapshots.split()[:3]
+    names = get_names(run_listing(SnapshotSettings(root=str(tmp_path)), expected[0], window=3))
+    check_expectation(schedule.has_misordered_fields(pattern) or names == expected, names)

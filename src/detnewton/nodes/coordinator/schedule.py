@@ -86,8 +86,13 @@ def has_ordered_names(pattern: str) -> bool:
 
 def has_misordered_fields(pattern: str) -> bool:
     """Return whether `pattern` has the year, and a field before a longer one. Its names then do not sort by time."""
-    fields = list(dict.fromkeys("".join(_DIRECTIVE_FIELDS.get(item, "") for item in _DIRECTIVE.findall(pattern))))
-    return "Y" in fields and fields != sorted(fields, key=_TIME_FIELDS.index)
+    directives = _DIRECTIVE.findall(pattern)
+    fields = list(dict.fromkeys("".join(_DIRECTIVE_FIELDS.get(item, "") for item in directives)))
+    if "Y" not in fields:
+        return False
+    if not set(directives).isdisjoint("bBh"):  # A month's name is part of the form, so a window has only that month.
+        fields = [field for field in fields if field not in "Ym"]
+    return fields != sorted(fields, key=_TIME_FIELDS.index)
 
 
 async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
