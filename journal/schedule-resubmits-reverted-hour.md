@@ -12,3 +12,4 @@
 
 **Cost.** The schedule waits for the next snapshot even if the withdrawn one is rewritten, as it does for one that it has submitted itself. A request publishes the correction.
 A restore forgets that name until a request or a publication has set it again.
+[A later fix](schedule-skips-reused-name.md) removed both costs.

@@ -1,6 +1,8 @@
 """A schedule without a pattern does not submit a snapshot that an operator has taken out of service."""
 
 import asyncio
+import os
+import time
 
 import pytest
 
@@ -32,3 +34,29 @@ async def test_schedule_skips_a_replaced_hour_that_had_other_settings(deployment
         deployment.write_snapshot("hour-3")
         await runner._process_due_times(settings, 3)
         assert [record.snapshot for record in term.queue.list_unfinished()] == ["hour-3"]
+
+
+@pytest.mark.parametrize("change", ["rewrite", "marker", "newest_deleted", "other_form", "upgrade"])
+async def test_reverted_name_is_discovered_only_with_new_files(deployment, tmp_path, monkeypatch, change):
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("bootstrap" if change == "other_form" else "hour-1", "hour-2", "hour-3"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name, l2=0.1)
+            versions.append(await publish_active_retrain(term))
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+        directory = tmp_path / "data/hour-3"
+        if change == "newest_deleted":
+            (directory / "_SUCCESS").unlink()
+        elif change == "upgrade":
+            term.queue.control.models["default"].newest_snapshot = ""
+        elif change != "other_form":
+            for path in directory.glob("*" if change == "rewrite" else "_SUCCESS"):
+                os.utime(path, (time.time() + 1,) * 2)
+        problems = {}
+        await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
+        assert [record.snapshot for record in term.queue.list_unfinished()] == ["hour-3"] * (change == "rewrite")
+        assert not problems

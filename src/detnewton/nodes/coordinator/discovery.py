@@ -6,10 +6,11 @@ Only names of one form have an order, so the schedule follows one form for as lo
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
 from itertools import islice, pairwise
 
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files
 from detnewton.data.names import is_time_partition
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
@@ -145,6 +146,14 @@ def find_ignored_snapshot(
             if min((times | read_times(form, is_reversed=True)).values()) > end_time:
                 return newest
     return None
+
+
+def is_written_after(location: DataLocation, marker: str, snapshot: str, unix_time: float) -> bool:
+    """Return whether both the marker and a data file of `snapshot` were modified after `unix_time`."""
+    if _read_marker_times(location, marker, [snapshot]).get(snapshot, 0) <= unix_time * 1e9:
+        return False
+    files = list_snapshot_files(replace(location, markers=location.markers | {marker}), snapshot).values()
+    return any((file.modification_time_ns or 0) > unix_time * 1e9 for file in files)
 
 
 def _list_intervals(times: Iterable[int]) -> list[int]:

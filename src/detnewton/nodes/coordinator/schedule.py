@@ -24,7 +24,12 @@ from detnewton.data.listing import has_marker
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
-from detnewton.nodes.coordinator.discovery import find_ignored_snapshot, find_nested_marker, find_newest_snapshot
+from detnewton.nodes.coordinator.discovery import (
+    find_ignored_snapshot,
+    find_nested_marker,
+    find_newest_snapshot,
+    is_written_after,
+)
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.name_cycle import NameCycle
 from detnewton.nodes.coordinator.records import RetrainInput, ScheduleState
@@ -33,6 +38,7 @@ from detnewton.nodes.coordinator.snapshots import create_location
 from detnewton.nodes.coordinator.storage_timeout import StorageTimeout
 from detnewton.nodes.coordinator.term import UNAVAILABLE_ERRORS, LeaderTerm
 from detnewton.storage.archive.entry import Channel
+from detnewton.storage.archive.errors import HistoryUnavailableError
 
 logger = logging.getLogger(__name__)
 
@@ -125,6 +131,7 @@ class ScheduleRunner:
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
         self._form_timeout = StorageTimeout("the search for snapshots with other names in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
+        self._rewrite_timeout = StorageTimeout("the check of a replaced snapshot's modification times")
         self._ignored_snapshot: tuple[tuple[float, str], str | None] | None = None
         """The due time and the last snapshot for which `find_ignored_snapshot` was last called, and its result."""
         self._nested_marker: tuple[tuple[float, str], str | None] | None = None
@@ -195,8 +202,25 @@ class ScheduleRunner:
         known_snapshots += [record.snapshot for record in self._term.queue.list_queued(self._model_name)]
         search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
         snapshot = await self._search_timeout.run_call(search, settings.interval_seconds)
-        # That one has been in service, so submitting it would undo the revert or the request that replaced it.
-        return None if snapshot == self._term.queue.control.get_model(self._model_name).newest_snapshot else snapshot
+        if snapshot is None or (replaced_at := await self._read_replacement_time(snapshot)) is None:
+            return snapshot
+        # Submitting the files that have been in service would undo the revert or the request that replaced them.
+        check = partial(is_written_after, self._location, settings.marker, snapshot, replaced_at)
+        return snapshot if await self._rewrite_timeout.run_call(check, settings.interval_seconds) else None
+
+    async def _read_replacement_time(self, snapshot: str) -> float | None:
+        """Return the Unix time at which `snapshot` last left service: None if it never did, infinity if unknown."""
+        newest_snapshot = self._term.queue.control.get_model(self._model_name).newest_snapshot
+        if is_older(newest_snapshot, snapshot):
+            return None
+        next_version = None
+        with suppress(HistoryUnavailableError):  # The submission decides whether it needs the unreadable entry.
+            async for publication in self._term.publications.iterate_publications(self._model_name):
+                if publication.snapshot == snapshot:
+                    entry = await self._term.log.read_version(next_version) if next_version else None
+                    return entry.committed_at if entry else math.inf
+                next_version = publication.version
+        return math.inf if snapshot == newest_snapshot else None
 
     async def _check_ignored_snapshots(self, settings: ScheduleSettings, due_at: float) -> None:
         """Raise if the snapshots may have been renamed. It searches once for each due time that follows an idle one.
