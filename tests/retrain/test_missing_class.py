@@ -11,6 +11,12 @@ from detnewton.scheduler.messages import SplitFailure
 from tests.retrain.datasets import assert_optimal, generate_hour
 from tests.retrain.faults import DeadWorkers, LoadFailures, UnreachableWorkers
 from tests.retrain.simulation import Simulation
+from tests.retrain.test_incomplete_older_snapshots import (
+    ManifestSimulation,
+    create_holders,
+    generate_window,
+    run_window,
+)
 
 SHARDS = generate_hour(shard_count=20, rows_per_shard=500, feature_count=3, site_count=1, click_rate=0.2)
 FIRST, SECOND = list(SHARDS)[:2]
@@ -56,3 +62,14 @@ def test_shard_is_not_awaited_if_the_others_have_both_labels():
 def test_complete_snapshot_without_clicks_fails_at_once():
     result = Simulation().run_retrain({name: rows for name, rows in build_shards(0).items() if name != FIRST})
     assert result.outcome.reason.endswith("is 0 in every shard") and result.seconds < 5
+
+
+@pytest.mark.parametrize("has_gate", [True, False])
+def test_gated_window_awaits_the_only_shard_with_clicks_of_its_newest_snapshot(has_gate):
+    window, path = generate_window(2), "0-00"
+    for name in window[0].keys() - {path}:
+        window[0][name] = replace(window[0][name], labels=np.zeros_like(window[0][name].labels))
+    faults = DeadWorkers(["holder"], end=200)
+    result = run_window(ManifestSimulation(), window, create_holders(window, [path]), faults=faults, gate=has_gate)
+    assert result.outcome is not None and (result.seconds >= 200) == has_gate
+    assert (result.model.coverage == 1) == has_gate

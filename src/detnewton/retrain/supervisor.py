@@ -161,11 +161,20 @@ class Supervisor:
         return dict(zip(table.get_keys(indices).tolist(), splits, strict=True)) if indices else {}
 
     def _may_miss_class(self, is_open: np.ndarray) -> bool:
-        """Return whether the covered splits are known to lack a label, while another split may still report."""
-        if not (is_open.any() or self.exclusion.lost_splits.difference(self.exclusion.invalid_splits)):
+        """Return whether the covered splits are known to lack a label, while another split may still report.
+
+        The release gate needs the labels in the newest snapshot too.
+        """
+        if self._may_miss_class_before(is_open, len(is_open)):
+            return True
+        return self.table.settings.gate and self._may_miss_class_before(is_open, self.table.offsets[1])
+
+    def _may_miss_class_before(self, is_open: np.ndarray, end_index: int) -> bool:
+        lost_splits = self.exclusion.lost_splits.difference(self.exclusion.invalid_splits)
+        if not (is_open[:end_index].any() or any(index < end_index for index in lost_splits)):
             return False
         has_clicks = has_non_clicks = False
-        for index in np.flatnonzero(self.is_included & ~is_open & self.table.is_active):
+        for index in np.flatnonzero((self.is_included & ~is_open & self.table.is_active)[:end_index]):
             if (summary := self.table.records[index].summary) is None:
                 return False
             has_clicks |= summary.click_weight_sum > 0
