@@ -139,6 +139,8 @@ The [manual](../README.md#documentation) describes the present product.
 - [After two etcd members crashed, a paused replica copied a corrupt database and outvoted the intact one](etcd-crash-lets-paused-replica-outvote.md)
 - [A record lost on one disk undid a confirmed write](etcd-record-lost-on-one-disk-undoes-confirmed-write.md)
 - [Any failed start of etcd marked a healthy disk as defective](failed-etcd-start-marks-disk-defective.md)
+- [A forced recovery cancelled a resubmitted retrain](forced-recovery-cancels-resubmission.md)
+- [After a forced recovery, a rejected retrain's first id answered `failed`](forced-recovery-fails-rejected-alias.md)
 - [A forced recovery published a cancelled retrain](forced-recovery-publishes-cancelled-retrain.md)
 - [A single replica with a full disk was ready until a write failed](full-disk-is-ready-until-write-fails.md)
 - [One full disk blocked the restart of all replicas](full-disk-of-one-replica-blocks-restart-of-all.md)
@@ -152,6 +154,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
+- [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
@@ -289,7 +292,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A short file made nanosecond timestamps invalid](small-file-refuses-timestamps.md)
 - [A short last row group made nanosecond timestamps invalid](small-last-row-group-refuses-timestamps.md)
 - [A standard CSV file was read with backslash escapes](standard-csv-is-read-with-escapes.md)
-- [`45.300` was read as a fraction beside a column of decimal commas](thousands-points-beside-decimal-commas.md)
+- [`45.300` was read as a fraction beside a column of decimal commas (open)](thousands-points-beside-decimal-commas.md)
 - [`2.155` beside `546` was read as a fraction](thousands-points-in-comma-delimited-file.md)
 - [An Arrow stream that was cut between batches was accepted](truncated-arrow-stream-loses-rows.md)
 - [A CSV part that was truncated to nothing left the denominator](truncated-csv-part-is-skipped.md)
@@ -370,7 +373,6 @@ The [manual](../README.md#documentation) describes the present product.
 - [A hung mount stopped a model's schedule](hung-mount-stops-schedule.md)
 - [A late scheduled hour replaced a newer one after the names wrapped around](late-scheduled-hour-replaces-newer-after-wraparound.md)
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
-- [The long fault run reported a reference that differs from its recomputation (open)](long-run-reports-reference-error.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
 - [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
@@ -411,12 +413,16 @@ The [manual](../README.md#documentation) describes the present product.
 - [A schedule ignored nested date directories silently](schedule-ignores-date-directories-silently.md)
 - [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
 - [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
+- [A schedule refused patterns with a month's name (partly open)](schedule-refuses-month-names.md)
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
 - [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
+- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours](schedule-skips-reused-name.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
 - [A schedule moved to another model's series](schedule-switches-to-older-series.md)
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
+- [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
+- [The window of `train` stopped at some date directories (partly open)](train-window-stops-at-date-directories.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 
@@ -533,10 +539,11 @@ The [manual](../README.md#documentation) describes the present product.
 - [After an upgrade, a change of the label was rejected](upgrade-rejects-label-change.md)
 - [A new model with a weight column ignored the known sampling rates](weighted-model-ignores-known-sampling-rates.md)
 - [A window applied a new sampling rate to its older hours](window-applies-new-sampling-rate-to-old-hours.md)
-- [An hour with a default value in one column stayed in its windows](window-keeps-hour-with-default-value.md)
+- [An hour with a default value in one column stays in its windows (open)](window-keeps-hour-with-default-value.md)
 - [The window of a day-first pattern took other months (partly open)](window-of-day-first-pattern-takes-other-months.md)
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
+- [A window did not await the only shard with clicks of its newest snapshot](window-omits-newest-click-shard.md)
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)
@@ -627,6 +634,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
 - [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
 - [A later request hid a late retrain](later-request-hides-late-retrain.md)
+- [A mistyped column marked every worker as failed](missing-column-fails-workers.md)
 - [A revert reset the client's model age](model-age-is-reset-by-revert.md)
 - [The model in service linked to a retrain that "published no model"](model-links-to-failed-attempt.md)
 - [A lost quorum raised the alert that advises a restore](no-model-alert-fires-without-quorum.md)
@@ -648,6 +656,7 @@ The [manual](../README.md#documentation) describes the present product.
 ### Tests
 
 - [Tests that changed with the fixes](changed-tests.md)
+- [The fault checker counted a renewal's supplements as senders of Hessians](checker-counts-supplements-in-renewal.md)
 - [A failed fault run discarded its recorded traffic](fault-suite-discards-traffic.md)
 - [Tests that were weakened after they failed](weakened-tests.md)
 

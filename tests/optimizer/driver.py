@@ -50,6 +50,7 @@ class Result:
     delay_count: int = 0
     """The rounds that waited for a worker which would have been absent."""
     model: Model | None = None
+    renewal: RoundLog | None = None
 
     @property
     def updates(self):
@@ -96,7 +97,8 @@ class Driver:
         result.model = Model.decode_json(model.encode_json())
         if result.model.converged:
             if renewal := plan_renewal(state):
-                update = self._run_round(renewal, reference, set(find_absent(state.round_count + 1))).update
+                result.renewal = self._run_round(renewal, reference, set(find_absent(state.round_count + 1)))
+                update = result.renewal.update
             self.published, self._state, self._reference = result.model, update.state, update.reference
         return result
 

@@ -92,6 +92,17 @@ def test_half_of_the_rows_may_be_supplements(layout, curvature):
     assert run_hours(draw_supplements(0.5), layout, curvature=curvature)[1] <= 5
 
 
+def test_renewal_averages_hessians_over_the_senders_without_supplements():
+    shards = generate_hour(shard_count=SPLIT_COUNT, rows_per_shard=2000, layout=Layout.SHUFFLED)
+    complete, partial = (PartDriver(draw_supplements(share)).run_retrain(shards).renewal for share in (0, 0.2))
+
+    assert any(response.contribution.is_supplement for response in partial.inputs.responses)
+    assert_documented_replay([complete, partial])
+    # The last entry is the intercept's mean curvature. The supplements' weight in the divisor would lower it by 20%.
+    expected, actual = (entry.update.reference.hessians[""][-1] for entry in (complete, partial))
+    assert actual == pytest.approx(expected, rel=0.03)
+
+
 def test_a_group_with_only_supplements_is_certified_by_pooling():
     assert run_hours(lambda _: (FIXED_WORKERS, np.arange(SPLIT_COUNT) % 2), Layout.REGIONAL)[1] <= 4
 

@@ -126,20 +126,17 @@ class _Replay:
             identity = np.eye(self._dimension)[np.triu_indices(self._dimension)]
             packed = convert_vector(self._points.frame["mean_curvature"] * identity)
         sums = self._stored.record["inputs"]["hessian_sums"]
-        senders = [
-            response
-            for response in self._points.responses
-            if response.group == group
-            and (
-                self._task["kind"] in ("pooled", "renewal")
-                or (response.worker in self._task["hessian_senders"] and not response.is_supplement)
-            )
-        ]
+        senders = [item for item in self._points.responses if item.group == group and self._is_sender(item)]
         if self._decision["adopts_hessians"] and senders:
             total = sum(convert_vector(sums[site]) for site in {response.site for response in senders})
             packed = total / sum(response.weight for response in senders)
         is_exact = self._has_stored_transform or (self._reference and not self._decision["adopts_hessians"])
         return unpack_matrix(packed if is_exact else self._round_to_float32(packed, group), self._dimension)
+
+    def _is_sender(self, response):
+        kind = self._task["kind"]
+        is_asked = kind == "renewal" or response.worker in self._task["hessian_senders"]
+        return kind == "pooled" or (is_asked and not response.is_supplement)
 
     @cached_property
     def _inverse(self):
