@@ -1,3 +1,5 @@
+from contextlib import nullcontext
+
 import pytest
 
 from detnewton.data.listing import DataLocation
@@ -96,6 +98,20 @@ def test_outer_partition_that_may_be_a_shard_is_reported(tmp_path, inner_name):
         (tmp_path / name / "_SUCCESS").touch()
     with pytest.raises(DetnewtonError, match="the key 'shard' is no unit of time"):
         find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", [])
+
+
+@pytest.mark.parametrize(("key", "is_accepted"), [("advertiser_id", False), ("run_id", True), ("date_id", True)])
+def test_outer_identifier_that_resembles_a_date_is_reported(tmp_path, key, is_accepted):
+    for value in (20110315, 20110316):
+        (directory := tmp_path / f"{key}={value}/hour=2").mkdir(parents=True)
+        (directory / "_SUCCESS").touch()
+    with nullcontext() if is_accepted else pytest.raises(DetnewtonError, match="is no unit of time"):
+        assert find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", []) == f"{key}=20110316/hour=2"
+
+
+@pytest.mark.parametrize("key", ["daynr", "weeknr", "datecreated", "hourstart", "timeblock"])
+def test_unit_of_time_may_have_a_suffix(key):
+    assert is_time_partition(f"{key}=1")
 
 
 @pytest.mark.parametrize(

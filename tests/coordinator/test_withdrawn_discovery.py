@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import time
 
 import pytest
@@ -37,7 +38,7 @@ async def test_schedule_skips_a_replaced_hour_that_had_other_settings(deployment
 
 
 @pytest.mark.parametrize("change", ["rewrite", "marker", "newest_deleted", "other_form", "upgrade"])
-async def test_reverted_name_is_discovered_only_with_new_files(deployment, tmp_path, monkeypatch, change):
+async def test_reverted_name_is_not_discovered_again(deployment, tmp_path, monkeypatch, change):
     settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
     monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
     monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
@@ -58,5 +59,27 @@ async def test_reverted_name_is_discovered_only_with_new_files(deployment, tmp_p
                 os.utime(path, (time.time() + 1,) * 2)
         problems = {}
         await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
-        assert [record.snapshot for record in term.queue.list_unfinished()] == ["hour-3"] * (change == "rewrite")
-        assert not problems
+        assert not term.queue.list_unfinished()
+        assert ("'hour-3' has a new _SUCCESS" in problems.pop("default", "")) == (change in ("rewrite", "marker"))
+
+
+async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(deployment, tmp_path, monkeypatch):
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("hour-2", "hour-30"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name)
+            versions.append(await publish_active_retrain(term))
+        await operations.revert_model(term, versions[0], term.queue.control.revision)
+        deployment.write_snapshot("hour-3")
+        os.utime(tmp_path / "data/hour-3/_SUCCESS", (time.time() + 1,) * 2)
+        problems = {}
+        runner = schedule.ScheduleRunner(term, deployment.config, "default", problems)
+        await runner._process_due_times(settings, 0)
+        assert "'hour-3' has a new _SUCCESS file, but is skipped, because 'hour-30'" in problems["default"]
+        shutil.rmtree(tmp_path / "data/hour-30")
+        await runner._process_due_times(settings, 1)
+        assert ([record.snapshot for record in term.queue.list_unfinished()], problems) == (["hour-3"], {})

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
-from detnewton.data.names import FileFormat, is_time_partition, validate_name
+from detnewton.data.names import RUN_KEY, FileFormat, is_owner_key, is_time_partition, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
@@ -31,8 +31,6 @@ _CALENDAR_WEEK = re.compile(r"20[23]\d[0-3]\d")
 """The range of years is narrow, because ids have this form too."""
 _POSITIONAL_KEY = re.compile(r"^(partition_?|dir)\d+=", re.IGNORECASE)
 """A catalog generates these for directories without a key."""
-_RUN_KEY = re.compile(r"(run|batch|job|load|export|snapshot|partition|pt)(_?id)?", re.IGNORECASE)
-"""Its value identifies a run of a pipeline, not an owner of rows."""
 
 
 class Source(NamedTuple):
@@ -95,9 +93,9 @@ def _is_date_component(name: str) -> bool:
     if is_time_partition(name) or (not key and (len(value) <= len("2027") or not value.isdigit())):
         return True
     date = _CALENDAR_DATE.fullmatch(value)
-    if not key or _RUN_KEY.fullmatch(key):
+    if not key or RUN_KEY.fullmatch(key):
         return bool(date or _CALENDAR_WEEK.fullmatch(value))
-    return bool(date and (date["separator"] or (date["day"] and not key.lower().endswith("id"))))
+    return bool(date and (date["separator"] or (date["day"] and not is_owner_key(key))))
 
 
 def _is_valid_name(name: str) -> bool:

@@ -6,15 +6,14 @@ Only names of one form have an order, so the schedule follows one form for as lo
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import replace
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise, takewhile
 
 from detnewton.data.errors import translate_read_errors
-from detnewton.data.listing import DataLocation, has_marker, list_snapshot_files
-from detnewton.data.names import is_time_partition
+from detnewton.data.listing import DataLocation, has_marker
+from detnewton.data.names import is_owner_key, is_time_partition
 from detnewton.data.stores import resolve_uri
 from detnewton.errors import DetnewtonError
-from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key
+from detnewton.nodes.coordinator.snapshot_order import get_form, get_sort_key, is_older
 from detnewton.nodes.coordinator.snapshots import iterate_older_snapshots, list_child_names
 
 _PARTITION_NAME = re.compile(r"\w+=.*[0-9].*")
@@ -66,9 +65,10 @@ def _select_snapshot_level(location: DataLocation, marker: str, name: str) -> st
 def _check_outer_partition(location: DataLocation, name: str) -> None:
     """Raise if the first component of the nested `name` is no time, and its key has other values in the root."""
     top_name = name.split("/")[0]
-    if is_time_partition(top_name) or _DATE_PARTITION_NAME.fullmatch(top_name):
+    key, _, value = top_name.partition("=")
+    is_identifier = is_owner_key(key) and value.isdigit()
+    if is_time_partition(top_name) or (_DATE_PARTITION_NAME.fullmatch(top_name) and not is_identifier):
         return
-    key = top_name.partition("=")[0]
     if sum(other.startswith(f"{key}=") for other in list_child_names(location, "")) > 1:
         raise DetnewtonError(
             f"the schedule cannot tell whether {name!r} is a snapshot or a shard, because the key {key!r} is no unit "
@@ -148,12 +148,19 @@ def find_ignored_snapshot(
     return None
 
 
-def is_written_after(location: DataLocation, marker: str, snapshot: str, unix_time: float) -> bool:
-    """Return whether both the marker and a data file of `snapshot` were modified after `unix_time`."""
-    if _read_marker_times(location, marker, [snapshot]).get(snapshot, 0) <= unix_time * 1e9:
-        return False
-    files = list_snapshot_files(replace(location, markers=location.markers | {marker}), snapshot).values()
-    return any((file.modification_time_ns or 0) > unix_time * 1e9 for file in files)
+def find_blocked_snapshot(
+    location: DataLocation, marker: str, replaced_snapshot: str, published_snapshot: str, published_at: float
+) -> str | None:
+    """Return the newest snapshot above `published_snapshot` that was marked after `published_at`.
+
+    It is `replaced_snapshot`, or a lower one that discovery cannot reach because `replaced_snapshot` is complete.
+    """
+    if not has_marker(location, replaced_snapshot, marker):
+        return None
+    older_names = iterate_older_snapshots(location, replaced_snapshot)
+    names = chain([replaced_snapshot], takewhile(lambda name: is_older(published_snapshot, name), older_names))
+    times = _read_marker_times(location, marker, names)
+    return next((name for name, time_ns in times.items() if time_ns > published_at * 1e9), None)
 
 
 def _list_intervals(times: Iterable[int]) -> list[int]:
