@@ -134,16 +134,14 @@ def test_export_agrees_on_a_widened_float32_whose_texts_are_two_categories(tmp_p
     check_expectation(np.allclose(scores, model.predict_proba(frame), rtol=1e-12), scores)
 
 
-@pytest.mark.parametrize(
-    "dtype", [np.float32, pytest.param(np.float16, marks=expect_known_issue("a float16 is spelled as a float32"))]
-)
+@pytest.mark.parametrize("dtype", [np.float32, np.float16])
 @pytest.mark.parametrize("load_scorer", [lambda model, _: model.predict_proba, load_onnx, load_skops])
 def test_shortest_text_of_a_narrow_float_matches_its_category(tmp_path, load_scorer, dtype):
     values = np.array([0.1, 19.99, 4.95], dtype)
     model, (expected,) = train_and_score(tmp_path, [values])
     assert count_features(model, [values]) == len(values)
     scores = load_scorer(model, tmp_path)(pd.DataFrame({"x": list(map(str, values))}))
-    check_expectation(np.allclose(scores, expected, rtol=1e-12), scores)
+    np.testing.assert_allclose(scores, expected, rtol=1e-12)
 
 
 @pytest.mark.parametrize(

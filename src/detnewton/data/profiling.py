@@ -16,13 +16,14 @@ from detnewton.data.errors import translate_read_errors
 from detnewton.data.rounded_integers import check_categorical_element
 from detnewton.data.row_ranges import read_split_spans
 from detnewton.data.snapshots import DataFile
-from detnewton.data.table_file import MAX_SPAN_BYTES, read_column_parts
+from detnewton.data.table_file import MAX_SPAN_BYTES, TableFile, read_column_parts
 from detnewton.data.tables import is_empty_file, open_table
 from detnewton.errors import InputError
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import Split, SplitSize
 from detnewton.objective.encoder import convert_to_category, find_category_value
 from detnewton.objective.float32_integers import round_to_float32
+from detnewton.objective.inexact_types import InexactType
 from detnewton.objective.profile import (
     MAX_CATEGORY_LENGTH,
     MAX_PROFILED_CATEGORY_COUNT,
@@ -30,6 +31,7 @@ from detnewton.objective.profile import (
     list_exact_spellings,
     truncate_counts,
 )
+from detnewton.scoring import parse_element_name
 
 _MAX_PENDING_CATEGORY_COUNT = 16 * MAX_PROFILED_CATEGORY_COUNT
 """Kept for each column once it has twice as many."""
@@ -107,7 +109,19 @@ def profile_split(
             for name in categorical_names
             if (spellings := list_exact_spellings(kept_counts[name], name in typed_names))
         },
+        inexact_types={
+            name: item for name in categorical_names if (item := _find_inexact_type(table, table.resolve_name(name)))
+        },
     )
+
+
+def _find_inexact_type(table: TableFile, name: str) -> InexactType | None:
+    vector_name, index = parse_element_name(name) or ("", math.inf)
+    is_element = index < table.vector_lengths.get(vector_name, 0)
+    data_type = table.vector_types[vector_name] if is_element else table.schema.field(name).type
+    data_type = data_type.field("values").type if pa.types.is_struct(data_type) else data_type
+    value_type = getattr(data_type, "value_type", data_type)
+    return InexactType.FLOAT16 if pa.types.is_float16(value_type) else None
 
 
 def _count_categories(values: Iterator[object], indices: np.ndarray) -> Iterator[tuple[str, int]]:

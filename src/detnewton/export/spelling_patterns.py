@@ -49,7 +49,7 @@ def build_spelling_patterns(term: CategoryTerm, max_length: float = math.inf) ->
         return []
     categories = [*list_categories(term), *[MISSING_CATEGORY] * term.column.has_indicator]
     alternatives = {item for text in map(normalize_category, categories) for item in _list_alternatives(text)}
-    alternatives.update(map(_convert_to_alternative, term.encoder.float32_texts))
+    alternatives.update(map(_convert_to_alternative, [*term.encoder.float32_texts, *term.encoder.text_aliases]))
     return _build_patterns(alternatives, max_length)
 
 

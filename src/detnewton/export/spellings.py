@@ -18,7 +18,7 @@ _DECIMAL_SCALES = range(39)
 
 def list_categories(term: CategoryTerm) -> list[str]:
     """Return a spelling of each value that `term` matches, except that of a missing cell."""
-    return [*(term.column.categories or ()), *term.encoder.float32_spellings]
+    return [*(term.column.categories or ()), *term.encoder.float32_spellings, *term.encoder.value_aliases]
 
 
 def build_lookup_table(term: CategoryTerm) -> dict[str, float]:

@@ -4,6 +4,7 @@ import re
 from collections.abc import Iterable
 from decimal import Decimal
 from functools import lru_cache
+from itertools import product
 from typing import Any
 
 import numpy as np
@@ -12,6 +13,7 @@ from detnewton.cell_text import MISSING_CATEGORY, normalize_category, parse_cate
 from detnewton.errors import InputError
 from detnewton.objective.encoding import Feature, FeatureKind, InputColumn
 from detnewton.objective.float32_integers import round_to_float32
+from detnewton.objective.inexact_types import InexactType, find_alias
 
 _WIDENED_INTEGER = re.compile(r"(0|-?[1-9][0-9]*)\.0")
 """How pandas writes the integers of a column that has nulls."""
@@ -79,11 +81,16 @@ class CategoryEncoder:
         """Matched by value, like the categories."""
         self.float32_texts: list[str] = []
         """Matched only in this notation, because the same value may be an unseen integer."""
+        self.value_aliases: list[str] = []
+        """The results of `find_alias` that are matched by value."""
+        self.text_aliases: list[str] = []
+        """Those that are matched like `float32_texts`."""
         self._ambiguous_floats: dict[object, object] = {}
         """The category that may be the text of each float32."""
         if matches_values:
             self._link_float32_values([*categories, *map(normalize_category, column.aliases)])
             self._add_float32_texts()
+            self._link_inexact_aliases(column.aliases)
         if is_training:
             self._ambiguous_floats.clear()
         self._find_cached_offset = lru_cache(_CACHED_CELL_COUNT, typed=True)(self._find_offset)
@@ -112,6 +119,21 @@ class CategoryEncoder:
                 self.float32_texts.append(single.text)
         if not may_be_float32:
             self._ambiguous_floats.clear()
+
+    def _link_inexact_aliases(self, aliases: Iterable[str]) -> None:
+        """Only `find_alias` gives a model an alias whose value no category has, so other models are unaffected."""
+        values = {alias: find_category_value(normalize_category(alias)) for alias in aliases}
+        unmatched = {alias for alias, value in values.items() if value not in self._offsets_by_value}
+        offsets = list(self._offsets_by_value.items()) if unmatched else []
+        for inexact_type, (value, offset) in product(InexactType, offsets):
+            if (alias := find_alias(value, inexact_type)) in unmatched:
+                unmatched.remove(alias)
+                if "e+" in alias:
+                    self._offsets[alias] = offset
+                    self.text_aliases.append(alias)
+                else:
+                    self._offsets_by_value[values[alias]] = offset
+                    self.value_aliases.append(alias)
 
     def find_offset(self, cell: Any) -> int:
         if type(cell) in (str, bytes) and len(cell) > _MAX_CACHED_TEXT_LENGTH:

@@ -27,7 +27,7 @@ class InputColumn(msgspec.Struct, frozen=True, omit_defaults=True):
     has_indicator: bool = False
     """Missing cells have a feature of their own. Otherwise a missing category counts as unseen."""
     aliases: tuple[str, ...] = ()
-    """Other spellings of the categories: those that training met, for the exports, and each `Float32Integer.text`."""
+    """Other spellings of the categories: those that training met, each `Float32Integer.text` and each `find_alias`."""
 
     def list_features(self) -> list["Feature"]:
         prefix = _quote_text(self.name) if "=" in self.name or '"' in self.name else self.name

@@ -15,6 +15,7 @@ from detnewton.formats.splits import SplitSize, sum_sizes
 from detnewton.objective.encoder import find_category_value
 from detnewton.objective.encoding import Encoding, InputColumn
 from detnewton.objective.float32_integers import Float32Integer, round_to_float32
+from detnewton.objective.inexact_types import InexactType, find_alias
 
 MIN_CATEGORY_ROW_COUNT = 5
 """A category with fewer rows is rare. The rare ones train the feature that an unseen category is scored with."""
@@ -36,6 +37,8 @@ class SplitProfile(msgspec.Struct, frozen=True, kw_only=True):
     """By column: the spellings of the float32 cells above 2^24."""
     exact_spellings: dict[str, list[str]] = {}
     """By column: the result of `list_exact_spellings` for any file."""
+    inexact_types: dict[str, InexactType] = {}
+    """By column: the type of all cells that are not missing, if it is an `InexactType`."""
 
 
 _SPELLING_FIELDS = "typed_spellings", "float32_spellings", "exact_spellings"
@@ -72,6 +75,8 @@ class _Vocabulary:
         self.text_spellings: set[str] = set()
         self.float32_spellings: set[str] = set()
         self.exact_spellings: set[str] = set()
+        self._inexact_types: set[InexactType | None] = set()
+        """None stands for every other type."""
 
     def add_column(self, profile: SplitProfile, name: str) -> None:
         counts = profile.category_counts[name]
@@ -82,6 +87,8 @@ class _Vocabulary:
         self.text_spellings |= counts.keys() - profile.typed_spellings.get(name, [])
         self.float32_spellings |= counts.keys() & profile.float32_spellings.get(name, [])
         self.exact_spellings |= counts.keys() & profile.exact_spellings.get(name, [])
+        if counts:
+            self._inexact_types.add(profile.inexact_types.get(name))
 
     def add_vocabulary(self, other: "_Vocabulary") -> None:
         self.counts.update(other.counts)
@@ -90,6 +97,17 @@ class _Vocabulary:
         self.text_spellings |= other.text_spellings
         self.float32_spellings |= other.float32_spellings
         self.exact_spellings |= other.exact_spellings
+        self._inexact_types |= other._inexact_types
+
+    def get_inexact_type(self) -> InexactType | None:
+        """Return None if the files have several types, because an alias may then be a value of its own."""
+        return next(iter(self._inexact_types)) if len(self._inexact_types) == 1 else None
+
+    def find_inexact_aliases(self, categories: Iterable[str]) -> set[str]:
+        if not (inexact_type := self.get_inexact_type()):
+            return set()
+        values = (self._values[self._normalized[category]] for category in categories)
+        return {alias for value in values if (alias := find_alias(value, inexact_type))}
 
     def find_float32_forms(self) -> dict[str, Float32Integer]:
         """Return the float32 that each normalized spelling stands for, if any.
@@ -177,6 +195,7 @@ class ProfileSum:
             forms = self._vocabularies[name].find_float32_forms()
             singles = filter(None, map(forms.get, map(normalize_category, spellings)))
             texts = {single.text for single in singles if len(set(single.list_values())) > 1} - set(spellings)
+            texts |= self._vocabularies[name].find_inexact_aliases(spellings) - set(spellings)
             aliases[name] = [*texts.union(aliases[name][:MAX_FEATURE_COUNT])]
         columns = (
             InputColumn(
@@ -227,4 +246,5 @@ def merge_profiles(profiles: list[SplitProfile]) -> SplitProfile:
         typed_spellings=select_spellings(lambda v: v.counts.keys() - v.text_spellings),
         float32_spellings=select_spellings(lambda v: v.float32_spellings),
         exact_spellings=select_spellings(lambda v: v.exact_spellings),
+        inexact_types={name: item for name, v in total._vocabularies.items() if (item := v.get_inexact_type())},
     )
