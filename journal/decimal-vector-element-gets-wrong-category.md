@@ -1,4 +1,4 @@
-# A decimal vector's categorical element got a wrong value (open)
+# A decimal vector's categorical element got a wrong value (partly open)
 
 **Found by** a model that wrote none of the code, comparing `predict` with the exports.
 
@@ -9,8 +9,21 @@ scored 3 of 4 training prices as unseen.
 
 **Failed attempt.** Vectors were cast through text, like scalar columns. Stored models have the inexact categories, so a category within 4 ulp of a
 decimal of 15 digits also matched that decimal. A model that wrote none of the code found that a stored model with 16-digit decimals then scored its own
-training rows as unseen: 0.14 and 0.51 became 0.52. The attempt was undone, because an upgrade must not change scores. A fix has to record the cast in
-the model and select it in every reader.
+training rows as unseen: 0.14 and 0.51 became 0.52. The attempt was undone, because an upgrade must not change scores.
 
-**Tests.** In `tests/encoding/test_category_identity.py`, `test_decimal_element_is_correctly_rounded` is an expected failure.
-`test_stored_model_matches_the_decimals_of_its_miscast_categories` fails with the attempt.
+**Fix.** The cast and the category's name stay. If the element is a decimal in every file, training stores the category rounded to 15 digits as an alias,
+[as for a float16](exports-score-float16-text-as-unseen.md). Training refuses longer fractions. In 731,946 random decimals of 15 digits, in 64, 128 and
+256 bits, the cast's relative error was at most 2.9e-16, and rounding restored every one. With `train` on 4,000 rows, the rows of a float64 list that
+`predict` scored wrongly fell from 3,015 to 0. A model of the previous release kept its scores on a decimal list, a float64 list and CSV.
+
+**Open.** A decimal vector that is scored is still cast inexactly. In DECIMAL(10, 2), 19.99 is unseen for a model that was trained on float64 lists or on
+DECIMAL(38, 18), although the exports match it. Files with different element types can train two categories for one price. Models that were stored earlier
+have no aliases. A decimal such as 1048576.1 gets none, because it [would also match 1048576.125](float64-values-share-a-float32-text.md).
+A full fix has to record the cast in the model and select it in every reader, which changes the model format.
+
+**Rejected.** Looking up the correctly rounded value when the inexact one is unseen would change the scores of stored models. This was not implemented.
+
+**Tests.** `test_decimal_element_matches_its_decimal_in_every_scorer` in `tests/encoding/test_inexact_types.py` shows the fix, and
+`test_decimal_element_matches_the_category_of_another_type` is an expected failure. In `tests/encoding/test_category_identity.py`,
+`test_decimal_element_is_correctly_rounded` is an expected failure, and `test_stored_model_matches_the_decimals_of_its_miscast_categories` fails with
+the failed attempt.

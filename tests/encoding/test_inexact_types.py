@@ -1,5 +1,6 @@
 """A category that is spelled with other digits than its cell's usual text matches that text, and no other number."""
 
+import math
 from decimal import Decimal
 
 import numpy as np
@@ -15,9 +16,11 @@ from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
 from detnewton.objective.encoder import CategoryEncoder
 from detnewton.objective.encoding import InputColumn
+from detnewton.objective.inexact_types import InexactType, find_alias
 from detnewton.objective.profile import ProfileSum, SplitProfile, merge_profiles
 from tests.encoding.test_float32_categories import predict_file
 from tests.support.exports import load_onnx, load_skops
+from tests.support.known_issues import check_expectation, expect_known_issue
 from tests.support.models import build_encoded_model
 
 FLOAT16 = np.array([0.1, -19.99, 0.5, 7, 4112, 6e-8, 65504], np.float16)
@@ -83,6 +86,59 @@ def test_column_with_a_wider_type_has_no_float16_alias(tmp_path, columns):
     assert set(encoder.encode_cells([0.1, "-19.98", "4.11e+03"])) == {encoder.other_offset}
 
 
+def build_decimal_vectors(texts, value_type):
+    return pa.array([[Decimal(text)] for text in texts], pa.list_(value_type))
+
+
+@pytest.mark.parametrize("value_type", [pa.decimal128(10, 2), pa.decimal128(15, 11), pa.decimal256(50, 18)], ids=str)
+def test_decimal_element_matches_its_decimal_in_every_scorer(tmp_path, value_type):
+    texts = ["19.99", "4.95", "0.35", "-0.57", "0.10", "1", "7"]
+    vectors, numbers = build_decimal_vectors(texts, value_type), np.array(texts, float)
+    model = train_model(tmp_path, "x[0]", vectors)
+    expected = predict_file(model, tmp_path / "0.parquet")[: len(texts)]
+    (unseen,) = model.predict_proba({"x[0]": ["unseen"]})
+    assert len({*expected, unseen}) == len(texts) + 1
+    for column in vectors, pa.array(numbers[:, None].tolist()):
+        pq.write_table(table := pa.table({"x": column}), tmp_path / "rows.parquet")
+        np.testing.assert_allclose(predict_file(model, tmp_path / "rows.parquet"), expected, rtol=1e-12)
+        np.testing.assert_allclose(model.predict_proba(table), expected, rtol=1e-12)
+    cases = [(column, expected) for column in (texts, numbers, vectors.flatten().to_pylist())]
+    check_scores(model, tmp_path, [*cases, (numbers * (1 + 1e-14), unseen), (["19.98", "2"], unseen)])
+
+
+@pytest.mark.parametrize("columns", [[], [build_decimal_vectors(["19.99"], pa.decimal128(10, 2))]], ids=len)
+def test_float_element_does_not_match_an_adjacent_decimal(tmp_path, columns):
+    encoder = train_model(tmp_path, "x[0]", [[0.1 + 0.2]], *columns).scorer.category_terms[0].encoder
+    assert encoder.encode_cells([0.1 + 0.2, 0.3]).tolist() == [0, encoder.other_offset]
+
+
+@pytest.mark.parametrize("decimal", [1048576.125, 1048576.1, 1234567890123456.0])
+def test_decimal_has_no_alias_that_matches_another_decimal(decimal):
+    for value in decimal, math.nextafter(decimal, math.inf):
+        assert find_alias(value, InexactType.DECIMAL_ELEMENT) is None
+
+
+def test_decimal_alias_is_not_linked_to_the_digits_of_a_float16():
+    column = InputColumn("x[0]", ("0.099975586", "0.10000000000000002"), aliases=("0.1",))
+    assert CategoryEncoder(column, matches_values=True).find_offset(0.1) == 1
+
+
 def test_alias_of_a_stored_model_keeps_its_category():
     column = InputColumn("x", ("0.099975586", "0.10", "4110", "4112"), aliases=("0.1", "4.11e+03"))
     assert CategoryEncoder(column, matches_values=True).encode_cells(column.aliases).tolist() == [1, 2]
+
+
+@expect_known_issue("stored models need Arrow's inexact cast, and its result depends on the decimal type")
+@pytest.mark.parametrize(
+    "column", [[[19.99]], build_decimal_vectors(["19.99"], pa.decimal128(38, 18))], ids=["float64", "other scale"]
+)
+def test_decimal_element_matches_the_category_of_another_type(tmp_path, column):
+    model = train_model(tmp_path, "x[0]", column)
+    scores = model.predict_proba(pa.table({"x": build_decimal_vectors(["19.99"], pa.decimal128(10, 2))}))
+    check_expectation(np.allclose(scores, model.predict_proba({"x[0]": [19.99]}), rtol=1e-12), scores)
+
+
+@expect_known_issue("a column of several types has no float16 aliases")
+def test_float16_beside_another_type_matches_its_shortest_text(tmp_path):
+    encoder = train_model(tmp_path, "x", FLOAT16, [3.5]).scorer.category_terms[0].encoder
+    check_expectation(encoder.find_offset("0.1") == encoder.find_offset(FLOAT16[0]), encoder.find_offset("0.1"))

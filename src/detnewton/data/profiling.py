@@ -121,6 +121,8 @@ def _find_inexact_type(table: TableFile, name: str) -> InexactType | None:
     data_type = table.vector_types[vector_name] if is_element else table.schema.field(name).type
     data_type = data_type.field("values").type if pa.types.is_struct(data_type) else data_type
     value_type = getattr(data_type, "value_type", data_type)
+    if is_element and pa.types.is_decimal(value_type):
+        return InexactType.DECIMAL_ELEMENT
     return InexactType.FLOAT16 if pa.types.is_float16(value_type) else None
 
 

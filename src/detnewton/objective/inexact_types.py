@@ -5,9 +5,15 @@ import enum
 import numpy as np
 
 _MAX_FLOAT16 = float(np.finfo(np.float16).max)
+_DECIMAL_DIGIT_COUNT = 15
+"""Training refuses a longer fraction in a categorical element."""
 
 
 class InexactType(enum.StrEnum):
+    """The encoder tries them in this order, because a decimal may also have the digits of a float16's category."""
+
+    DECIMAL_ELEMENT = enum.auto()
+    """Read with Arrow's cast to float64, which is not correctly rounded: 19.99 becomes 19.990000000000002."""
     FLOAT16 = enum.auto()
     """Spelled as the equal float32: 0.1 becomes 0.099975586."""
 
@@ -16,7 +22,25 @@ def find_alias(value: object, inexact_type: InexactType) -> str | None:
     """Return the usual text of the `inexact_type` cell whose category has `value`, or None if it needs no alias."""
     if not isinstance(value, int | float):
         return None
-    return _find_float16_alias(value)
+    return _find_float16_alias(value) if inexact_type is InexactType.FLOAT16 else _find_decimal_alias(value)
+
+
+def _find_decimal_alias(value: float) -> str | None:
+    """The cast's error is below half a unit of the 15th digit, so rounding restores the decimal."""
+    decimal = _round_to_decimal(value)
+    if decimal == value or abs(decimal) >= 10**_DECIMAL_DIGIT_COUNT:
+        return None
+    if decimal.is_integer():
+        return str(int(decimal))
+    # A float32 has the category of its shortest digits, so an alias would match both 1048576.125 and 1048576.1.
+    single = np.float32(decimal)
+    exact, shortest = float(single), float(str(single))
+    is_ambiguous = exact != shortest and decimal in (exact, shortest) and _round_to_decimal(exact) == exact
+    return None if is_ambiguous else str(decimal)
+
+
+def _round_to_decimal(value: float) -> float:
+    return float(f"{value:.{_DECIMAL_DIGIT_COUNT}g}")
 
 
 def _find_float16_alias(value: float) -> str | None:
