@@ -2,11 +2,13 @@ import asyncio
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from detnewton.config.consensus import compute_majority
 from detnewton.formats.codec import compute_digest
 from detnewton.formats.reports import RetrainState
 from detnewton.storage.archive import recovery
+from detnewton.storage.archive.entry import EncodedEntry
 from detnewton.storage.archive.errors import HistoryUnavailableError, UnsupportedFormatError
 from detnewton.storage.archive.files import write_checksummed_file
 from detnewton.storage.archive.repair import Repairer
@@ -241,3 +243,27 @@ async def test_corrupt_expired_parent_of_a_partial_entry_is_repaired_without_a_s
         await repairer.repair_all_files()
     await repairer.repair_all_files()
     assert archive.index.read_entry(2).digest == leader.index.read_entry(2).digest
+
+
+@pytest.mark.parametrize("damaged_versions", [[2], [5], [1, 2, 3], [2, 3, 4, 5]])
+async def test_entry_is_repaired_only_from_the_same_history(start_replicas, damaged_versions):
+    damaged, diverged, intact = await start_replicas()
+    for _ in range(5):
+        await damaged.append_commit(state=RetrainState.PUBLISHED)
+    for replica in (damaged, diverged, intact):
+        await replica.wait_until_complete(5)
+        await replica.stop()
+    expected, parent_digest = damaged.index.read_entry(damaged_versions[0]), None
+    for version in range(1, 6):
+        entry = replace(diverged.index.read_entry(version).entry, committed_at=1.0, parent_digest=parent_digest)
+        diverged.index.repair_entry(encoded := EncodedEntry.encode_entry(entry))
+        parent_digest = encoded.digest
+    await diverged.serve_routes()
+    await damaged.serve_routes()
+    for version in damaged_versions:
+        flip_byte(damaged.index.get_entry_path(version))
+    with pytest.raises(HistoryUnavailableError):
+        await damaged.history._archive.read_entry(damaged_versions[0])
+    await intact.serve_routes()
+    await damaged.history._archive.read_entry(damaged_versions[0])
+    assert damaged.index.read_entry(damaged_versions[0]).digest == expected.digest

@@ -63,14 +63,14 @@ class Archive:
         try:
             return await asyncio.to_thread(self.index.read_entry, version)
         except CorruptFileError as error:
-            page = await self._fetch_page(version)
-            if not page:
+            encoded = await self._fetch_indexed_entry(version)
+            if encoded is None:
                 raise HistoryUnavailableError(f"{error}, and no peer has version {version}") from error
             logger.warning("repairing from a peer: %s", error)
         with suppress(HistoryUnavailableError):
-            await self.local.run_write(partial(self.index.repair_entry, page[0]))
+            await self.local.run_write(partial(self.index.repair_entry, encoded))
             self.repaired_count += 1
-        return page[0]
+        return encoded
 
     async def read_resolved_entry(self, version: int) -> EncodedEntry:
         """As `read_entry`, with the state of every model."""
@@ -121,12 +121,18 @@ class Archive:
         await self.local.store_blobs({digest: data}, is_upload=False)
         self.repaired_count += 1
 
-    async def _fetch_page(self, version: int) -> list[EncodedEntry] | None:
-        async def fetch_nonempty_page(peer: PeerArchive) -> list[EncodedEntry] | None:
-            page, _ = await peer.fetch_page(version)
-            return page if page and page[0].entry.version == version else None
+    async def _fetch_indexed_entry(self, version: int) -> EncodedEntry | None:
+        """A peer's disk may precede a restore, so its chain must have a digest that is known here."""
+        known_version, known_digest = await asyncio.to_thread(self.index.find_known_digest, version)
 
-        return await self._query_peers(fetch_nonempty_page)
+        async def fetch_from_same_history(peer: PeerArchive) -> EncodedEntry | None:
+            entries = {item.entry.version: item for item in (await peer.fetch_page(version))[0]}
+            if version in entries and known_version not in entries:
+                entries |= {item.entry.version: item for item in (await peer.fetch_page(known_version))[0]}
+            is_same_history = known_version in entries and entries[known_version].digest == known_digest
+            return entries.get(version) if is_same_history else None
+
+        return await self._query_peers(fetch_from_same_history)
 
     async def _fetch_blob(self, digest: str) -> bytes | None:
         """Download from the first peer that reports the blob, and from the next only if that download fails."""

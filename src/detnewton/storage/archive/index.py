@@ -107,6 +107,15 @@ class VersionIndex:
             raise CorruptFileError(f"{path} holds version {encoded.entry.version}, expected version {version}")
         return encoded
 
+    def find_known_digest(self, first_version: int) -> tuple[int, str | None]:
+        """Return a version from `first_version` on, with the digest that its intact child or the state gives it."""
+        state, distance = self.state, 1
+        while first_version + distance <= state.version:
+            with suppress(CorruptFileError):
+                return first_version + distance - 1, self.read_entry(first_version + distance).entry.parent_digest
+            distance *= 2
+        return state.version, state.digest
+
     def get_outcome_path(self, retrain_id: str) -> Path:
         return self._outcomes_path / compute_digest(retrain_id.encode())
 
