@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from detnewton.formats.reports import Outcome, RetrainState
 from detnewton.nodes.coordinator.queue import RetrainQueue
 from detnewton.nodes.coordinator.reconciliation import reconcile_queue
-from detnewton.nodes.coordinator.records import ControlState, decode_stored, encode_stored
+from detnewton.nodes.coordinator.records import CONTROL_KEY, ControlState, decode_stored, encode_stored
 from detnewton.nodes.coordinator.schedule_codec import ControlScheduleCodec
 from detnewton.nodes.coordinator.stored_state import read_queue
 from detnewton.verdicts.ledger import Verdict
@@ -131,3 +131,20 @@ async def test_unlisted_id_resolves_to_the_archived_rejection(deployment):
     queue = await recover_queue(deployment, stored, archived)
     assert queue.records[retrain_id].resolved_id == rejected_id
     assert queue.records[rejected_id].reason == "worse loss" and not queue.list_unfinished()
+
+
+def save_copy(queue):
+    return ControlScheduleCodec().extract_schedules(queue.take_writes()[CONTROL_KEY])
+
+
+def test_copy_that_follows_a_resolved_rejection_is_newer():
+    queue = RetrainQueue(ControlState(), {})
+    queue.finish(queue.submit(build_input("hour-1"), 1.0, 0), replace(PUBLISHED, state=RetrainState.REJECTED), 2.0)
+    stale = save_copy(queue)
+    queue.finish(queue.submit(build_input("hour-2"), 3.0, 0), PUBLISHED, 4.0)
+    current = save_copy(queue)
+    assert stale.failures and not current.failures
+    assert current.is_newer_than(stale) and not stale.is_newer_than(current)
+    restored = RetrainQueue(decode_stored(ControlScheduleCodec().insert_schedules(None, current), ControlState), {})
+    restored.submit(build_input("hour-3"), 5.0, 0)
+    assert save_copy(restored).is_newer_than(current)

@@ -89,8 +89,9 @@ class RetrainQueue:
     def take_writes(self) -> dict[str, bytes | None]:
         """Return the keys changed since the last call. None deletes a key."""
         writes, self._writes = self._writes, {}
-        if (encoded_control := encode_stored(self.control)) != self._saved_control:
-            writes[CONTROL_KEY] = self._saved_control = encoded_control
+        if encode_stored(self.control) != self._saved_control:
+            self.control.save_count += 1
+            writes[CONTROL_KEY] = self._saved_control = encode_stored(self.control)
         return writes
 
     def take_finished(self) -> list[RetrainRecord]:

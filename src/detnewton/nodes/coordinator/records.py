@@ -271,6 +271,8 @@ class ControlState(msgspec.Struct, kw_only=True):
     models: dict[str, ModelRecord] = {}
     revision: int = 0
     """Incremented by each submission, cancellation, publication and change of a schedule."""
+    save_count: int = 0
+    """Incremented whenever any other field is saved with a new value. It orders the archive's copies."""
     archived_models: dict[str, ModelRecord] = {}
     """After a forced recovery, until a leader has compared them with `models`: the archive's copies with a failure."""
 

@@ -52,11 +52,13 @@ class ControlScheduleCodec:
                 for name, model in control.models.items()
                 if model.stated_rates
             },
+            save_count=control.save_count,
         )
 
     def insert_schedules(self, value: bytes | None, schedules: ScheduleCopy) -> bytes:
         control = _decode_control(value)
         control.revision = max(control.revision, schedules.revision)
+        control.save_count = max(control.save_count, schedules.save_count)
         for name in {DEFAULT_MODEL, *control.named_schedules, *schedules.overrides}:
             state = control.ensure_schedule(name)
             state.override = msgspec.convert(schedules.overrides.get(name), ScheduleSettings | None)

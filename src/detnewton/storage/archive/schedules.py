@@ -45,6 +45,8 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
     """By model name: the `interval_seconds` that applies during a pause."""
     name_cycles: dict[str, dict[str, Any]] = {}  # noqa: RUF012
     """By model name: what orders its snapshots, if their names wrap around."""
+    save_count: int = 0
+    """Increases with each change of the stored state. It is 0 if that was last saved without a count."""
 
     def drop_firings_after(self, version: int) -> "ScheduleCopy":
         """Return the copy for a history that ends at `version`."""
@@ -52,13 +54,18 @@ class ScheduleCopy(Document, frozen=True, kw_only=True):
         return msgspec.structs.replace(self, firings=firings)
 
     def is_newer_than(self, other: "ScheduleCopy") -> bool:
+        """Without both counts, the order is an estimate, because failures and firings are also removed."""
+        has_counts = self.save_count > 0 and other.save_count > 0
+        if has_counts and self.revision == other.revision and self.save_count != other.save_count:
+            return self.save_count > other.save_count
         return self._get_order_key() > other._get_order_key()
 
-    def _get_order_key(self) -> tuple[int, bool, float, bool, float]:
+    def _get_order_key(self) -> tuple[float, ...]:
         """An override that release 0.1.0 stored has revision 0, like an empty store."""
         due_time_sum = sum(firing.due_time for firing in self.firings.values())
         has_model_state = bool(self.verdicts or self.failures or self.rates)
-        return self.revision, bool(self.overrides), due_time_sum, has_model_state, self.last_failure_time
+        content_key = self.revision, bool(self.overrides), due_time_sum, has_model_state, self.last_failure_time
+        return *content_key, self.save_count
 
 
 class ScheduleCodec(Protocol):
