@@ -300,6 +300,12 @@ class Admission:
         """Return whether a client has just sent it, as opposed to the schedule or a change of its files."""
         return not (self.retrain.is_scheduled or self.is_accepted)
 
+    def is_confirmation(self, unfinished: RetrainRecord) -> bool:
+        """Return whether a client repeats `unfinished`, and knew of its last submission and cancellation."""
+        cancelled = self.find_cancelled_retrain()
+        change_revision = max(unfinished.last_request_revision, cancelled.cancelled_revision if cancelled else 0)
+        return self.is_operator_request() and is_new_write(self.retrain.revision, change_revision)
+
     def has_other_change_times(self) -> bool:
         """Return whether a file of `previous` may have been replaced by one of equal size and modification time."""
         previous = self.previous
@@ -336,7 +342,7 @@ class Admission:
         """Raise `ApiError` if the request may undo a change that came after it was sent."""
         if self.is_accepted:
             cancelled = self.find_cancelled_retrain()
-            if cancelled and cancelled.cancelled_revision > self.record.request_revision:
+            if cancelled and cancelled.cancelled_revision > self.record.last_request_revision:
                 raise ApiError(ErrorCode.CONFLICT, f"the same request was cancelled as retrain {cancelled.id}")
         elif self.retrain.revision is not None:
             change_revision, change = max(self._list_undone_changes())

@@ -26,6 +26,7 @@ from detnewton.nodes.coordinator.records import (
     INPUT_PREFIX,
     RECORD_PREFIX,
     ControlState,
+    ModelRecord,
     RetrainInput,
     RetrainRecord,
     Sampling,
@@ -218,7 +219,7 @@ class RetrainQueue:
         elif merged != unfinished:
             admission.check_revision()
             merged = replace(merged, request_revision=self.control.advance_revision())
-        elif admission.is_operator_request() and is_new_write(admission.retrain.revision, merged.last_request_revision):
+        elif admission.is_confirmation(merged):
             merged = replace(merged, confirmation_revision=self.control.advance_revision())
         is_scheduled = unfinished.is_scheduled and record.is_scheduled
         merged = replace(merged, is_scheduled=is_scheduled, name_cycle=record.name_cycle or unfinished.name_cycle)
@@ -373,7 +374,7 @@ class RetrainQueue:
                 return cycle.is_earlier(other.snapshot)
             is_newer = is_older(other.snapshot, record.snapshot)
             return record.publish and (is_newer or (is_later and not is_older(record.snapshot, other.snapshot)))
-        return is_later and other.id in self.control.runnable_ids and record.content_digest != other.content_digest
+        return is_later and other.id in self.control.runnable_ids and not record.has_content(other.content_digest)
 
     def _check_limits(
         self, record: RetrainRecord, is_runnable: bool, input_byte_count: int, superseded_ids: set[str]
@@ -410,10 +411,11 @@ class RetrainQueue:
         """
         record = self.records[retrain_id]
         copies = [r for r in self.list_unfinished() if r.id != retrain_id and r.request_id == record.request_id]
+        waiting_copies = [r for r in copies if r.id in self.control.waiting_ids]
         if retrain_id not in self.control.waiting_ids:  # A waiting retrain stands for any files.
             last_revision = record.last_request_revision
             copies = [r for r in copies if r.last_request_revision <= last_revision or has_same_files(r, record)]
-        request_revision = max(item.last_request_revision for item in (*copies, record))
+        request_revision = max(item.last_request_revision for item in (*copies, *waiting_copies, record))
         if record.is_resubmitted or revision is not None or request_revision > record.last_request_revision:
             change = f"retrain {retrain_id} has been submitted again"
             require_revision(revision, request_revision, self.control.revision, change)
@@ -628,6 +630,8 @@ class RetrainQueue:
             elif record.round_count > 0 or record is self.get_active():
                 # Its warm start and its gate's baseline are those of the withdrawn model.
                 self._restart(record, restart_reason, version)
+            elif record.id in self.control.waiting_ids and _may_repeat_publication(record, model):
+                self._put_record(replace(record, allows_older=False))  # Its files may be those of a replaced model.
         active = self.get_active()
         if active and not active.publish and active.model == source.model and active.round_count == 0:
             self._restart(active, restart_reason, version)  # No checkpoint retains the Hessian that it has loaded.
@@ -683,6 +687,10 @@ def _has_older_snapshot(unfinished: RetrainRecord, source: RetrainRecord) -> boo
     if unfinished.name_cycle:
         return unfinished.name_cycle.is_later(source.snapshot, source.submitted_at)
     return is_older(unfinished.snapshot, source.snapshot) and not (unfinished.allows_older and unfinished.is_scheduled)
+
+
+def _may_repeat_publication(waiting: RetrainRecord, model: ModelRecord) -> bool:
+    return waiting.allows_older and not waiting.is_scheduled and not is_older(model.newest_snapshot, waiting.snapshot)
 
 
 def _inherit_label_permission(record: RetrainRecord, others: list[RetrainRecord]) -> RetrainRecord:
