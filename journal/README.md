@@ -154,11 +154,13 @@ The [manual](../README.md#documentation) describes the present product.
 - [A record that fitted on no disk kept every replica unready](oversized-record-keeps-all-replicas-unready.md)
 - [A paused replica copied a corrupt database, and the two outvoted the intact one](paused-replica-copies-corrupt-database-and-outvotes.md)
 - [An emptied replica's recovery grew with the history (partly open)](recovery-grows-with-history.md)
+- [A damaged entry was repaired from another history](repair-takes-entry-of-other-history.md)
 - [`replica replace --address` failed with `tls = false`](replica-replace-forces-https.md)
 - [A former machine took its replica's name back](retired-machine-displaces-moved-replica.md)
 - [A moved replica's former machine reported in its place](retired-machine-proves-old-disk-current.md)
 - [A returning replica filled its disk and never recovered](returning-replica-never-frees-expired-records.md)
 - [One replica counted twice in the archive's majority](reused-address-counts-replica-twice.md)
+- [A stale copy of the stored state won a recovery, and `status` advised publishing a bad model](stale-schedule-copy-replaces-newer.md)
 - [Reports of starting replicas timed out, and a restart never finished](starting-replica-report-times-out-and-stalls-restart.md)
 - [A starting replica reported an outdated log](starting-replica-reports-stale-log-and-loses-version.md)
 - [Two stopped learners let two old disks of five lose a version](stopped-learners-let-two-old-disks-lose-versions.md)
@@ -305,13 +307,13 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Scoring and exports
 
-- [A decimal vector's categorical element got a wrong value (open)](decimal-vector-element-gets-wrong-category.md)
+- [A decimal vector's categorical element got a wrong value (partly open)](decimal-vector-element-gets-wrong-category.md)
 - [An empty file made `evaluate` require the weight column](empty-file-selects-weight-column.md)
 - [Equal categories in two files became two](equal-categories-split-across-files.md)
 - [The estimator ignored `coef_` and `intercept_`, and kept part of a failed fit](estimator-ignores-assigned-attributes.md)
 - [`evaluate` dropped all weights if the first file had none](evaluate-drops-weights-of-later-files.md)
 - [The exports take an `np.float32` in an object column for another id (open)](exports-match-float32-object-to-identifier.md)
-- [The text of a float16 category scores as unseen (open)](exports-score-float16-text-as-unseen.md)
+- [The text of a float16 category scored as unseen (partly open)](exports-score-float16-text-as-unseen.md)
 - [The exports scored NaN for a float near a category](exports-score-nan-for-adjacent-float.md)
 - [The exports scored NaN for a padded spelling of a category (partly open)](exports-score-nan-for-padded-spelling.md)
 - [The exports scored a padded, rounded identifier as unseen](exports-score-padded-rounded-identifier-as-unseen.md)
@@ -355,6 +357,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A delayed request for admission removed a running voter](delayed-admission-removes-running-voter.md)
 - [A delayed retrain of a rewritten hour stalled the schedule](delayed-backfill-stalls-schedule.md)
 - [A delayed cancellation ended a resubmitted retrain](delayed-cancellation-ends-resubmitted-retrain.md)
+- [A delayed cancellation ended a later waiting request](delayed-cancellation-ends-waiting-request.md)
 - [A delayed copy published a cancelled hour](delayed-copy-restarts-cancelled-pending-retrain.md)
 - [A delayed `forget` hid a later failure](delayed-forget-hides-later-worker-failure.md)
 - [A delayed override published a model that was rejected after it was sent](delayed-override-publishes-later-rejected-model.md)
@@ -366,6 +369,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A deleted schedule's cycle refuses a counter that skips half of it (open)](deleted-schedule-refuses-skipping-counter.md)
 - [An earlier pending retrain superseded a later one](earlier-pending-retrain-supersedes-later-one.md)
 - [No follow-up started within a repetition's deadline](failed-repetition-has-no-follow-up.md)
+- [After a first manifest, a repetition escaped a cancellation](first-manifest-lets-repetition-escape-cancellation.md)
 - [A first manifest let an unfinished repetition undo a revert or a cancellation](first-manifest-undoes-revert-or-cancellation.md)
 - [A requested follow-up undid a second revert](follow-up-undoes-second-revert.md)
 - [A recovered queue published an older hour](forced-recovery-publishes-older-snapshot.md)
@@ -400,6 +404,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A repeated request undid a revert after its window had changed](repeated-request-undoes-revert-after-window-verdict.md)
 - [A repeated request undid the revert of a partial model](repeated-request-undoes-revert-of-partial-model.md)
 - [Repeating a retrain ignored a file that was replaced with its size and time](repeated-retrain-ignores-replaced-file.md)
+- [A request that followed a cancellation failed as cancelled](repetition-after-cancellation-fails.md)
 - [A repetition after a chmod replaced a complete model by a partial one](repetition-replaces-complete-model-with-partial.md)
 - [A follow-up that gets a new id and loses coverage is not repeated (partly open)](replaced-follow-up-ends-chain.md)
 - [The id of a replaced retrain could lead to no retrain](replaced-retrain-leads-to-absent-id.md)
@@ -407,6 +412,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [After a revert, a retrain was ignored although a bad hour had been deleted](request-ignored-after-bad-hour-is-removed.md)
 - [A resumed schedule published a cancelled hour](resumed-schedule-publishes-cancelled-hour.md)
 - [A revert silently ended a request for corrected files (partly open)](revert-ends-corrected-request.md)
+- [A reverted snapshot with a high name silently stopped a schedule (partly open)](reverted-name-blocks-lower-snapshots.md)
 - [The id of a running retrain answered 404](running-retrain-id-answers-404.md)
 - [A schedule changed a model's label](schedule-changes-label-of-named-model.md)
 - [`%s` in a schedule's pattern used the local time zone](schedule-epoch-pattern-uses-local-time.md)
@@ -414,15 +420,18 @@ The [manual](../README.md#documentation) describes the present product.
 - [The schedule ignores snapshots whose names have taken a new form (open)](schedule-ignores-renamed-snapshots.md)
 - [A schedule published another label while a model's first retrain waited](schedule-publishes-other-label-over-pending-first-retrain.md)
 - [A schedule refused patterns with a month's name (partly open)](schedule-refuses-month-names.md)
+- [A schedule did not take keys such as `daynr` for units of time](schedule-refuses-time-key-with-suffix.md)
 - [A schedule repeated a cancelled retrain](schedule-repeats-cancelled-retrain.md)
 - [A schedule without a pattern undid the revert of a requested hour](schedule-resubmits-reverted-hour.md)
-- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours](schedule-skips-reused-name.md)
+- [A schedule skipped new files under a reverted name, and resubmitted other reverted hours (partly open)](schedule-skips-reused-name.md)
 - [A schedule stayed one interval behind](schedule-stays-one-interval-behind.md)
 - [A schedule moved to another model's series](schedule-switches-to-older-series.md)
+- [A schedule took an advertiser's id for a date](schedule-takes-identifier-for-date.md)
 - [A schedule took one region's shard for the snapshot](schedule-takes-one-region-for-snapshot.md)
 - [A schedule took one shard or time zone for the snapshot](schedule-takes-outer-partition-for-snapshot.md)
 - [A deleted schedule still ordered names by its cycle](stale-cycle-reorders-counters.md)
 - [The window of `train` stopped at some date directories (partly open)](train-window-stops-at-date-directories.md)
+- [A waiting request with `allow_older` undid a later revert](waiting-allow-older-undoes-revert.md)
 - [A schedule whose names wrap around repeated a cancelled retrain](wrapping-schedule-repeats-cancelled-retrain.md)
 - [A retrain that yielded undid a later request](yielded-retrain-undoes-label-change.md)
 
@@ -544,6 +553,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
 - [A window did not await the only shard with clicks of its newest snapshot](window-omits-newest-click-shard.md)
+- [A window took another advertiser's snapshots (partly open)](window-varies-constant-partition.md)
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)

@@ -8,7 +8,8 @@ weight out of the divisor. The checker did that except in a renewal. With the sh
 
 **Evidence.** A pool worker was killed as a retrain's last round closed, and allocations were delayed by 0.15 s, so that its splits reached workers that had
 answered the renewal. Of 98 renewals, the 46 with supplements were reported, with that error, and `audit` passed. The corrected checker finds no error in them.
-The first run's files were lost, so its report is attributed by inference: 0.0881 means a share of 8.1%, which is that of `shard-03`.
+The first run's files were lost, so its report is attributed by inference: 0.0881 means a share of 8.1%. No single shard has exactly that share.
+Two models that wrote none of the change checked it. One found the new checker as strict, and measured the product's reference at 0.997 to 1.003 times the true Hessian.
 
 **Failed attempts.** Killing workers at random times gave no supplement in 311 renewals. Killing one during a renewal only abandons it.
 

@@ -14,7 +14,7 @@ For a known model, it stores a copy that has a failure in `ControlState.archived
 stored records. It applies the failure, with the copy's verdicts and sampling rates, only if the failure ended a submission that is
 still queued, or followed every stored submission and outcome of the model. The first condition does not depend on clocks.
 
-`ScheduleCopy.is_newer_than` could not decide this: a publication removes a failure, so an older copy can compare as newer.
+`ScheduleCopy.is_newer_than` alone cannot decide this for a copy without a [save count](stale-schedule-copy-replaces-newer.md).
 
 The archive holds only each model's last publishing retrain, and is applied only to a store that lacks a version. So the
 cancellation of a candidate, one that another outcome of the model followed, and one that no version followed are still lost.

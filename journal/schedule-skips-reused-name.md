@@ -1,4 +1,4 @@
-# A schedule skipped new files under a reverted name, and resubmitted other reverted hours
+# A schedule skipped new files under a reverted name, and resubmitted other reverted hours (partly open)
 
 **Found by** a model that wrote none of the code, testing [the earlier fix](schedule-resubmits-reverted-hour.md).
 
@@ -7,9 +7,11 @@ had lost its marker, if the first publication had another form of name, or if re
 
 **Cause.** Discovery compared only the name, and only with `newest_snapshot`.
 
-**Fix.** It searches the version log for the name. A snapshot that has left service is submitted only if its marker and a data file were modified after that.
+**Failed attempt.** A snapshot was submitted if its marker and a data file were modified after it left service. A tester copied the root with `cp -r`, and the schedule
+undid the revert. Modification times do not show that data is new.
 
-**Test.** `tests/coordinator/test_withdrawn_discovery.py`.
+**Fix.** It searches the version log for the name, and never submits one that has been in service. If the newest such name has a new marker, `status` asks for a request.
 
-**Cost.** The comparison uses the clocks of the storage and the leader. A copy that keeps older modification times needs a request.
-If the log is unreadable, only `newest_snapshot` is skipped.
+**Test.** `test_reverted_name_is_not_discovered_again` in `tests/coordinator/test_withdrawn_discovery.py`.
+
+**Cost.** New files under that name still need a request. If the log is unreadable, only `newest_snapshot` is skipped.

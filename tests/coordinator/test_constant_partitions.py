@@ -48,3 +48,9 @@ def test_window_without_a_pattern_keeps_its_advertiser(tmp_path):
         create_files(tmp_path / name, "a.parquet", "_SUCCESS")
     names = get_names(run_listing(SnapshotSettings(root=str(tmp_path)), "dt=2/advertiser_id=7", window=2))
     check_expectation(names == ["dt=2/advertiser_id=7", "dt=1/advertiser_id=7"], names)
+
+
+@expect_known_issue("a key that ends with a unit of time counts as time")
+def test_constant_attribution_period_is_kept():
+    keys = schedule.list_constant_keys(ScheduleSettings(snapshot_pattern="dt=%F/attribution_period=7"))
+    check_expectation(keys == ["attribution_period"], keys)

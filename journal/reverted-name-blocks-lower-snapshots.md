@@ -1,0 +1,13 @@
+# A reverted snapshot with a high name silently stopped a schedule (partly open)
+
+**Found by** a model that wrote none of the code, testing schedules.
+
+**Symptom.** A misnamed snapshot with a high number was published and reverted. While it stayed in the root, a schedule without a pattern submitted none of the later hours, and reported nothing.
+
+**Cause.** Discovery returns only the highest complete name, and [skips one that has been in service](schedule-skips-reused-name.md).
+
+**Fix.** `status` names the skipped snapshot and the one to delete. The schedule does not submit it, because a late backfill below a reverted hour looks the same.
+
+**Test.** `test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted` in `tests/coordinator/test_withdrawn_discovery.py`.
+
+**Cost.** One search of the root for each due time without a snapshot, while an older snapshot is in service.

@@ -1,0 +1,14 @@
+# A waiting request with `allow_older` undid a later revert
+
+**Found by** a model that wrote none of the code, testing requests on real processes.
+
+**Symptom.** A repetition with `allow_older` waited for its snapshot's marker while an operator reverted that snapshot's model. Once the marker returned, it published the same data again.
+
+**Cause.** A revert ends the repetitions of the replaced retrain, but a waiting one has no files to compare. Admission then took its `allow_older` for permission to undo the revert.
+
+**Fix.** A republication withdraws that permission from a waiting request, unless its snapshot is newer than all that have been in service. Corrected files still run,
+and a repetition after the revert gives the permission again.
+
+**Test.** `test_waiting_allow_older_does_not_undo_a_later_revert` in `tests/coordinator/test_waiting_decisions.py`.
+
+**Cost.** Such a request is refused as older if a newer snapshot is queued or published before its files appear.
