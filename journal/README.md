@@ -553,7 +553,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A model with a window of one dropped the stored units](window-of-one-drops-units.md)
 - [A window of two kept an inverted hour](window-of-two-keeps-inverted-hour.md)
 - [A window did not await the only shard with clicks of its newest snapshot](window-omits-newest-click-shard.md)
-- [A window took another advertiser's snapshots (partly open)](window-varies-constant-partition.md)
+- [A window takes another advertiser's snapshots (open)](window-varies-constant-partition.md)
 - [A window waited without end for the expired shards of an older snapshot](window-waits-for-expired-shards-of-older-snapshot.md)
 - [Windows kept skipping the hours that lacked a withdrawn feature](withdrawn-feature-keeps-healthy-hours-skipped.md)
 - [One outage removed a snapshot from all later windows](worker-outage-skips-snapshot-in-later-windows.md)

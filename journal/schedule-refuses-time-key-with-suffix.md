@@ -6,7 +6,7 @@
 
 **Cause.** The list of suffixes that may follow a unit of time lacked them.
 
-**Fix.** The list also has `nr`, `block`, `start` and `created`. No list is complete: another key still gets that error, and a key such as `attribution_period` counts as time.
+**Fix.** The list also has `nr`, `block`, `start` and `created`. No list is complete: another key still gets that error.
 
 **Test.** `test_unit_of_time_may_have_a_suffix` in `tests/coordinator/test_discovery.py`.
 

@@ -9,9 +9,11 @@ had lost its marker, if the first publication had another form of name, or if re
 
 **Failed attempt.** A snapshot was submitted if its marker and a data file were modified after it left service. A tester copied the root with `cp -r`, and the schedule
 undid the revert. Modification times do not show that data is new.
+Skipping every name that had ever been in service then silently stopped a series whose numbers had restarted.
 
-**Fix.** It searches the version log for the name, and never submits one that has been in service. If the newest such name has a new marker, `status` asks for a request.
+**Fix.** The newest name that has been in service is skipped. While an operator's choice is in service, so is every other name in the version log.
+If the skipped name has a new marker, `status` asks for a request.
 
-**Test.** `test_reverted_name_is_not_discovered_again` in `tests/coordinator/test_withdrawn_discovery.py`.
+**Test.** `tests/coordinator/test_withdrawn_discovery.py`.
 
 **Cost.** New files under that name still need a request. If the log is unreadable, only `newest_snapshot` is skipped.

@@ -6,7 +6,7 @@
 
 **Cause.** An outer partition passed as a date by the digits of its value, whatever its key.
 
-**Fix.** Digits under a key that ends with `id` are no date, unless the key names a time or a run. `train --window` shares that rule. `status` asks for a pattern.
+**Fix.** Digits under a key that ends with `id` are no date, unless the word before it names a time or a run. A first version refused `etl_run_id` and `dt_id` too. `status` asks for a pattern.
 
 **Test.** `test_outer_identifier_that_resembles_a_date_is_reported` in `tests/coordinator/test_discovery.py`.
 

@@ -1,56 +1,17 @@
-"""A window does not vary a partition that the schedule's pattern keeps constant."""
-
-import asyncio
+"""A window must not vary an id in its snapshot's name."""
 
 import pytest
-from msgspec.structs import replace
 
-from detnewton.config.coordinator import ScheduleSettings, SnapshotSettings
-from detnewton.nodes.coordinator import schedule
-from tests.coordinator.idle_leader import run_idle_leader
+from detnewton.config.coordinator import SnapshotSettings
 from tests.coordinator.test_snapshots import create_files, get_names, run_listing
 from tests.support.known_issues import check_expectation, expect_known_issue
 
-
-@pytest.mark.parametrize("is_request", [False, True])
-@pytest.mark.parametrize(
-    ("template", "expected"),
-    [
-        ("dt={date}/advertiser={number}", [("02", 7), ("01", 7)]),
-        ("advertiser={number}/dt={date}", [("02", 7), ("01", 7)]),
-        ("dt={date}/hour={number}", [("03", 6), ("02", 7), ("02", 6)]),
-        ("dt={date}/batch={number}", [("03", 6), ("02", 7), ("02", 6)]),
-    ],
-)
-async def test_window_keeps_the_constant_partition(deployment, monkeypatch, template, expected, is_request):
-    def format_name(day, number):
-        return template.format(date=f"1970-01-{day}", number=number)
-
-    for day in ("01", "02", "03"):
-        for number in (6, 7):
-            deployment.write_snapshot(format_name(day, number))
-    pattern = template.format(date="%F", number=7)
-    settings = ScheduleSettings(enabled=True, interval_seconds=86400, preload_seconds=0, snapshot_pattern=pattern)
-    config = replace(deployment.config, training=replace(deployment.config.training, window=4), schedule=settings)
-    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
-    monkeypatch.setattr(schedule, "compute_due_time", lambda _settings, _now, count=0: 86400 * (2 + count))
-    async with run_idle_leader(config) as term:
-        if is_request:
-            await deployment.send_write("POST", "retrains", {"snapshot": format_name("03", 7), "window": 4})
-        else:
-            await schedule.ScheduleRunner(term, config, "default")._process_due_times(settings, 0)
-        assert term.queue.get_active().window_keys.keys() == {format_name(*item) for item in expected}
+KNOWN_ISSUE = expect_known_issue("every number of a name counts as time")
 
 
-@expect_known_issue("without a pattern, every number of a name counts as time")
-def test_window_without_a_pattern_keeps_its_advertiser(tmp_path):
-    for name in ("dt=1/advertiser_id=7", "dt=2/advertiser_id=6", "dt=2/advertiser_id=7"):
+@pytest.mark.parametrize("identifiers", [[7], pytest.param([6, 7], marks=KNOWN_ISSUE)])
+def test_window_keeps_its_advertiser(tmp_path, identifiers):
+    for name in (f"dt={day}/advertiser_id={identifier}" for day in (1, 2) for identifier in identifiers):
         create_files(tmp_path / name, "a.parquet", "_SUCCESS")
     names = get_names(run_listing(SnapshotSettings(root=str(tmp_path)), "dt=2/advertiser_id=7", window=2))
     check_expectation(names == ["dt=2/advertiser_id=7", "dt=1/advertiser_id=7"], names)
-
-
-@expect_known_issue("a key that ends with a unit of time counts as time")
-def test_constant_attribution_period_is_kept():
-    keys = schedule.list_constant_keys(ScheduleSettings(snapshot_pattern="dt=%F/attribution_period=7"))
-    check_expectation(keys == ["attribution_period"], keys)

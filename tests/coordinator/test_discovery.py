@@ -100,7 +100,10 @@ def test_outer_partition_that_may_be_a_shard_is_reported(tmp_path, inner_name):
         find_newest_snapshot(DataLocation(str(tmp_path)), "_SUCCESS", [])
 
 
-@pytest.mark.parametrize(("key", "is_accepted"), [("advertiser_id", False), ("run_id", True), ("date_id", True)])
+@pytest.mark.parametrize(
+    ("key", "is_accepted"),
+    [("advertiser_id", False), *((key, True) for key in ("run_id", "etl_run_id", "etlRunId", "date_id", "dt_id"))],
+)
 def test_outer_identifier_that_resembles_a_date_is_reported(tmp_path, key, is_accepted):
     for value in (20110315, 20110316):
         (directory := tmp_path / f"{key}={value}/hour=2").mkdir(parents=True)

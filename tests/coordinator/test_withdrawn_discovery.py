@@ -83,3 +83,31 @@ async def test_snapshot_below_a_reverted_name_is_reported_until_that_is_deleted(
         shutil.rmtree(tmp_path / "data/hour-30")
         await runner._process_due_times(settings, 1)
         assert ([record.snapshot for record in term.queue.list_unfinished()], problems) == (["hour-3"], {})
+
+
+@pytest.mark.parametrize("is_reverted", [False, True])
+async def test_reused_name_is_submitted_or_after_a_revert_reported(deployment, tmp_path, monkeypatch, is_reverted):
+    settings = ScheduleSettings(enabled=True, interval_seconds=10, preload_seconds=0)
+    monkeypatch.setattr(schedule.ScheduleRunner, "run", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(schedule.ScheduleRunner, "_get_settings", lambda _: settings)
+    async with run_idle_leader(deployment.config) as term:
+        versions = []
+        for name in ("run-1", "run-2", "run-3"):
+            deployment.write_snapshot(name)
+            await submit_snapshot(term, deployment, name)
+            versions.append(await publish_active_retrain(term))
+        if is_reverted:
+            await operations.revert_model(term, versions[0], term.queue.control.revision)
+        else:
+            body = {"snapshot": "run-1", "allow_older": True}
+            await deployment.send_write("POST", "retrains", body)
+            await publish_active_retrain(term)
+        for name in ("run-2", "run-3"):
+            shutil.rmtree(tmp_path / "data" / name)
+        deployment.write_snapshot("run-2")
+        for path in (tmp_path / "data/run-2").iterdir():
+            os.utime(path, (time.time() + 1,) * 2)
+        problems = {}
+        await schedule.ScheduleRunner(term, deployment.config, "default", problems)._process_due_times(settings, 0)
+        assert [record.snapshot for record in term.queue.list_unfinished()] == ([] if is_reverted else ["run-2"])
+        assert ("'run-2' has a new _SUCCESS" in problems.get("default", "")) == is_reverted

@@ -11,7 +11,7 @@ from urllib.parse import unquote
 from detnewton.concurrency.resources import count_cores
 from detnewton.data.errors import AmbiguousEscapeError, translate_path_errors
 from detnewton.data.loading import read_feature_names
-from detnewton.data.names import RUN_KEY, FileFormat, is_owner_key, is_time_partition, validate_name
+from detnewton.data.names import RUN_KEY, FileFormat, is_time_partition, validate_name
 from detnewton.data.snapshots import DataFile, find_files, resolve_uri
 from detnewton.errors import DetnewtonError, InputError
 from detnewton.formats.settings import TrainingSettings
@@ -95,7 +95,7 @@ def _is_date_component(name: str) -> bool:
     date = _CALENDAR_DATE.fullmatch(value)
     if not key or RUN_KEY.fullmatch(key):
         return bool(date or _CALENDAR_WEEK.fullmatch(value))
-    return bool(date and (date["separator"] or (date["day"] and not is_owner_key(key))))
+    return bool(date and (date["separator"] or (date["day"] and not key.lower().endswith("id"))))
 
 
 def _is_valid_name(name: str) -> bool:

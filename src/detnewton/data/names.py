@@ -131,7 +131,8 @@ def is_tool_directory(name: str) -> bool:
 
 def is_owner_key(key: str) -> bool:
     """Return whether the values of the partition `key` identify owners of rows, as those of `advertiser_id` do."""
-    return key.lower().endswith("id") and not RUN_KEY.fullmatch(key)
+    last_word = _CAMEL_CASE_BOUNDARY.sub("_", key).lower().removesuffix("id").rstrip("_").split("_")[-1]
+    return key.lower().endswith("id") and not (RUN_KEY.fullmatch(last_word) or is_time_partition(f"{last_word}="))
 
 
 def is_time_partition(name: str) -> bool:

@@ -53,9 +53,7 @@ async def list_retrain_files(
     cached = term.catalogs.get_snapshots(spec, marker)
     schedules = term.queue.control.schedule, *term.queue.control.named_schedules.values()
     markers = term.configured_markers | {state.override.marker for state in schedules if state.override}
-    list_files = partial(
-        list_window, config, spec, marker, find_verdict, cached, trusts_cache, markers, retrain.constant_keys
-    )
+    list_files = partial(list_window, config, spec, marker, find_verdict, cached, trusts_cache, markers)
     timeout_seconds = term.listing_durations.compute_timeout(spec, trusts_cache, LISTING_TIMEOUT_SECONDS)
     try:
         async with asyncio.timeout(timeout_seconds):

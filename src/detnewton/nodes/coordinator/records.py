@@ -37,8 +37,6 @@ class RetrainInput(msgspec.Struct, frozen=True, kw_only=True):
     """A file that the snapshot must contain before it is listed."""
     schedule_markers: list[str] = []
     """Those of the model's schedule. Each shows that the snapshot of a request is complete, if nothing else does."""
-    constant_keys: list[str] = []
-    """The partition keys that the model's schedule does not vary. The window's snapshots share their values."""
     file_count: int = 0
     """Of the snapshot at the submission."""
     allows_older: bool = False

@@ -21,7 +21,6 @@ from detnewton.concurrency.tasks import start_task
 from detnewton.config.coordinator import ScheduleSettings
 from detnewton.config.deployment import DeploymentConfig
 from detnewton.data.listing import has_marker
-from detnewton.data.names import RUN_KEY, is_time_partition
 from detnewton.errors import DetnewtonError
 from detnewton.formats.settings import DEFAULT_MODEL, RetrainSpec
 from detnewton.nodes.coordinator import operations
@@ -102,18 +101,6 @@ def has_misordered_fields(pattern: str) -> bool:
     return fields != sorted(fields, key=_TIME_FIELDS.index)
 
 
-def list_constant_keys(settings: ScheduleSettings) -> list[str]:
-    """Return the keys that have one value in every due name, as in `dt=%F/advertiser_id=7`.
-
-    A time or a run is omitted: `dt=%F/hour=23` names the last of each day's snapshots.
-    """
-    if "%" not in (pattern := settings.snapshot_pattern or ""):
-        return []
-    components = (item for item in pattern.split("/") if "=" in item and "%" not in item)
-    keys = (item.partition("=")[0] for item in components if not is_time_partition(item))
-    return [key for key in keys if not RUN_KEY.fullmatch(key)]
-
-
 async def run_schedules(term: LeaderTerm, config: DeploymentConfig, problems: dict[str, str]) -> None:
     """Run every model's schedule in its own task, so that none waits for another's files, until the term ends.
 
@@ -144,8 +131,10 @@ class ScheduleRunner:
         self._search_timeout = StorageTimeout("the search for the newest snapshot in the data root")
         self._form_timeout = StorageTimeout("the search for snapshots with other names in the data root")
         self._marker_timeout = StorageTimeout("the check of the next snapshot's marker in the data root")
-        self._blocked_snapshot: tuple[tuple[float, int], str | None] | None = None
-        """The due time and the published version for which `find_blocked_snapshot` was last called, and its result."""
+        self._skipped_snapshot: str | None = None
+        """The result of the last search, if `_was_in_service` made the schedule skip it."""
+        self._blocked_snapshot: tuple[tuple[float, int, str], str | None] | None = None
+        """The due time, published version and skipped snapshot of the last `find_blocked_snapshot`, and its result."""
         self._ignored_snapshot: tuple[tuple[float, str], str | None] | None = None
         """The due time and the last snapshot for which `find_ignored_snapshot` was last called, and its result."""
         self._nested_marker: tuple[tuple[float, str], str | None] | None = None
@@ -217,12 +206,17 @@ class ScheduleRunner:
         search = partial(find_newest_snapshot, self._location, settings.marker, [*filter(None, known_snapshots)])
         snapshot = await self._search_timeout.run_call(search, settings.interval_seconds)
         # Submitting it again would undo the revert or the request that replaced it.
-        return None if snapshot is None or await self._was_in_service(snapshot) else snapshot
+        self._skipped_snapshot = snapshot if snapshot and await self._was_in_service(snapshot) else None
+        return None if self._skipped_snapshot else snapshot
 
     async def _was_in_service(self, snapshot: str) -> bool:
         newest_snapshot = self._term.queue.control.get_model(self._model_name).newest_snapshot
         if is_older(newest_snapshot, snapshot):
             return False
+        if is_older(snapshot, newest_snapshot):
+            entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
+            if entry is None or not entry.is_operator_choice:
+                return False  # The numbers may have restarted. Admission still refuses to repeat a replaced retrain.
         with suppress(HistoryUnavailableError):  # The submission decides whether it needs the unreadable entry.
             async for publication in self._term.publications.iterate_publications(self._model_name):
                 if publication.snapshot == snapshot:
@@ -234,18 +228,18 @@ class ScheduleRunner:
 
         The schedule does not submit it: a copy of the root or a late file gives withdrawn data a new marker too.
         """
-        replaced = self._term.queue.control.get_model(self._model_name).newest_snapshot
+        replaced = self._skipped_snapshot
         entry = await self._term.log.read_channel(Channel.PUBLISHED, self._model_name)
-        if entry is None or not self._config.snapshots.has_root or self._term.queue.list_queued(self._model_name):
+        if entry is None or replaced is None or self._term.queue.list_queued(self._model_name):
             return
         if not is_older(published := entry.decode_model().snapshot, replaced):
             return
-        if self._blocked_snapshot is None or self._blocked_snapshot[0] != (due_at, entry.version):
+        if self._blocked_snapshot is None or self._blocked_snapshot[0] != (due_at, entry.version, replaced):
             arguments = self._location, settings.marker, replaced, published, entry.committed_at
             name = await self._form_timeout.run_call(
                 partial(find_blocked_snapshot, *arguments), settings.interval_seconds
             )
-            self._blocked_snapshot = (due_at, entry.version), name
+            self._blocked_snapshot = (due_at, entry.version, replaced), name
         if name := self._blocked_snapshot[1]:
             raise DetnewtonError(
                 f"snapshot {name!r} has a new {settings.marker} file, but is skipped, because {replaced!r} has been "
@@ -340,13 +334,7 @@ class ScheduleRunner:
         spec = RetrainSpec(
             snapshot=snapshot, manifest=[], settings=self._config.get_training(self._model_name), model=self._model_name
         )
-        retrain = RetrainInput(
-            spec=spec,
-            marker=settings.marker,
-            constant_keys=list_constant_keys(settings),
-            allows_older=allows_older,
-            is_scheduled=True,
-        )
+        retrain = RetrainInput(spec=spec, marker=settings.marker, allows_older=allows_older, is_scheduled=True)
         if allows_older and settings.snapshot_pattern:
             named_at = due_at - settings.snapshot_lag_seconds
             retrain = replace(

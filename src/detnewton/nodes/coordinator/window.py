@@ -1,7 +1,7 @@
 """Selecting and listing the snapshots of a retrain's window. Every function blocks."""
 
 import time
-from collections.abc import Callable, Collection, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import islice, takewhile
 
@@ -61,7 +61,6 @@ def list_window(
     cached_snapshots: Mapping[str, Snapshot] = {},
     trusts_cache: bool = True,
     other_markers: frozenset[str] = frozenset(),
-    constant_keys: Collection[str] = (),
 ) -> WindowListing:
     """List the newest snapshot, and the older ones. With `trusts_cache`, those in `cached_snapshots` are not listed.
 
@@ -105,10 +104,8 @@ def list_window(
 
     unlisted: dict[str, str] = {}
     all_names = iterate_older_snapshots(inspector.location, spec.snapshot, on_unlisted=unlisted.__setitem__)
-    constants = {item for item in spec.snapshot.split("/") if item.partition("=")[0] in constant_keys}
-    series_names = (name for name in all_names if constants.issubset(name.split("/")))
     # The snapshots behind a directory that cannot be listed have unknown ages.
-    dated_names = takewhile(lambda name: not (unlisted and spec.settings.half_life), series_names)
+    dated_names = takewhile(lambda name: not (unlisted and spec.settings.half_life), all_names)
     names = islice(dated_names, LOOKBACK_FACTOR * window_size)
     older: list[Snapshot] = []
     ages = [0]

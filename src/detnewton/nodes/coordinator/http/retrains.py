@@ -23,7 +23,7 @@ from detnewton.nodes.coordinator.http.call import Call, create_json_response
 from detnewton.nodes.coordinator.http.models import create_model_response
 from detnewton.nodes.coordinator.identity import reserve_configured_labels
 from detnewton.nodes.coordinator.records import RetrainInput
-from detnewton.nodes.coordinator.schedule import describe_schedule, list_constant_keys
+from detnewton.nodes.coordinator.schedule import describe_schedule
 from detnewton.nodes.coordinator.status import describe_retrain, read_recent_retrains, read_retrain_status
 from detnewton.nodes.coordinator.stored_state import read_control
 from detnewton.nodes.coordinator.term import LeaderTerm
@@ -47,7 +47,6 @@ async def create_retrain(call: Call, term: LeaderTerm) -> web.Response:
     retrain = RetrainInput(
         spec=spec,
         schedule_markers=sorted({item.marker for item in schedules if item} - {"", SUCCESS_MARKER}),
-        constant_keys=list_constant_keys(schedules[1] or schedules[0]),
         initial_model=body.initial_model,
         allows_older=body.allow_older,
         allows_label_change=body.allow_label_change,
