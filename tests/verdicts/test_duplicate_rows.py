@@ -17,6 +17,13 @@ def generate_columns(generator, row_count, coefficients=COEFFICIENTS):
     return {f"x{index}": values for index, values in enumerate(features)} | {"label": labels}
 
 
+def generate_flagged_columns(generator, row_count):
+    """`flag` is set in 10% of the rows. They have a click rate of 98%, and about two thirds of the clicks."""
+    columns, is_flagged = generate_columns(generator, row_count), generator.random(row_count) < 0.1
+    labels = np.where(is_flagged, generator.random(row_count) < 0.98, columns["label"])
+    return columns | {"flag": 1.0 * is_flagged, "label": labels}
+
+
 def generate_categories(generator, row_count, click_rates):
     """`click_rates` has one entry for each pair of categories."""
     categories = generator.integers(len(click_rates), size=(2, row_count))
@@ -128,6 +135,17 @@ def test_a_small_hour_whose_duplicates_are_in_different_splits_is_rejected():
     served = run_retrain(trainer, generate_columns(generator, ROW_COUNT), 20).model
     result = run_retrain(trainer, repeat_rows(generate_columns(generator, 2000), 20), 20)
     assert measure_increase(result.model, served, generate_columns(generator, ROW_COUNT)) > 0.04
+    check_expectation(result.violations, "published")
+
+
+@pytest.mark.parametrize(
+    "copy_count", [1, pytest.param(20, marks=expect_known_issue("copies of a predictable click count as distinct"))]
+)
+def test_a_small_hour_with_predictable_clicks_is_rejected(copy_count):
+    generator, trainer = np.random.default_rng(0), Trainer()
+    served = run_retrain(trainer, generate_flagged_columns(generator, ROW_COUNT)).model
+    result = run_retrain(trainer, repeat_rows(generate_flagged_columns(generator, 2000), copy_count))
+    assert measure_increase(result.model, served, generate_flagged_columns(generator, ROW_COUNT)) > 0.04
     check_expectation(result.violations, "published")
 
 
