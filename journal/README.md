@@ -471,6 +471,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [An offset that gained a feature's term was published (partly open)](gate-publishes-offset-with-added-feature.md)
 - [The gate published an overfitted hour (partly open)](gate-publishes-overfitted-small-hour.md)
 - [An excluded column's mean hid a large penalty](gate-publishes-overpenalized-model-with-exclusion.md)
+- [Predictable clicks hide a small hour's repeated rows (open)](gate-publishes-repeated-rows-with-predictable-clicks.md)
 - [A rescaled offset was published if the features explained most of it (partly open)](gate-publishes-rescaled-offset-of-upstream-model.md)
 - [The gate published a small hour after a revert to an expired version](gate-publishes-small-hour-after-revert-to-expired-version.md)
 - [The gate published a small hour whose categories had become rare](gate-publishes-small-hour-with-categories.md)
