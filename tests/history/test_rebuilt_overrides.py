@@ -1,0 +1,56 @@
+"""Overrides of a rejected retrain whose record is rebuilt from the version log."""
+
+import pytest
+
+from detnewton.errors import DetnewtonError
+from detnewton.nodes.coordinator.queue import RETAINED_RECORD_COUNT
+from tests.history.test_gate_commands import run_retrain, write_hours
+from tests.history.test_restored_outcomes import restore_cluster
+from tests.support.known_issues import check_expectation, expect_known_issue
+
+LOSES_PERMISSION = expect_known_issue("rebuild_record loses allows_older")
+LOSES_REVISION = expect_known_issue("rebuild_record loses request_revision")
+
+
+def expire_records(client):
+    """Finish `RETAINED_RECORD_COUNT` retrains, so that the queue deletes every earlier record."""
+    for index in range(RETAINED_RECORD_COUNT):
+        client.cancel_retrain(client.submit_retrain(f"absent-{index}"))
+
+
+@pytest.mark.parametrize(
+    ("hour", "event"),
+    [
+        (0, None),
+        (1, None),
+        (2, "expiry"),
+        pytest.param(0, "restore", marks=LOSES_PERMISSION),
+        pytest.param(0, "expiry", marks=LOSES_PERMISSION),
+        pytest.param(1, "expiry", marks=LOSES_REVISION),
+    ],
+)
+def test_last_request_can_be_overridden(start_cluster, tmp_path, hour, event):
+    """hour-1 is in service, and the request for `hour` is rejected. A revert to its version is the workaround."""
+    cluster = start_cluster(write_hours(tmp_path / "data", 3, unfit_hours=set()), replica_count=1)
+    client = cluster.client
+    assert run_retrain(cluster, 1).state == "published"
+    write_hours(tmp_path / "data", hour + 1, unfit_hours={hour})
+    retrain_id = client.submit_retrain(f"hour-{hour}", allow_older=hour == 0)
+    rejected = client.wait_for_retrain(retrain_id, timeout_seconds=120)
+    assert rejected.state == "rejected"
+    if event == "restore":
+        client = restore_cluster(start_cluster, tmp_path, cluster, 0)
+    elif event == "expiry":
+        expire_records(client)
+
+    refusal = None
+    try:
+        client.override_gate(rejected.id)
+    except DetnewtonError as error:
+        refusal = str(error)
+        assert ("is older than 'hour-1'" if hour == 0 else "was requested later") in refusal
+        assert f"revert to version {rejected.version}" in refusal
+        client.revert_model(rejected.version)
+    assert client.get_model().retrain_id == rejected.id
+    assert client.get_retrain(rejected.id).state == "published"
+    check_expectation(refusal is None, refusal)
