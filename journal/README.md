@@ -186,6 +186,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The first write after a restore could get a 409](first-write-after-restore-is-refused.md)
 - [One corrupt blob disabled the release gate](gate-passes-after-unreadable-checkpoint.md)
 - [The history grew with the square of the number of models](history-grows-with-square-of-model-count.md)
+- [An override is refused after a restore, or once its record has expired (open)](rebuilt-record-refuses-override.md)
 - [After a restore, a revert was ignored and a published due time fired again](restore-changes-revert-and-due-time.md)
 - [After a restore, hour-23 replaces the newer hour-00](restore-forgets-name-cycle.md)
 - [A restore forgot stated sampling rates, and a window then mixed rates](restore-forgets-sampling-rate.md)
@@ -379,6 +380,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A late scheduled hour replaced the promotion of a newer hour](late-scheduled-hour-replaces-promotion.md)
 - [A first manifest let a repeated request undo a revert](manifest-step-lets-repetition-undo-revert.md)
 - [A request for hour-23 failed the scheduled hour-00 that waited](manual-hour-supersedes-scheduled-after-wraparound.md)
+- [A request that merges into an automatic follow-up does not renew the deadline (open)](merged-request-keeps-old-deadline.md)
 - [A request for hour-00 is refused as older than hour-23 (open)](newer-wrapped-name-is-refused.md)
 - [The next due time replaces a promoted model with an older hour (partly open)](next-due-time-replaces-promotion.md)
 - [An obsolete outcome hid that of an automatic follow-up](obsolete-outcome-hides-follow-up.md)
@@ -453,6 +455,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [A retrain that started again after a failover lacked the published Hessian](failover-and-changed-file-reject-healthy-hour.md)
 - [A first window ignored an offset that corrects for sampling (partly open)](first-window-ignores-sampling-offset.md)
 - [A first window keeps an hour with a column times 10](first-window-keeps-column-times-ten.md)
+- [An automatic follow-up kept the verdicts of the partial retrain](follow-up-keeps-partial-verdicts.md)
 - [The gate ignored a column that `reserved_columns` dropped](gate-ignores-column-dropped-by-reserved-columns.md)
 - [The gate ignored a dropped categorical encoding](gate-ignores-dropped-categorical-encoding.md)
 - [The gate ignored a dropped offset](gate-ignores-dropped-offset.md)
@@ -580,6 +583,7 @@ The [manual](../README.md#documentation) describes the present product.
 
 ### Waits, listings and workers
 
+- [A retrain with an absent column stays delayed while one worker is frozen or has no files (open)](absent-column-delays-retrain.md)
 - [A large worker in a crash loop kept a retrain waiting without end](crash-loop-extends-wait-for-large-worker.md)
 - [Two delayed retrains reset each other's timeouts](delayed-retrains-alternate-without-timeout.md)
 - [An encoded window waited for a snapshot on no worker](encoded-window-waits-for-snapshot-on-no-worker.md)
@@ -642,6 +646,7 @@ The [manual](../README.md#documentation) describes the present product.
 - [The delay alert missed a full disk](delayed-alert-misses-full-disk.md)
 - [`status` showed no problem while a replica's certificate had expired](expired-certificate-shows-no-problem.md)
 - [A file name forged a suggested command in `status`](file-name-forges-suggested-command-in-status.md)
+- [An automatic follow-up hides the failure of a request with another weight column (open)](follow-up-hides-failure-with-other-weight.md)
 - [An automatic follow-up hid the rejection of a newer hour](follow-up-hides-newer-rejection.md)
 - [The wait for a frozen worker was shown as computing](frozen-worker-is-booked-as-computing.md)
 - [A later request hid a late retrain](later-request-hides-late-retrain.md)
