@@ -106,6 +106,16 @@ def test_decimal_element_matches_its_decimal_in_every_scorer(tmp_path, value_typ
     check_scores(model, tmp_path, [*cases, (numbers * (1 + 1e-14), unseen), (["19.98", "2"], unseen)])
 
 
+def test_decimal_element_has_an_alias_if_its_float32_has_15_digits(tmp_path):
+    texts = ["0.70", "0.95", "69.10", "4096.19", "-4099.23"]
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(texts, pa.decimal128(10, 2)))
+    expected = predict_file(model, tmp_path / "0.parquet")[: len(texts)]
+    (unseen,) = model.predict_proba({"x[0]": ["unseen"]})
+    assert len({*expected, unseen}) == len(texts) + 1
+    cases = [(column, expected) for column in (texts, np.array(texts, float), list(map(Decimal, texts)))]
+    check_scores(model, tmp_path, [*cases, (["0.71", "4096.1899", "4096.2"], unseen)])
+
+
 @pytest.mark.parametrize("columns", [[], [build_decimal_vectors(["19.99"], pa.decimal128(10, 2))]], ids=len)
 def test_float_element_does_not_match_an_adjacent_decimal(tmp_path, columns):
     encoder = train_model(tmp_path, "x[0]", [[0.1 + 0.2]], *columns).scorer.category_terms[0].encoder
@@ -142,3 +152,11 @@ def test_decimal_element_matches_the_category_of_another_type(tmp_path, column):
 def test_float16_beside_another_type_matches_its_shortest_text(tmp_path):
     encoder = train_model(tmp_path, "x", FLOAT16, [3.5]).scorer.category_terms[0].encoder
     check_expectation(encoder.find_offset("0.1") == encoder.find_offset(FLOAT16[0]), encoder.find_offset("0.1"))
+
+
+@expect_known_issue("131124.11 has no alias, because that would also match its float32, 131124.109375")
+def test_large_decimal_element_matches_its_text(tmp_path):
+    vectors = build_decimal_vectors(["131124.11"], pa.decimal128(10, 2))
+    model = train_model(tmp_path, "x[0]", vectors)
+    scores = model.predict_proba({"x[0]": ["131124.11"]})
+    check_expectation(np.allclose(scores, model.predict_proba(pa.table({"x": vectors})), rtol=1e-12), scores)

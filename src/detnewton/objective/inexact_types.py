@@ -7,6 +7,8 @@ import numpy as np
 _MAX_FLOAT16 = float(np.finfo(np.float16).max)
 _DECIMAL_DIGIT_COUNT = 15
 """Training refuses a longer fraction in a categorical element."""
+_MAX_AMBIGUOUS_SCALE = 6
+"""A float32 with more fractional digits, such as 4096.18994140625, counts as the widened form of its shortest text."""
 
 
 class InexactType(enum.StrEnum):
@@ -35,8 +37,8 @@ def _find_decimal_alias(value: float) -> str | None:
     # A float32 has the category of its shortest digits, so an alias would match both 1048576.125 and 1048576.1.
     single = np.float32(decimal)
     exact, shortest = float(single), float(str(single))
-    is_ambiguous = exact != shortest and decimal in (exact, shortest) and _round_to_decimal(exact) == exact
-    return None if is_ambiguous else str(decimal)
+    is_ambiguous = decimal == exact or (decimal == shortest and round(exact, _MAX_AMBIGUOUS_SCALE) == exact)
+    return None if is_ambiguous and exact != shortest else str(decimal)
 
 
 def _round_to_decimal(value: float) -> float:
