@@ -75,6 +75,23 @@ def test_float16_category_matches_its_shortest_text(tmp_path, values):
     check_scores(model, tmp_path, cases)
 
 
+def test_exports_match_the_exact_scientific_text_of_a_float16(tmp_path):
+    values = np.float16([1000, 1001, -1080, 1920, 20000])
+    model = train_model(tmp_path, "x", values)
+    expected = predict_file(model, tmp_path / "0.parquet")[: len(values)]
+    (unseen,) = model.predict_proba({"x": ["unseen"]})
+    texts = ["1e+03", "1.001e+03", "-1.08e+03", "1.92e+03", "2e+04"]
+    cases = [(column, expected) for column in (texts, pd.Series(list(values), dtype=object))]
+    check_scores(model, tmp_path, [*cases, (["1.08e+03", "1.44e+03"], unseen)])
+
+
+def test_exports_do_not_score_a_float16_as_the_integer_of_its_text(tmp_path):
+    model = train_model(tmp_path, "x", [4110])
+    frame = pd.DataFrame({"x": pd.Series([np.float16(4112)], dtype=object)})
+    for predict_frame in load_onnx(model, tmp_path), load_skops(model, tmp_path):
+        assert not np.isclose(predict_frame(frame), model.predict_proba({"x": [4110]})).any()
+
+
 def test_float16_element_matches_its_shortest_text(tmp_path):
     model = train_model(tmp_path, "x[0]", pa.FixedSizeListArray.from_arrays(pa.array(FLOAT16[:2]), 1))
     check_scores(model, tmp_path, [(["0.1", "-19.98"], predict_file(model, tmp_path / "0.parquet")[:2])])

@@ -14,6 +14,8 @@ from detnewton.terms import CategoryTerm
 
 _PADDED_WIDTHS = range(2, 21)
 _DECIMAL_SCALES = range(39)
+_MIN_SCIENTIFIC_FLOAT16 = 1000
+"""From this magnitude, NumPy and pandas write a float16 with an exponent: `1.08e+03`."""
 
 
 def list_categories(term: CategoryTerm) -> list[str]:
@@ -55,11 +57,14 @@ def _list_number_spellings(value: float) -> list[str]:
 
 @np.errstate(over="ignore")
 def _list_typed_numbers(value: float, text: str) -> list[object]:
-    """Return `value` as float64, float32 and a decimal of each scale. `text` may have more digits than `value`."""
+    """Return `value` as each floating-point type and a decimal of each scale. `text` may have more digits."""
     single = np.float32(value)
     numbers: list[object] = [float(value), float(single)]
     # Without an exponent, the text of a float32 above 2**24 would also be that of a different float64.
     numbers += [str(single)] * ("e" in str(single))
+    if abs(value) >= _MIN_SCIENTIFIC_FLOAT16 and float(np.float16(single)) == value:
+        float16_text = np.format_float_scientific(np.float16(single), trim="-")
+        numbers += [float16_text] * (float(float16_text) == value)
     decimals = [Decimal(str(value))]
     with suppress(InvalidOperation):
         decimals.append(Decimal(text))
