@@ -104,7 +104,7 @@ def convert_to_elements(values: Any) -> tuple[VectorColumn | np.ndarray, int | N
         vectors = [value.toArray() if hasattr(value, "toArray") else value for value in values]
         is_spark = any(isinstance(vector, dict) for vector in vectors)
         values = pa.array(vectors, _SPARK_TYPE if is_spark else None, from_pandas=True)
-        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type):
+        if pa.types.is_floating(values.type) or pa.types.is_integer(values.type) or pa.types.is_boolean(values.type):
             values = pa.ListArray.from_arrays([0, len(values)], values)
     if values.null_count == len(values):
         return np.broadcast_to(np.nan, (_MAX_EMPTY_LENGTH, len(values))), None

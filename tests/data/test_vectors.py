@@ -122,6 +122,14 @@ def test_files_tables_and_frames_get_equal_probabilities(tmp_path, kind):
         assert_allclose(MODEL.predict_proba(row), PROBABILITIES[index : index + 1], rtol=1e-14)
 
 
+def test_single_row_may_hold_a_boolean_vector():
+    matrix = MATRIX > 0
+    frame, expected = pd.DataFrame({"v": list(matrix)}), MODEL.predict_proba(matrix[:, ::-2])
+    for index, vector in enumerate(matrix):
+        for row in frame.iloc[index], {"v": vector.tolist()}:
+            assert_allclose(MODEL.predict_proba(row), expected[[index]], rtol=1e-14)
+
+
 def test_mapping_may_hold_a_matrix():
     assert_allclose(MODEL.predict_proba({"v": MATRIX}), PROBABILITIES, rtol=1e-14)
 

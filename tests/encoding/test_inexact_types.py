@@ -11,6 +11,7 @@ import pytest
 
 from detnewton.data.profiling import profile_split
 from detnewton.data.snapshots import find_files
+from detnewton.errors import InputError
 from detnewton.formats.codec import decode_value, encode_value
 from detnewton.formats.settings import DataSettings
 from detnewton.formats.splits import FileEntry, Split
@@ -177,3 +178,14 @@ def test_large_decimal_element_matches_its_text(tmp_path):
     model = train_model(tmp_path, "x[0]", vectors)
     scores = model.predict_proba({"x[0]": ["131124.11"]})
     check_expectation(np.allclose(scores, model.predict_proba(pa.table({"x": vectors})), rtol=1e-12), scores)
+
+
+@expect_known_issue("a single decimal vector is refused, because the inexact cast could score it as unseen")
+def test_single_row_with_a_decimal_vector_is_scored(tmp_path):
+    model = train_model(tmp_path, "x[0]", build_decimal_vectors(["1.5", "2.25"], pa.decimal128(10, 2)))
+    frame = pd.read_parquet(tmp_path / "0.parquet")
+    try:
+        scores = model.predict_proba(frame.iloc[0])
+    except InputError as error:
+        check_expectation(False, error)
+    np.testing.assert_array_equal(scores, model.predict_proba(frame[:1]))
